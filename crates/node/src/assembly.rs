@@ -26,6 +26,7 @@ use crate::saves::{Disk, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::sharing::Sharing;
 use crate::steering::{Steered, Steering};
+use crate::turns::Turns;
 use crate::weights::Weights;
 use crate::{Config, NodeError, membership, scrubber, security};
 
@@ -136,13 +137,12 @@ async fn serve(
     if let Some(http) = &http {
         http.attach(inspector.clone());
     }
+    let turns = Turns { sessions, moves, spares, sharing: sharing.clone(), gauges: steering.gauges.clone() };
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name },
         Rc::new(Router {
-            sessions,
-            spares,
+            turns,
             sharing,
-            moves,
             saves: saves.clone(),
             weights: weights.clone(),
             steering: steering.clone(),

@@ -16,6 +16,10 @@ impl Clock {
         Time(self.0.elapsed())
     }
 
+    pub(crate) fn time(self, instant: Instant) -> Time {
+        Time(instant.saturating_duration_since(self.0))
+    }
+
     pub(crate) fn instant(self, time: Time) -> Instant {
         self.0 + time.0
     }

@@ -26,6 +26,7 @@ mod security;
 mod sessions;
 mod sharing;
 mod steering;
+mod turns;
 mod weights;
 
 pub use assembly::run;

@@ -4,24 +4,21 @@ use std::rc::Rc;
 
 use tensorkeel_core::Result;
 use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
-use tensorkeel_protocol::copies::Role;
 use tokio::time::Instant;
 
 use crate::admin::Admin;
 use crate::engines::{Engine, Service};
 use crate::inspect::{Activity, Inspector};
 use crate::saves::Saves;
-use crate::sessions::{Moves, Sessions, Spares};
 use crate::sharing::Sharing;
 use crate::steering::Steering;
+use crate::turns::Turns;
 use crate::weights::Weights;
 
 pub(crate) struct Router {
-    pub(crate) sessions: Rc<Sessions>,
+    pub(crate) turns: Turns,
     pub(crate) sharing: Rc<Sharing>,
     pub(crate) saves: Rc<Saves>,
-    pub(crate) spares: Rc<Spares>,
-    pub(crate) moves: Rc<Moves>,
     pub(crate) weights: Rc<Weights>,
     pub(crate) steering: Steering,
     pub(crate) admin: Rc<Admin>,
@@ -45,7 +42,7 @@ impl Router {
             self.steering.drain.admit()?;
         }
         match request {
-            Request::Session(request) => self.serve_session(engine, request, deadline).await,
+            Request::Session(request) => self.turns.serve(engine, request, deadline).await,
             Request::Models(request) => self.saves.serve(request, deadline).await,
             Request::Keys(request) => self.sharing.serve(engine, request, deadline).await,
             Request::Policy(request) => {
@@ -63,51 +60,6 @@ impl Router {
             }
             Request::Reserve(..) | Request::Discard(_) | Request::Release(_) => {
                 unreachable!("the gateway answers these itself")
-            }
-        }
-    }
-
-    async fn serve_session(
-        &self,
-        engine: &Engine,
-        request: SessionRequest,
-        deadline: Instant,
-    ) -> Result<Response> {
-        let (sessions, done) = (&self.sessions, |()| Response::Done);
-        match request {
-            SessionRequest::Open(session) => {
-                let was_here = sessions.role(&session) == Some(Role::Home);
-                let handle = sessions.open(&session, deadline).await?;
-                if !was_here && handle.epoch != handle.incarnation {
-                    self.steering.gauges.pull();
-                    sessions.note_pull(session);
-                }
-                Ok(Response::Session(handle))
-            }
-            SessionRequest::Append(append) => {
-                let bytes = append.new.blocks.iter().map(|block| u64::from(block.len)).sum();
-                let session = append.session.clone();
-                let handle = sessions.append(engine, append, deadline).await?;
-                self.steering.gauges.turn(&session);
-                self.spares.appended(&session, bytes);
-                self.sharing.make_findable(&session).await;
-                Ok(Response::Session(handle))
-            }
-            SessionRequest::Resolve { session, handle, limit, at_least } => sessions
-                .resolve(engine, &session, handle, limit, at_least, deadline)
-                .await
-                .map(Response::View),
-            SessionRequest::Read(session) => {
-                sessions.read(engine, &session, deadline).await.map(Response::View)
-            }
-            SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
-            SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
-            SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),
-            SessionRequest::Move { session, to } => {
-                self.moves.move_to(session, &to, deadline).await.map(done)
-            }
-            SessionRequest::Prefetch { session, to } => {
-                self.moves.prefetch(session, &to, deadline).await.map(done)
             }
         }
     }

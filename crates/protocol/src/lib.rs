@@ -9,6 +9,7 @@ pub mod fanout;
 pub mod policy;
 mod safeguard;
 pub mod saving;
+pub mod sessions;
 pub mod spares;
 pub mod state;
 mod time;

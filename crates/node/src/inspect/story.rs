@@ -10,7 +10,7 @@ use crate::history::name_of;
 impl Inspector {
     pub(super) async fn story(&self, id: SessionId) -> SessionStory {
         let (record, decisions) =
-            tokio::join!(self.admin.sessions.record(&id, Instant::now() + 2 * PATIENCE), self.decisions());
+            tokio::join!(self.admin.sessions.look_up(&id, Instant::now() + 2 * PATIENCE), self.decisions());
         let holders = record.iter().flat_map(|it| it.holders.iter().rev().map(|holder| holder.node));
         let mut nodes: Vec<NodeId> = record.iter().map(|session| session.home).chain(holders).collect();
         // This node may remember a session that it no longer holds, or that no longer exists.

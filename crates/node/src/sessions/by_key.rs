@@ -30,11 +30,6 @@ impl Sessions {
         look(self.holdings.copies.borrow().get(session).map(LocalCopy))
     }
 
-    /// The session's length, as its owner and a backup confirm it. With `hold`, it is listed here as well.
-    pub(crate) async fn confirm(&self, session: &SessionId, hold: bool, deadline: Instant) -> Result<u32> {
-        Ok(self.look_up(session, hold, deadline).await?.len)
-    }
-
     /// As many of these blocks of a listed session as can be had, from the first on.
     pub(crate) async fn take(
         self: &Rc<Self>,

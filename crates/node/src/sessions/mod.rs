@@ -22,14 +22,16 @@ use std::time::Duration;
 
 pub(crate) use by_key::{LocalCopy, Part};
 use holdings::{Bytes, Holdings};
-pub(crate) use moves::{Bequest, Moves};
+pub(crate) use moves::Moves;
 pub use spares::SpareCopies;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
 use tensorkeel_core::{Error, Name, NodeId, Result, SessionId, Version};
 use tensorkeel_memory::Run;
-use tensorkeel_protocol::copies::{Copies, Role};
-use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, Verdict};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
+use tensorkeel_protocol::sessions::free_again;
+use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp};
 use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -85,9 +87,7 @@ impl Sessions {
 
     /// The size of the blocks that the copy here lists.
     pub(crate) fn bytes(&self, session: &SessionId) -> u64 {
-        self.holdings
-            .with_copy(session, |copy| copy.runs().iter().map(|held| u64::from(held.run.bytes)).sum())
-            .unwrap_or(0)
+        self.holdings.with_copy(session, SessionCopy::listed_bytes).unwrap_or(0)
     }
 
     pub(crate) async fn open(self: &Rc<Self>, session: &SessionId, deadline: Instant) -> Result<Handle> {
@@ -98,12 +98,11 @@ impl Sessions {
 
     /// The handle that the reply to an open or a fork gives.
     fn opened(self: &Rc<Self>, id: &SessionId, reply: &Reply) -> Result<Handle> {
-        // The reply to a retry shows the session as it is by then.
-        let session = reply.session.as_ref().filter(|session| session.home == self.me);
-        let session = session
+        let handle = reply.handle_for(self.me);
+        let handle = handle
             .ok_or_else(|| Error::Unconfirmed(format!("{id} was opened, and at once taken away or freed")))?;
-        self.bring_home(id, session.len);
-        Ok(Handle { incarnation: session.incarnation, epoch: session.epoch, len: session.len })
+        self.bring_home(id, handle.len);
+        Ok(handle)
     }
 
     pub(crate) async fn resolve(
@@ -143,38 +142,38 @@ impl Sessions {
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {
         let mut pass = self.enter(session, deadline).await?;
-        let mut incarnation = self.holdings.with_copy(session, |copy| copy.handle().incarnation);
+        let mut op = SessionOp::Free(self.holdings.with_copy(session, |copy| copy.handle().incarnation));
         loop {
             let reply;
-            (reply, pass) = self.commit(pass, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
-            match reply.session.filter(|_| reply.verdict == Verdict::Superseded) {
+            (reply, pass) = self.commit(pass, op, Vec::new(), deadline).await?;
+            op = match free_again(&reply) {
                 None => return Ok(()),
                 // After a pause, this may be a successor that the caller never meant.
                 Some(_) if Instant::now() >= deadline => {
                     return Err(Error::Unavailable(format!("{session} was not freed in time")));
                 }
-                Some(current) => incarnation = Some(current.incarnation),
+                Some(again) => again,
             }
         }
     }
 
     pub(crate) async fn home(&self, session: &SessionId, deadline: Instant) -> Result<Name> {
-        let home = self.look_up(session, false, deadline).await?.home;
+        let home = self.look_up(session, deadline).await?.home;
         let name = self.directory.machine().topology().member(home.key).map(|member| member.name.clone());
         name.ok_or_else(|| Error::Miss(format!("the home of {session} has left the cluster")))
     }
 
-    /// Brings the local copy's list up to date, making a copy if there is none.
-    async fn list(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
-        self.look_up(session, true, deadline).await
+    /// The directory's record of `session`. No copy is made.
+    pub(crate) async fn look_up(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
+        self.read_record(session, false, deadline).await
     }
 
-    pub(crate) async fn look_up(
-        &self,
-        session: &SessionId,
-        hold: bool,
-        deadline: Instant,
-    ) -> Result<Arc<Session>> {
+    /// The same, and the local copy takes on its list. One is made if there is none.
+    pub(crate) async fn list(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
+        self.read_record(session, true, deadline).await
+    }
+
+    async fn read_record(&self, session: &SessionId, hold: bool, deadline: Instant) -> Result<Arc<Session>> {
         let pass = self.enter(session, deadline).await?;
         let (reply, _pass) = self.commit(pass, SessionOp::Read { hold }, Vec::new(), deadline).await?;
         reply.session.ok_or_else(|| Error::Miss(format!("there is no {session}")))
@@ -189,6 +188,10 @@ impl Sessions {
             .collect()
         });
         versions.unwrap_or_default()
+    }
+
+    fn now(&self) -> Time {
+        self.holdings.clock.now()
     }
 
     async fn enter(&self, session: &SessionId, deadline: Instant) -> Result<Pass> {

@@ -1,18 +1,14 @@
-//! Moves and prefetches, both carried out by their target.
-//!
-//! The target copies while appends go on, freezes the session for the last few blocks, and commits. The process
-//! that holds the bytes is the one that commits and acknowledges, so no acknowledgement can outlive them: a
-//! target that restarts has forgotten the move. The source keeps its copy until the new home has settled.
+//! Moves and prefetches, both carried out by their target. [`Moving`] decides the steps of a move.
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result, SessionId, Stamp};
-use tensorkeel_protocol::state::{Move, Reply, Session, SessionOp, Verdict};
+use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result, SessionId};
+use tensorkeel_protocol::sessions::{Bequest, MoveFailure, MoveStep, Moving};
+use tensorkeel_protocol::state::{Reply, Session, SessionOp};
 use tensorkeel_transport::{Channel, Links, Urgency};
 use tokio::time::Instant;
 
@@ -22,10 +18,6 @@ use crate::calls::Calls;
 use crate::history::Note;
 use crate::room::Room;
 
-/// The session is frozen once a round of copying has been this quick, since the last one will be no slower.
-const QUICK_ROUND: Duration = Duration::from_millis(10);
-/// Or after this many rounds, if appends keep outrunning the copy.
-const MAX_ROUNDS: usize = 8;
 const ABORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks for moves and prefetches, and carries out those whose target is this node.
@@ -34,15 +26,6 @@ pub(crate) struct Moves {
     room: Rc<Room>,
     calls: Rc<Calls<Errand, bool>>,
     arriving: RefCell<HashSet<SessionId>>,
-}
-
-/// The terms on which a node that is leaving hands a session over.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Bequest {
-    /// A session that has found another home meanwhile stays there, and is only copied.
-    pub(crate) from: NodeId,
-    /// So many of its blocks will do, if the rest cannot be had.
-    pub(crate) enough: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,10 +101,13 @@ impl Moves {
             Errand::IsArriving(id) => return Ok(self.arriving.borrow().contains(&id)),
             Errand::Prefetch(id) => {
                 let session = self.sessions.list(&id, deadline).await?;
-                self.copy(&id, &session, u32::MAX, Urgency::Background, deadline).await?;
+                let blocks = self.copy(&id, &session, Urgency::Background, deadline).await?.blocks;
+                if blocks < session.len {
+                    return Err(explain(MoveFailure::Lacking { blocks, of: session.len }, &id));
+                }
             }
             Errand::Move(id, _) if !self.arriving.borrow_mut().insert(id.clone()) => {
-                return Err(under_way(&id));
+                return Err(explain(MoveFailure::Rival, &id));
             }
             Errand::Move(id, bequest) => {
                 let moved = self.receive(&id, bequest, deadline).await;
@@ -133,80 +119,46 @@ impl Moves {
     }
 
     async fn receive(&self, id: &SessionId, bequest: Option<Bequest>, deadline: Instant) -> Result<()> {
-        let (session, moving) = self.begin(id, deadline).await?;
-        let (from, enough) = (session.home, bequest.map_or(u32::MAX, |bequest| bequest.enough));
-        let stays = from == self.sessions.me || bequest.is_some_and(|bequest| bequest.from != from);
-        let outcome = if stays {
-            self.copy(id, &session, enough, Urgency::Background, deadline).await.map(drop)
-        } else {
-            self.copy_and_commit(id, session, moving, enough, deadline).await
-        };
-        if stays || outcome.is_err() {
-            // If this fails too, the next append, open or move ends the move.
-            drop(self.step(id, SessionOp::AbortMove(moving), Instant::now() + ABORT_PATIENCE).await);
-        } else {
-            self.sessions.directory.history().note(Note::Received(id.clone(), from));
+        let mut moving = Moving::new(self.sessions.me, bequest, self.sessions.holdings.clock.time(deadline));
+        let outcome = self.drive(id, &mut moving, deadline).await;
+        if let Some(abort) = moving.abort() {
+            drop(self.ask(id, abort, Instant::now() + ABORT_PATIENCE).await);
         }
         outcome
     }
 
-    async fn begin(&self, id: &SessionId, deadline: Instant) -> Result<(Arc<Session>, Stamp)> {
+    async fn drive(&self, id: &SessionId, moving: &mut Moving, deadline: Instant) -> Result<()> {
+        let (mut step, mut held) = (MoveStep::Ask(SessionOp::BeginMove), None);
         loop {
-            let reply = self.step(id, SessionOp::BeginMove, deadline).await?;
-            let session = reply.session.ok_or_else(|| Error::Miss(format!("there is no {id}")))?;
-            match session.moving {
-                Some(Move { id: moving, target, .. }) if target == self.sessions.me => {
-                    if reply.verdict == Verdict::Applied {
-                        return Ok((session, moving));
-                    }
-                    self.step(id, SessionOp::AbortMove(moving), deadline).await?;
+            step = match step {
+                MoveStep::Ask(op) => {
+                    let reply = self.ask(id, op, deadline).await?;
+                    moving.replied(self.sessions.now(), &reply)
                 }
-                Some(other) if self.is_arriving(other.target, id, deadline).await == Some(true) => {
-                    return Err(under_way(id));
+                MoveStep::Probe(rival) => {
+                    moving.probed(self.is_arriving(rival, id, deadline).await == Some(true))
                 }
-                // Its target has failed. An abort is always safe: it only makes that move fail.
-                Some(other) => drop(self.step(id, SessionOp::AbortMove(other.id), deadline).await?),
-                None if Instant::now() >= deadline => return Err(under_way(id)),
-                None => {}
-            }
+                MoveStep::Copy { session, is_urgent } => {
+                    let urgency = if is_urgent { Urgency::Turn } else { Urgency::Background };
+                    let blocks = held.insert(self.copy(id, &session, urgency, deadline).await?).blocks;
+                    moving.copied(self.sessions.now(), blocks)
+                }
+                MoveStep::Moved(from) => {
+                    self.sessions.settle_if_whole(id);
+                    self.sessions.directory.history().note(Note::Received(id.clone(), from));
+                    return Ok(());
+                }
+                MoveStep::Stayed => return Ok(()),
+                MoveStep::Failed(failure) => return Err(explain(failure, id)),
+            };
         }
     }
 
-    async fn copy_and_commit(
-        &self,
-        id: &SessionId,
-        mut session: Arc<Session>,
-        moving: Stamp,
-        enough: u32,
-        deadline: Instant,
-    ) -> Result<()> {
-        let mut _held = None;
-        for _ in 0..MAX_ROUNDS {
-            let began = Instant::now();
-            match self.copy(id, &session, enough, Urgency::Background, deadline).await {
-                Ok(prefix) => _held = Some(prefix),
-                // A truncate may have taken those blocks away. Only the frozen list has to be had whole.
-                Err(Error::Miss(_)) => {}
-                Err(error) => return Err(error),
-            }
-            if began.elapsed() <= QUICK_ROUND {
-                break;
-            }
-            session = self.sessions.list(id, deadline).await?;
-        }
-        let frozen = self.advance(id, SessionOp::Freeze(moving), deadline).await?;
-        let _held = self.copy(id, &frozen, enough, Urgency::Turn, deadline).await?;
-        self.advance(id, SessionOp::CommitMove(moving), deadline).await?;
-        self.sessions.after_change(id);
-        Ok(())
-    }
-
-    /// Gets every block of `session`, or at least the first `enough`. In the background that evicts no session's only copy.
+    /// Gets the longest prefix of `session` that can be had. In the background that evicts no session's only copy.
     async fn copy(
         &self,
         id: &SessionId,
         session: &Session,
-        enough: u32,
         urgency: Urgency,
         deadline: Instant,
     ) -> Result<Prefix> {
@@ -215,36 +167,26 @@ impl Moves {
         if !self.room.could_make(lacking, urgency.into()) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
-        let prefix =
-            self.sessions.holdings.gather(id, session.len, urgency).wait(id, session.len, deadline).await?;
-        if prefix.blocks < session.len.min(enough) {
-            return Err(Error::Miss(format!(
-                "only {} of {} blocks of {id} can be had",
-                prefix.blocks, session.len
-            )));
-        }
-        Ok(prefix)
+        self.sessions.holdings.gather(id, session.len, urgency).wait(id, session.len, deadline).await
     }
 
-    /// Takes a step that fails the move unless it is applied.
-    async fn advance(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Arc<Session>> {
-        match self.step(id, op, deadline).await? {
-            Reply { verdict: Verdict::Applied, session: Some(session), .. } => Ok(session),
-            Reply { session: None, .. } => Err(Error::Miss(format!("{id} was freed during the move"))),
-            _ => Err(Error::Moved(format!(
-                "{id} was opened during the move, or the move held it up for too long"
-            ))),
-        }
-    }
-
-    async fn step(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Reply> {
+    async fn ask(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Reply> {
         let pass = self.sessions.enter(id, deadline).await?;
         Ok(self.sessions.commit(pass, op, Vec::new(), deadline).await?.0)
     }
 }
 
-fn under_way(session: &SessionId) -> Error {
-    Error::Unavailable(format!("another move of {session} is under way"))
+fn explain(failure: MoveFailure, id: &SessionId) -> Error {
+    match failure {
+        MoveFailure::Missing => Error::Miss(format!("there is no {id}")),
+        MoveFailure::Rival => Error::Unavailable(format!("another move of {id} is under way")),
+        MoveFailure::Overtaken => {
+            Error::Moved(format!("{id} was opened during the move, or the move held it up for too long"))
+        }
+        MoveFailure::Lacking { blocks, of } => {
+            Error::Miss(format!("only {blocks} of {of} blocks of {id} can be had"))
+        }
+    }
 }
 
 fn silent(target: &Name, kind: fn(String) -> Error) -> Error {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{Error, Result, SessionId, Stamp};
-use tensorkeel_protocol::copies::{Role, SessionCopy};
+use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep};
 
@@ -43,16 +43,10 @@ impl Sessions {
     pub(super) async fn end_lifetimes(self: Rc<Self>) {
         loop {
             sleep(EXPIRY_INTERVAL).await;
-            let copies = self.holdings.copies.borrow();
-            self.doubt(copies.iter().filter(|(id, copy)| self.has_outlived(id, copy)).map(|(id, _)| id));
+            let (now, copies) = (self.now(), self.holdings.copies.borrow());
+            let outlived = copies.iter().filter(|(_, copy)| copy.has_outlived(now)).map(|(id, _)| id);
+            self.doubt(outlived.filter(|id| !self.holdings.is_in_use(id)));
         }
-    }
-
-    pub(super) fn has_outlived(&self, session: &SessionId, copy: &SessionCopy<Bytes>) -> bool {
-        matches!(copy.retention(), Retention::WhileUsed(lifetime)
-            if self.holdings.clock.now().since(copy.used()) >= lifetime
-                && copy.role() == Role::Home
-                && !self.holdings.is_in_use(session))
     }
 
     /// Whether any bytes of `session` are here.

@@ -1,11 +1,7 @@
 //! What this node can tell an operator about a session. Nothing here changes one.
 
-use std::sync::Arc;
-
+use tensorkeel_core::SessionId;
 use tensorkeel_core::engine::View;
-use tensorkeel_core::{Result, SessionId};
-use tensorkeel_protocol::state::Session;
-use tokio::time::Instant;
 
 use super::Sessions;
 use crate::history::Note;
@@ -14,11 +10,6 @@ use crate::history::Note;
 const MAX_NAMED_HOLDERS: usize = 3;
 
 impl Sessions {
-    /// The directory's record of `session`. No copy is made.
-    pub(crate) async fn record(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
-        self.look_up(session, false, deadline).await
-    }
-
     /// How many of the first blocks of `session` are in memory here.
     pub(crate) fn blocks_here(&self, session: &SessionId) -> u32 {
         let blocks = self.holdings.with_copy(session, |copy| {

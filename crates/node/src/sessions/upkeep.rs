@@ -8,24 +8,21 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{Result, SessionId};
-use tensorkeel_protocol::copies::{Role, SessionCopy};
-use tensorkeel_protocol::state::{Command, Reply, SessionOp, Verdict};
+use tensorkeel_protocol::copies::SessionCopy;
+use tensorkeel_protocol::sessions::{Finding, Inquiry, SWEEP};
+use tensorkeel_protocol::state::Command;
 use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::holdings::Bytes;
 use crate::directory::News;
 
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A copy that the directory has not vouched for in this long is asked about, and an emptied home is freed.
-const SWEEP: Duration = Duration::from_secs(60);
 
 /// The copies that have to be asked about.
 #[derive(Default)]
@@ -51,7 +48,7 @@ impl Sessions {
     pub(super) async fn sweep(self: Rc<Self>) {
         loop {
             sleep(SWEEP).await;
-            let (now, copies) = (self.holdings.clock.now(), self.holdings.copies.borrow());
+            let (now, copies) = (self.now(), self.holdings.copies.borrow());
             self.doubt(
                 copies.iter().filter(|(_, copy)| now.since(copy.confirmed()) >= SWEEP).map(|(id, _)| id),
             );
@@ -65,12 +62,12 @@ impl Sessions {
         spawn_local(async move {
             gathered.finish().await;
             this.holdings.tidy(&session);
-            this.after_change(&session);
+            this.settle_if_whole(&session);
         });
     }
 
     /// The home may hold everything now: its fetch has ended, or what was missing has been cut off.
-    pub(super) fn after_change(self: &Rc<Self>, session: &SessionId) {
+    pub(super) fn settle_if_whole(self: &Rc<Self>, session: &SessionId) {
         if self.holdings.with_copy(session, SessionCopy::owes_settlement) == Some(true)
             && self.holdings.tidy(session)
         {
@@ -89,7 +86,7 @@ impl Sessions {
 
     async fn check_doubted(self: Rc<Self>) {
         while let Some(session) = { self.doubts.sessions.borrow_mut().pop_first() } {
-            if !self.check(&session).await.unwrap_or(false) {
+            if self.check(&session).await.ok() != Some(Finding::Resolved) {
                 sleep(RETRY_PAUSE).await;
                 self.doubts.sessions.borrow_mut().insert(session);
             }
@@ -97,64 +94,32 @@ impl Sessions {
         self.doubts.checkers.update(|count| count - 1);
     }
 
-    /// Returns whether the doubt is resolved.
-    async fn check(&self, session: &SessionId) -> Result<bool> {
+    async fn check(&self, session: &SessionId) -> Result<Finding> {
         let deadline = Instant::now() + PATIENCE;
-        let is_whole = self.holdings.tidy(session);
-        let verdict = match self.holdings.with_copy(session, |copy| self.errand(session, copy, is_whole)) {
-            None => return Ok(true),
-            // This one changes the session, so an engine's request must not overlap it.
-            Some(op @ SessionOp::Expire(_)) => {
-                let Some(pass) = self.holdings.turnstile.try_enter(session) else { return Ok(false) };
-                Some(self.commit(pass, op, Vec::new(), deadline).await?.0.verdict)
-            }
-            Some(op) => self.ask_aside(session, op, deadline).await?,
-        };
-        Ok(match verdict {
-            Some(Verdict::Superseded) => {
-                self.ask_aside(session, SessionOp::Read { hold: false }, deadline).await?.is_some()
-            }
-            verdict => verdict.is_some(),
-        })
+        let (is_whole, is_in_use) = (self.holdings.tidy(session), self.holdings.is_in_use(session));
+        let first =
+            self.holdings.with_copy(session, |copy| Inquiry::about(self.now(), copy, is_whole, is_in_use));
+        let mut finding = first.map_or(Finding::Resolved, Finding::FollowUp);
+        while let Finding::FollowUp(inquiry) = finding {
+            finding = self.inquire(session, inquiry, deadline).await?;
+        }
+        Ok(finding)
     }
 
-    /// Asks without a pass, so that no engine waits behind a question to a shard that is down. The reply is
-    /// ignored, and `None` returned, if a request of an engine has overlapped it and may be the newer.
-    async fn ask_aside(
-        &self,
-        session: &SessionId,
-        op: SessionOp,
-        deadline: Instant,
-    ) -> Result<Option<Verdict>> {
+    async fn inquire(&self, session: &SessionId, inquiry: Inquiry, deadline: Instant) -> Result<Finding> {
+        let pass = match inquiry.is_exclusive().then(|| self.holdings.turnstile.try_enter(session)) {
+            Some(None) => return Ok(Finding::Overlapped),
+            pass => pass,
+        };
         let (holdings, id) = (self.holdings.clone(), session.clone());
-        let before = holdings.with_copy(session, SessionCopy::confirmed);
-        let command = Command::Session(id.clone(), op.clone());
-        let apply = move |reply: Reply| {
-            let is_undisturbed =
-                !holdings.turnstile.is_busy(&id) && holdings.with_copy(&id, SessionCopy::confirmed) == before;
-            let is_settled = matches!(op, SessionOp::Settle(_)) && reply.verdict == Verdict::Applied;
-            (is_undisturbed || is_settled).then(|| {
-                holdings.copies.borrow_mut().replied(holdings.clock.now(), &id, &op, &reply, Vec::new());
-                holdings.changed(&id);
-                reply.verdict
-            })
+        let command = Command::Session(id.clone(), inquiry.op().clone());
+        let apply = move |reply| {
+            let (now, is_busy) = (holdings.clock.now(), holdings.turnstile.is_busy(&id));
+            let finding = inquiry.replied(now, &id, &reply, &mut holdings.copies.borrow_mut(), is_busy);
+            holdings.changed(&id);
+            drop(pass);
+            finding
         };
         self.directory.commit(session.slot(), command, deadline, apply).await
-    }
-
-    /// What to tell or ask the directory about `copy`. Each of these shows whether the copy is current.
-    fn errand(&self, session: &SessionId, copy: &SessionCopy<Bytes>, is_whole: bool) -> SessionOp {
-        let is_emptied = !is_whole && copy.runs().iter().all(|held| held.bytes.is_none());
-        let is_idle = self.holdings.clock.now().since(copy.used()) >= SWEEP;
-        match copy.role() {
-            Role::Home if is_whole && copy.owes_settlement() => SessionOp::Settle(copy.handle().epoch),
-            Role::Home
-                if is_emptied && is_idle && copy.retention() != Retention::Pinned
-                    || self.has_outlived(session, copy) =>
-            {
-                SessionOp::Expire(copy.handle().epoch)
-            }
-            _ => SessionOp::Read { hold: false },
-        }
     }
 }

@@ -18,7 +18,8 @@ use futures::future::join_all;
 use tensorkeel_core::{NodeId, SessionId, ShardConfig};
 use tensorkeel_protocol::state::KeyId;
 
-use super::peers::{Peers, Question};
+use super::message::Question;
+use super::peers::Peers;
 use crate::directory::Directory;
 use crate::sessions::LocalCopy;
 

@@ -13,7 +13,8 @@ use tensorkeel_protocol::state::{Command, KeyChange, KeyId, KeyOp, Reply, Standi
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use super::peers::{Peers, Question};
+use super::message::Question;
+use super::peers::Peers;
 use super::shelf::Shelf;
 use crate::directory::{Directory, News};
 

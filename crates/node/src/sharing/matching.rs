@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{Name, NodeId, SessionId};
+use tensorkeel_core::{NodeId, SessionId};
 use tensorkeel_protocol::state::KeyId;
 use tokio::time::Instant;
 
 use super::Sharing;
-use super::peers::{Answer, Question};
+use super::message::{Answer, Match, Question};
 use super::search::{MAX_LOOKUP_KEYS, Search};
 use crate::sessions::{LocalCopy, Part};
 
@@ -28,13 +27,6 @@ const MAX_CONFIRMATIONS: usize = 6;
 const NODE_PATIENCE: Duration = Duration::from_millis(500);
 /// Long enough for a shard to change hands.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
-
-/// A session that begins with the first `blocks` blocks of a query.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Match {
-    pub(super) session: Name,
-    pub(super) blocks: u32,
-}
 
 impl Sharing {
     /// The best matches among the copies here. Of equals the shortest comes first: a prompt outlives its forks.
@@ -75,7 +67,11 @@ impl Search<'_> {
         let deadline = Instant::now() + CONFIRM_PATIENCE;
         for Match { session, blocks } in matches.into_iter().take(MAX_CONFIRMATIONS) {
             let session = SessionId { name: session, namespace: self.query.namespace.clone() };
-            if let Ok(len) = self.sharing.sessions.confirm(&session, self.will_fetch, deadline).await
+            let record = match self.will_fetch {
+                true => self.sharing.sessions.list(&session, deadline).await,
+                false => self.sharing.sessions.look_up(&session, deadline).await,
+            };
+            if let Ok(len) = record.map(|record| record.len)
                 && len > from
             {
                 self.trail.push_session(session, len.min(blocks));

@@ -7,16 +7,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
-use tensorkeel_core::{Namespace, NodeId, RunRef};
+use tensorkeel_core::NodeId;
 use tensorkeel_protocol::state::KeyId;
 use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use super::Sharing;
-use super::peers::{Answer, Question};
+use super::message::{Answer, Offer, Question};
 use crate::fetch::Want;
 
 /// A node is pressed once less than this part of its memory is free or spare, and roomy with twice that free.
@@ -27,16 +26,6 @@ const IDLE_FACTOR: u32 = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-
-/// Blocks that their holder will evict next.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Offer {
-    pub(super) namespace: Namespace,
-    /// The last to go comes first, as in a chain.
-    pub(super) blocks: Vec<(KeyId, RunRef)>,
-    /// For how long the least recently used has been idle.
-    pub(super) idle: Duration,
-}
 
 impl Sharing {
     /// Goes round the ring, and stays with a peer for as long as it has memory free.

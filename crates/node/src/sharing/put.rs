@@ -15,7 +15,8 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sharing;
-use super::peers::{Question, Unanswered};
+use super::message::Question;
+use super::peers::Unanswered;
 use crate::engines::Engine;
 
 /// How long a holder may be silent before its keys go to a rival.

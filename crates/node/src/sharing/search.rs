@@ -16,7 +16,7 @@ use tensorkeel_protocol::state::{KeyId, Record};
 use tokio::time::{Instant, timeout_at};
 
 use super::Sharing;
-use super::peers::{Answer, Listing, Question};
+use super::message::{Answer, Listing, Question};
 
 /// The most keys that are looked up at once. The first goes alone, because most searches end there.
 pub(super) const MAX_LOOKUP_KEYS: usize = 1024;

@@ -14,7 +14,7 @@ use tensorkeel_protocol::state::{KeyChange, KeyClaim, KeyId, Ticket};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::overflow::Offer;
+use super::message::Offer;
 use super::ranking::{Ranking, Segment};
 use crate::room::{Claim, Evictor, Tier};
 

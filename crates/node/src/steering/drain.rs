@@ -17,6 +17,7 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Remains;
 use tensorkeel_core::{Error, Member, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
+use tensorkeel_protocol::sessions::Bequest;
 use tensorkeel_protocol::state::KeyId;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -24,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::directory::{Directory, News};
 use crate::saves::Saves;
-use crate::sessions::{Bequest, Sessions};
+use crate::sessions::Sessions;
 use crate::sharing::Sharing;
 use crate::steering::orders::{Order, Orders};
 
@@ -189,7 +190,7 @@ impl Drain {
     }
 
     async fn hand_over(&self, id: SessionId) -> Result<()> {
-        let session = match self.sessions.look_up(&id, false, Instant::now() + ORDER_PATIENCE).await {
+        let session = match self.sessions.look_up(&id, Instant::now() + ORDER_PATIENCE).await {
             Err(Error::Miss(_)) => return Ok(()),
             session => session?,
         };

@@ -18,7 +18,7 @@ use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 
 use self::drain::Drain;
-use self::gauges::Gauges;
+pub(crate) use self::gauges::Gauges;
 use self::operator::Operator;
 use self::orders::Orders;
 use self::orphans::Orphans;

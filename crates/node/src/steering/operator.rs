@@ -184,7 +184,7 @@ impl Operator {
         deadline: Instant,
     ) -> Result<OperatorResponse> {
         loop {
-            let home = self.sessions.look_up(id, false, deadline).await?.home;
+            let home = self.sessions.look_up(id, deadline).await?.home;
             if self.directory.machine().topology().is_proved_dead(home) {
                 return Err(Error::Moved(format!("the home of {id} has died: open it again")));
             }

@@ -9,12 +9,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::policy::Action;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig, ShardId};
+use tensorkeel_protocol::sessions::Bequest;
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Calls;
 use crate::clock::Clock;
 use crate::directory::Directory;
-use crate::sessions::{Bequest, Moves, Sessions};
+use crate::sessions::{Moves, Sessions};
 use crate::sharing::{Parcel, Sharing};
 use crate::steering::gauges::Gauges;
 

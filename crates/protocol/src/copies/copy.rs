@@ -25,6 +25,8 @@ pub struct SessionCopy<B> {
     pub(super) others_needed: bool,
     used: Time,
     confirmed: Time,
+    /// The last reply that listed or extended it.
+    pub(super) last_reply: Stamp,
 }
 
 /// One of a copy's runs.
@@ -64,6 +66,7 @@ impl<B> SessionCopy<B> {
             others_needed: false,
             used: Time::default(),
             confirmed: Time::default(),
+            last_reply: Stamp::default(),
         }
     }
 
@@ -110,6 +113,11 @@ impl<B> SessionCopy<B> {
         &self.runs
     }
 
+    /// The size of the blocks that it lists.
+    pub fn listed_bytes(&self) -> u64 {
+        self.runs.iter().map(|held| u64::from(held.run.bytes)).sum()
+    }
+
     /// How many of its runs have bytes.
     pub fn runs_held(&self) -> usize {
         self.holding
@@ -138,6 +146,16 @@ impl<B> SessionCopy<B> {
     /// When the directory last vouched for it.
     pub fn confirmed(&self) -> Time {
         self.confirmed
+    }
+
+    /// Whether it is at home here, and has been idle for as long as its retention allows.
+    pub fn has_outlived(&self, now: Time) -> bool {
+        self.role == Role::Home
+            && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) >= lifetime)
+    }
+
+    pub(crate) fn last_reply(&self) -> Stamp {
+        self.last_reply
     }
 
     /// An engine is using it.
@@ -233,7 +251,7 @@ impl<B> SessionCopy<B> {
         self.retention = session.retention;
         self.others_needed = session.holders.iter().any(|holder| holder.needed);
         self.as_of = as_of;
-        self.confirmed = now;
+        (self.confirmed, self.last_reply) = (now, as_of);
     }
 
     /// How many of its first runs `session` has at the same positions. The last may be of another length there.

@@ -60,7 +60,10 @@ impl<B> Copies<B> {
         let me = self.me;
         match (op, reply.verdict, &reply.session) {
             (SessionOp::Append { epoch, at, runs, .. }, Verdict::Applied, _) => {
-                self.edit(id, |copy| copy.append(now, *epoch, *at, runs, bytes));
+                self.edit(id, |copy| {
+                    copy.append(now, *epoch, *at, runs, bytes);
+                    copy.last_reply = reply.as_of;
+                });
             }
             (SessionOp::Append { runs, .. }, Verdict::AlreadyThere, _) => {
                 _ = self.edit(id, |copy| copy.attach(runs, bytes))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::Retention;
+use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{NodeId, RunRef, SessionId, Stamp};
 
 use super::{KeyOp, Session, Standing};
@@ -116,6 +116,14 @@ pub struct Reply {
     pub session: Option<Arc<Session>>,
     /// How the keys that it changes stood at that time.
     pub keys: Vec<Standing>,
+}
+
+impl Reply {
+    /// The handle that `node` has gained. The reply to a retry may show that it has lost it again.
+    pub fn handle_for(&self, node: NodeId) -> Option<Handle> {
+        let session = self.session.as_ref().filter(|session| session.home == node)?;
+        Some(Handle { incarnation: session.incarnation, epoch: session.epoch, len: session.len })
+    }
 }
 
 /// What a request did. Only [`Verdict::Applied`] changed anything.

@@ -1,0 +1,78 @@
+//! An engine's calls about sessions, and all that follows from them in the rest of the node.
+//!
+//! [`Sessions`] knows nothing of load, of planned spares or of finding blocks by key. Whatever must hear of an open
+//! or an append is told here, so this is also the list of what a turn pays for.
+
+use std::rc::Rc;
+
+use tensorkeel_core::engine::{Append, Handle, Response, SessionRequest};
+use tensorkeel_core::{Result, SessionId};
+use tensorkeel_protocol::copies::Role;
+use tokio::time::Instant;
+
+use crate::engines::Engine;
+use crate::sessions::{Moves, Sessions, Spares};
+use crate::sharing::Sharing;
+use crate::steering::Gauges;
+
+pub(crate) struct Turns {
+    pub(crate) sessions: Rc<Sessions>,
+    pub(crate) moves: Rc<Moves>,
+    pub(crate) spares: Rc<Spares>,
+    pub(crate) sharing: Rc<Sharing>,
+    pub(crate) gauges: Rc<Gauges>,
+}
+
+impl Turns {
+    pub(crate) async fn serve(
+        &self,
+        engine: &Engine,
+        request: SessionRequest,
+        deadline: Instant,
+    ) -> Result<Response> {
+        let (sessions, done) = (&self.sessions, |()| Response::Done);
+        match request {
+            SessionRequest::Open(session) => self.open(session, deadline).await.map(Response::Session),
+            SessionRequest::Append(append) => {
+                self.append(engine, append, deadline).await.map(Response::Session)
+            }
+            SessionRequest::Resolve { session, handle, limit, at_least } => sessions
+                .resolve(engine, &session, handle, limit, at_least, deadline)
+                .await
+                .map(Response::View),
+            SessionRequest::Read(session) => {
+                sessions.read(engine, &session, deadline).await.map(Response::View)
+            }
+            SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
+            SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
+            SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),
+            SessionRequest::Move { session, to } => {
+                self.moves.move_to(session, &to, deadline).await.map(done)
+            }
+            SessionRequest::Prefetch { session, to } => {
+                self.moves.prefetch(session, &to, deadline).await.map(done)
+            }
+        }
+    }
+
+    async fn open(&self, session: SessionId, deadline: Instant) -> Result<Handle> {
+        let was_here = self.sessions.role(&session) == Some(Role::Home);
+        let handle = self.sessions.open(&session, deadline).await?;
+        if !was_here && handle.epoch != handle.incarnation {
+            self.gauges.pull();
+            self.sessions.note_pull(session);
+        }
+        Ok(handle)
+    }
+
+    async fn append(&self, engine: &Engine, append: Append, deadline: Instant) -> Result<Handle> {
+        let bytes = append.new.blocks.iter().map(|block| u64::from(block.len)).sum();
+        let session = append.session.clone();
+        let handle = self.sessions.append(engine, append, deadline).await?;
+        self.gauges.turn(&session);
+        self.spares.appended(&session, bytes);
+        // The only follower that the engine waits for: its next request may go to any host, with these keys.
+        self.sharing.make_findable(&session).await;
+        Ok(handle)
+    }
+}
