@@ -41,6 +41,9 @@ use watermark::Guard;
 
 /// The prefix of a cluster's keys, unless several clusters share one etcd.
 pub const DEFAULT_PREFIX: &str = "/tensorkeel";
+/// etcd keeps every old value unless it is started with these. Nodes need none: a watch that has fallen behind
+/// reads everything afresh. They do not compact it themselves, because others may share it.
+pub const COMPACTION_FLAGS: &str = "--auto-compaction-mode=periodic --auto-compaction-retention=1m";
 
 /// A connection to the metadata store. Clones share it.
 #[derive(Clone)]

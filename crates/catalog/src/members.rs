@@ -152,12 +152,12 @@ impl Catalog {
         for _ in 0..RACES {
             let before = member_in(record.as_ref(), name)?;
             let after = change(before.as_ref());
-            let write = match &after {
-                Some(member) => Op::put(key.clone(), encode(member)),
-                None => Op::delete(key.clone()),
+            let writes = match &after {
+                Some(member) => vec![Op::put(key.clone(), encode(member))],
+                None => vec![Op::delete(key.clone()), Op::delete(self.keys.intent(NodeKey::of(name)))],
             };
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
-            let ops = vec![Txn::when([unchanged], [write], []).into(), Op::get(key.clone())];
+            let ops = vec![Txn::when([unchanged], writes, []).into(), Op::get(key.clone())];
             record = self.transact(ops).await?.records.pop();
             // The record tells, not the comparison: a repeat of this very request may have won.
             if member_in(record.as_ref(), name)? == after {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use socket2::{Domain, Socket, Type};
-use tensorkeel_catalog::Quorum;
+use tensorkeel_catalog::{COMPACTION_FLAGS, Quorum};
 use tensorkeel_trust::Credentials;
 
 use crate::certificates::Certificates;
@@ -20,8 +20,8 @@ use crate::{ClusterError, ClusterOptions, Disk, Result, locate};
 
 /// Half of etcd's default election timeout suits loopback. A pre-vote keeps a resumed member from
 /// deposing the leader.
-const TUNING: &str = "--heartbeat-interval=50 --election-timeout=500 --pre-vote --logger=zap --log-level=warn \
-                      --auto-compaction-mode=revision --auto-compaction-retention=10000";
+const TUNING: &str =
+    "--heartbeat-interval=50 --election-timeout=500 --pre-vote --logger=zap --log-level=warn";
 
 /// The members of a local etcd. Dropping it ends them, and everything else of their cluster.
 pub struct Metadata {
@@ -231,7 +231,7 @@ impl Metadata {
         command.args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]);
         command.args(["--initial-cluster", initial_cluster, "--initial-cluster-state", state]);
         self.certificates.iter().for_each(|certificates| certificates.give_to_etcd(&mut command));
-        command.args(TUNING.split_whitespace());
+        command.args(TUNING.split_whitespace().chain(COMPACTION_FLAGS.split_whitespace()));
         command
     }
 

@@ -31,6 +31,8 @@ pub struct Usage {
     pub index_bytes: u64,
     /// The blocks of all runs.
     pub blocks: u64,
+    /// Those runs, apart from any in quarantine.
+    pub runs: u64,
 }
 
 /// What a store's drafts and runs refer to.
@@ -108,6 +110,7 @@ impl Store {
             used_bytes: capacity_bytes - state.space.arena.free_bytes(),
             index_bytes: self.0.index.len() as u64 - state.space.index.free_bytes(),
             blocks: state.blocks,
+            runs: state.runs.len() as u64,
         }
     }
 

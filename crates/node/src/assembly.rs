@@ -38,6 +38,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
         report(panic);
         std::process::abort();
     }));
+    crate::heap::start_counting();
     let (among_peers, towards_etcd) = (security::among_peers(&config)?, config.etcd_credentials()?);
     let _lock = membership::lock(&config.data_dir)?;
     // Not a `LocalSet`, which would poll `serve`, and with it the watches on etcd, at every wake-up.

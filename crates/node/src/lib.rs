@@ -13,6 +13,7 @@ mod error;
 pub mod fetch;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod heap;
 mod history;
 mod http;
 mod inspect;
@@ -32,5 +33,6 @@ mod weights;
 pub use assembly::run;
 pub use config::{Config, ConfigError, Settings, Upkeep};
 pub use error::NodeError;
+pub use heap::CountedHeap;
 pub use http::HttpConfig;
 pub use sessions::SpareCopies;

@@ -8,13 +8,15 @@ mod target;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use mimalloc::MiMalloc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tensorkeel_node::CountedHeap;
 
 use output::Output;
 
 /// A node that has just been woken finds the free lists of glibc out of cache, and spends a tenth of its time there.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountedHeap<MiMalloc> = CountedHeap(MiMalloc);
 
 /// Shared memory for model serving: engines name weights and conversation caches, and get local bytes.
 #[derive(Parser)]

@@ -5,6 +5,7 @@ mod outages;
 mod records;
 mod regressions;
 
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -65,4 +66,15 @@ async fn persist<T>(call: impl AsyncFn() -> Result<T, CatalogError>) -> Result<T
 
 async fn next(watch: &mut (impl Stream<Item = Update> + Unpin)) -> Update {
     tokio::time::timeout(PATIENCE, watch.next()).await.expect("the watch stayed silent").unwrap()
+}
+
+/// Calls etcd's JSON gateway, for what the catalog never does.
+fn post(endpoint: &str, call: &str, body: &str) -> Result<String> {
+    let mut stream = std::net::TcpStream::connect(endpoint.trim_start_matches("http://"))?;
+    let request = format!("POST /v3/kv/{call} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes())?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    anyhow::ensure!(response.contains(" 200 OK"), "{response}");
+    Ok(response)
 }

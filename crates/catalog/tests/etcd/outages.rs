@@ -1,7 +1,5 @@
 //! Calls and watches while etcd's members are paused, killed or out of reach.
 
-use std::io::{Read, Write};
-
 use futures::FutureExt;
 use tensorkeel_cluster::{Disk, Members};
 
@@ -88,12 +86,5 @@ async fn a_watcher_that_was_cut_off_across_a_compaction_learns_who_was_forgotten
 
 /// Through etcd's JSON gateway, since the catalog itself never compacts.
 fn compact(endpoint: &str, revision: i64) -> Result<()> {
-    let body = format!(r#"{{"revision": {revision}, "physical": true}}"#);
-    let mut stream = std::net::TcpStream::connect(endpoint.trim_start_matches("http://"))?;
-    let request = format!("POST /v3/kv/compaction HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len());
-    stream.write_all(request.as_bytes())?;
-    let mut response = String::new();
-    stream.read_to_string(&mut response)?;
-    anyhow::ensure!(response.contains(" 200 OK"), "{response}");
-    Ok(())
+    post(endpoint, "compaction", &format!(r#"{{"revision": {revision}, "physical": true}}"#)).map(drop)
 }

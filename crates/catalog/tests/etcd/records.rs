@@ -43,6 +43,28 @@ async fn a_restarted_node_is_somebody_else_and_outlives_word_of_its_death() -> R
 }
 
 #[tokio::test]
+async fn no_key_is_left_by_a_nodes_lives_once_it_is_forgotten() -> Result<()> {
+    let etcd = start_etcd(1).await?;
+    let catalog = connect(&etcd.endpoints());
+    let has_keys = |count: u32| -> Result<bool> {
+        let all = r#"{"key": "AA==", "range_end": "AA==", "count_only": true}"#;
+        Ok(post(&etcd.endpoints()[0], "range", all)?.contains(&format!(r#""count":"{count}""#)))
+    };
+    let mut lives = Vec::new();
+    for _ in 0..3 {
+        let life = catalog.join(&applicant("a")).await?.member;
+        catalog.declare_intent(life.id, &[]).await?;
+        lives.push(life);
+    }
+    assert!(has_keys(3)?, "the cluster, the member and its intent");
+
+    catalog.forget(&lives[2]).await?;
+
+    assert!(has_keys(1)?);
+    Ok(())
+}
+
+#[tokio::test]
 async fn of_two_rival_swaps_one_is_issued_and_repeating_either_changes_nothing() -> Result<()> {
     let etcd = start_etcd(1).await?;
     let catalog = connect(&etcd.endpoints());

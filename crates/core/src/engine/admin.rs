@@ -26,6 +26,10 @@ pub struct NodeStatus {
     pub used_bytes: u64,
     /// Blocks in the arena.
     pub blocks: u64,
+    /// The runs that they make up. The heap goes by these, and not by blocks.
+    pub runs: u64,
+    /// What the process has allocated and not freed, apart from the arena and the index.
+    pub heap_bytes: u64,
     /// Sessions whose home is here.
     pub home_sessions: u64,
     /// Other sessions with a copy here.
@@ -36,6 +40,8 @@ pub struct NodeStatus {
     pub owned_shards: u64,
     /// Sessions and keys in the shards owned.
     pub directory_entries: u64,
+    /// Entries in the logs of the shards owned: those that are uncommitted, or that a backup has yet to be sent.
+    pub log_entries: u64,
     /// Keys in the shards owned that lead to a session.
     pub anchors: u64,
     /// Directory requests served as an owner.

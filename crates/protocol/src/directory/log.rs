@@ -66,8 +66,12 @@ impl Log {
         self.samples.iter().map(count).max().map_or(0.0, |most| most as f64 / self.samples.len() as f64)
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(super) fn is_full(&self) -> bool {
-        self.entries.len() >= MAX_ENTRIES
+        self.len() >= MAX_ENTRIES
     }
 
     pub(super) fn append(

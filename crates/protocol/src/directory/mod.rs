@@ -79,6 +79,8 @@ pub struct OwnedShard {
     pub hottest_share: f64,
     /// Names listed.
     pub entries: usize,
+    /// Entries that its log still keeps.
+    pub log_entries: usize,
 }
 
 /// One replica on this node, whether or not its configuration has been issued.
@@ -271,6 +273,7 @@ impl Directory {
                 last: replica.config.last,
                 hottest_share: log.hottest_share(),
                 entries: replica.state.entries(),
+                log_entries: log.len(),
             })
         })
     }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::Serialize;
+use tensorkeel_catalog::COMPACTION_FLAGS;
 use tensorkeel_trust::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, ETCD_NAME, KEY_FILE, Role};
 
 use crate::output::Output;
@@ -66,6 +67,7 @@ impl fmt::Display for Report {
                 "    --{side}cert-file={etcd}/{CERTIFICATE_FILE} --{side}key-file={etcd}/{KEY_FILE}"
             )?;
         }
-        writeln!(f, "    --peer-cert-allowed-cn={ETCD_NAME}")
+        writeln!(f, "    --peer-cert-allowed-cn={ETCD_NAME}")?;
+        writeln!(f, "    {COMPACTION_FLAGS}")
     }
 }
