@@ -14,11 +14,11 @@ use parking_lot::Mutex;
 use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::ChunkHashes;
 use tensorkeel_memory::ChunkDraft;
-use tensorkeel_protocol::fanout::{Fault, Stripe};
+use tensorkeel_protocol::fanout::{Fault, Stripe, Topic};
 use tensorkeel_transport::{Canceller, Service, Stream, Streams};
 use tokio::sync::oneshot;
 
-use super::relay::{Part, Tag, URGENCY};
+use super::relay::{Part, Tag, URGENCY, Wish};
 use super::shelf::Resident;
 use crate::saves::Disk;
 
@@ -33,6 +33,7 @@ const CONTENDED_RETRY: Duration = Duration::from_millis(1);
 
 /// What is to be fetched, and from where.
 pub(super) struct Transfer {
+    pub(super) topic: Topic,
     pub(super) source: Source,
     /// Each with the number that its first chunk has in the topic.
     pub(super) shards: Vec<(u64, Arc<Resident>)>,
@@ -151,8 +152,9 @@ impl Lane {
         self.streams.lock().as_mut().ok_or(ErrorKind::ConnectionAborted)?.push(stream.canceller());
         stream.set_timeout(patience)?;
         stream.set_express(express);
-        stream.send(&(express, &parts), URGENCY)?;
-        for (shard, part) in shards.into_iter().zip(parts) {
+        let wish = Wish { topic: self.feed.topic, express, parts };
+        stream.send(&wish, URGENCY)?;
+        for (shard, part) in shards.into_iter().zip(wish.parts) {
             for (position, index) in part.chunks.into_iter().enumerate() {
                 self.await_chunk(&mut stream)?;
                 if position == 0 {

@@ -1,15 +1,15 @@
 //! The sending end of a feed: serves chunks from memory, even of shards that are still arriving, or from disk.
 //!
-//! The receiver says whether the feed is express, and sends a list of [`Part`]s. For each chunk in turn, the sender writes any number of
-//! [`Tag::Waiting`]s, then a tag that announces the chunk, then the shard's chunk hashes if this is the
-//! part's first chunk, and then the chunk. The receiver trusts none of it.
+//! The receiver sends a [`Wish`]. For each chunk in turn, the sender writes any number of [`Tag::Waiting`]s, then a
+//! tag that announces the chunk, then the shard's chunk hashes if this is the part's first chunk, and then the chunk.
+//! The receiver trusts none of it.
 
 use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ChunkHashes};
-use tensorkeel_protocol::fanout::KEEPALIVE;
+use tensorkeel_protocol::fanout::{KEEPALIVE, Topic};
 use tensorkeel_transport::{Stream, Urgency};
 
 use super::shelf::{Resident, Shelf};
@@ -22,6 +22,14 @@ pub(super) const URGENCY: Urgency = Urgency::Background;
 pub(super) struct Relay {
     pub(super) shelf: Arc<Shelf>,
     pub(super) disk: Arc<Disk>,
+}
+
+/// All that one stream is to carry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Wish {
+    pub(super) topic: Topic,
+    pub(super) express: bool,
+    pub(super) parts: Vec<Part>,
 }
 
 /// Some chunks of one shard.
@@ -51,15 +59,15 @@ impl Tag {
 }
 
 impl Relay {
-    /// Serves one list of parts.
+    /// Serves one wish.
     pub(super) fn serve(&self, stream: &mut Stream) -> io::Result<()> {
         let mut buffer = Vec::new();
-        let (express, parts) = stream.receive::<(bool, Vec<Part>)>(URGENCY)?;
+        let Wish { topic, express, parts } = stream.receive(URGENCY)?;
         stream.set_express(express);
         for part in parts {
             let sent = match self.shelf.get(&part.blob) {
                 Some(resident) if resident.is_complete() || !self.disk.has(&part.blob) => {
-                    send_from_memory(stream, &resident, &part)?
+                    send_from_memory(stream, topic, &resident, &part)?
                 }
                 _ => self.send_from_disk(stream, &part, &mut buffer)?,
             };
@@ -84,13 +92,15 @@ impl Relay {
     }
 }
 
-fn send_from_memory(stream: &mut Stream, resident: &Resident, part: &Part) -> io::Result<bool> {
+/// Waits only for what is on its way down the line of `topic`, in which feeds form no cycle. Another version's line
+/// may have this node take the same shard from the very node that is asking.
+fn send_from_memory(stream: &mut Stream, topic: Topic, resident: &Resident, part: &Part) -> io::Result<bool> {
     for (position, &index) in part.chunks.iter().enumerate() {
         let mut tag = Tag::Ready;
         let chunk = loop {
             if let Some(chunk) = resident.extent.chunk(index) {
                 break chunk;
-            } else if index >= part.blob.chunks() || !resident.is_held() {
+            } else if index >= part.blob.chunks() || !resident.is_held_for(topic) {
                 return Ok(false);
             } else if tag == Tag::Awaited {
                 stream.write_all(&[Tag::Waiting as u8], URGENCY)?;

@@ -4,15 +4,17 @@
 //! a [`Hold`] on it. After that it stays, and serves peers, until its memory is needed.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Condvar, Mutex};
+use smallvec::SmallVec;
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ChunkHashes};
 use tensorkeel_core::{Error, Result};
 use tensorkeel_memory::{ChunkDraft, Extent};
+use tensorkeel_protocol::fanout::Topic;
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 
@@ -39,7 +41,8 @@ pub(super) struct Resident {
     /// Set before the first chunk is sealed.
     pub(super) hashes: OnceLock<ChunkHashes>,
     loaded_bytes: AtomicU64,
-    holds: AtomicUsize,
+    /// The topic of each hold.
+    holds: Mutex<SmallVec<[Topic; 1]>>,
     /// Its key in [`State::idle`], while it is there.
     released: AtomicU64,
     chunk_sealed: (Mutex<()>, Condvar),
@@ -50,6 +53,7 @@ pub(super) struct Resident {
 #[derive(Debug)]
 pub(super) struct Hold {
     shelf: Arc<Shelf>,
+    topic: Topic,
     pub(super) residents: Vec<Arc<Resident>>,
 }
 
@@ -59,9 +63,9 @@ impl Shelf {
     }
 
     /// Holds all of `blobs` or none, and finds room for those that are new. The hold keeps their order.
-    pub(super) fn hold(self: &Arc<Self>, room: &Room, blobs: &[Blob]) -> Result<Hold> {
+    pub(super) fn hold(self: &Arc<Self>, room: &Room, topic: Topic, blobs: &[Blob]) -> Result<Hold> {
         // Those that are here are held first, so that they are not evicted to make room for the others.
-        let _here = self.hold_residents(blobs.iter().filter_map(|blob| self.get(blob)).collect());
+        let _here = self.hold_residents(topic, blobs.iter().filter_map(|blob| self.get(blob)).collect());
         let new: HashSet<&Blob> = blobs.iter().filter(|blob| self.get(blob).is_none()).collect();
         let wanted_bytes: u64 = new.iter().map(|blob| blob.len).sum();
         let (capacity_bytes, held_bytes) = (room.store().usage().capacity_bytes, self.0.lock().held_bytes);
@@ -82,8 +86,8 @@ impl Shelf {
             }
         }
         self.0.lock().residents.extend(placed);
-        Ok(self
-            .hold_residents(blobs.iter().map(|blob| self.get(blob).expect("held or just placed")).collect()))
+        let residents = blobs.iter().map(|blob| self.get(blob).expect("held or just placed"));
+        Ok(self.hold_residents(topic, residents.collect()))
     }
 
     /// How much the idle shards take. It stops counting at `enough`.
@@ -104,15 +108,17 @@ impl Shelf {
         state.idle.pop_first().and_then(|(_, blob)| state.residents.remove(&blob)).is_some()
     }
 
-    fn hold_residents(self: &Arc<Self>, residents: Vec<Arc<Resident>>) -> Hold {
+    fn hold_residents(self: &Arc<Self>, topic: Topic, residents: Vec<Arc<Resident>>) -> Hold {
         let mut state = self.0.lock();
         for resident in &residents {
-            if resident.holds.fetch_add(1, Relaxed) == 0 {
+            let mut holds = resident.holds.lock();
+            holds.push(topic);
+            if holds.len() == 1 {
                 state.idle.remove(&resident.released.load(Relaxed));
                 state.held_bytes += resident.blob.len;
             }
         }
-        Hold { shelf: self.clone(), residents }
+        Hold { shelf: self.clone(), topic, residents }
     }
 }
 
@@ -121,7 +127,10 @@ impl Drop for Hold {
         let mut state = self.shelf.0.lock();
         // The last shards go first, since a reload can use the first ones while it waits for the rest.
         for resident in self.residents.iter().rev() {
-            if resident.holds.fetch_sub(1, Relaxed) == 1 {
+            let mut holds = resident.holds.lock();
+            let own = holds.iter().position(|topic| *topic == self.topic).expect("this hold added it");
+            holds.swap_remove(own);
+            if holds.is_empty() {
                 state.last_release += 1;
                 state.held_bytes -= resident.blob.len;
                 let released = state.last_release;
@@ -139,7 +148,7 @@ impl Resident {
             extent,
             hashes: OnceLock::new(),
             loaded_bytes: AtomicU64::new(0),
-            holds: AtomicUsize::new(0),
+            holds: Mutex::default(),
             released: AtomicU64::new(0),
             chunk_sealed: Default::default(),
             completed: Notify::new(),
@@ -152,7 +161,12 @@ impl Resident {
 
     /// Whether somebody wants it, and so is loading what it lacks.
     pub(super) fn is_held(&self) -> bool {
-        self.holds.load(Relaxed) > 0
+        !self.holds.lock().is_empty()
+    }
+
+    /// Whether this node is loading what it lacks as a replica of `topic`.
+    pub(super) fn is_held_for(&self, topic: Topic) -> bool {
+        self.holds.lock().contains(&topic)
     }
 
     pub(super) fn loaded_bytes(&self) -> u64 {

@@ -91,7 +91,7 @@ impl Spread {
     /// Finds room for `shards`, and starts to load those that are lacking.
     pub(super) fn load(self: Rc<Self>, shards: ShardSet) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
-        let hold = self.weights.shelf.hold(&self.weights.room, &blobs)?;
+        let hold = self.weights.shelf.hold(&self.weights.room, self.topic, &blobs)?;
         let shards = Rc::new(shards);
         self.wants.borrow_mut().push(shards.clone());
         self.follow_wants();
@@ -208,7 +208,8 @@ impl Spread {
         let shards =
             shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))).collect();
         let intake = Arc::<Intake>::default();
-        let transfer = Transfer { source, shards, stripe, intake: intake.clone() }.run(links.bytes_per_s());
+        let transfer = Transfer { topic: self.topic, source, shards, stripe, intake: intake.clone() };
+        let transfer = transfer.run(links.bytes_per_s());
         let this = Rc::downgrade(self);
         let task = spawn_local(async move {
             let outcome = transfer.await;
