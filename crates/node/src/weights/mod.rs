@@ -127,7 +127,7 @@ impl Weights {
 
     /// The versions that are in use or declared here.
     pub(crate) fn replicas(&self) -> Vec<ReplicaView> {
-        self.spreads().iter().filter_map(|spread| spread.view()).collect()
+        self.spreads().iter().flat_map(|spread| spread.views()).collect()
     }
 
     /// Answers an engine.
@@ -158,7 +158,8 @@ impl Weights {
     async fn open(self: &Rc<Self>, selection: &Selection, deadline: Instant) -> Result<Opening> {
         let located = self.saves.locate(&selection.model, &selection.version, deadline).await?;
         let blob = located.upload.manifest;
-        let manifest_load = self.spread(b"manifest", &located, || vec![blob]).load((0..1).into())?;
+        let manifest_load =
+            self.spread(b"manifest", &located, || vec![blob]).load(&located, (0..1).into())?;
         self.arrival(&[blob], deadline).await?;
         let manifest =
             Manifest::decode(manifest_load.residents()[0].extent.bytes().expect("it has arrived"))?;
@@ -166,7 +167,7 @@ impl Weights {
         let wanted = select(&manifest, selection.shards.as_deref())?;
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();
         let blobs = || manifest.shards().iter().map(|shard| shard.blob).collect();
-        let load = self.spread(b"shards", &located, blobs).load(wanted)?;
+        let load = self.spread(b"shards", &located, blobs).load(&located, wanted)?;
         let Located { upload, stale, .. } = located;
         Ok(Opening { version: upload.version, stale, shards, load, _manifest: manifest_load })
     }

@@ -1,4 +1,6 @@
 //! Drives one [`Replica`]: loads the shards of one topic for as long as somebody wants them.
+//!
+//! A topic is named by contents, so versions with the same files are one topic, each with holders of its own.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tensorkeel_core::engine::LoadProgress;
 use tensorkeel_core::inspect::ReplicaView;
-use tensorkeel_core::weights::{Blob, Located};
+use tensorkeel_core::weights::{Blob, Located, ModelName, VersionName};
 use tensorkeel_core::{NodeId, Result};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
@@ -30,8 +32,14 @@ const STALL: Duration = Duration::from_secs(2);
 /// Keeps some shards in memory, and has those that are lacking loaded.
 pub(super) struct Load {
     spread: Rc<Spread>,
-    shards: Rc<ShardSet>,
+    want: Rc<Want>,
     hold: Hold,
+}
+
+/// What one load asked for.
+struct Want {
+    name: (ModelName, VersionName),
+    shards: ShardSet,
 }
 
 /// One topic on this node. It lives as long as its loads.
@@ -41,9 +49,9 @@ pub(super) struct Spread {
     blobs: Vec<Blob>,
     /// For each shard, how many chunks come before it.
     first_chunks: Vec<u64>,
+    /// The version whose holders are used: the one that was looked up last.
     located: RefCell<Located>,
-    /// The shards of each load.
-    wants: RefCell<Vec<Rc<ShardSet>>>,
+    wants: RefCell<Vec<Rc<Want>>>,
     /// `None` while nothing is lacking.
     running: RefCell<Option<Running>>,
 }
@@ -74,7 +82,7 @@ impl Load {
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.spread.wants.borrow_mut().retain(|shards| !Rc::ptr_eq(shards, &self.shards));
+        self.spread.wants.borrow_mut().retain(|want| !Rc::ptr_eq(want, &self.want));
         self.spread.follow_wants();
     }
 }
@@ -88,24 +96,27 @@ impl Spread {
         Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, running })
     }
 
-    /// Finds room for `shards`, and starts to load those that are lacking.
-    pub(super) fn load(self: Rc<Self>, shards: ShardSet) -> Result<Load> {
+    /// Finds room for `shards` of the version `located`, and starts to load those that are lacking.
+    pub(super) fn load(self: Rc<Self>, located: &Located, shards: ShardSet) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
         let hold = self.weights.shelf.hold(&self.weights.room, self.topic, &blobs)?;
-        let shards = Rc::new(shards);
-        self.wants.borrow_mut().push(shards.clone());
+        let want =
+            Rc::new(Want { name: (located.upload.model.clone(), located.upload.version.clone()), shards });
+        self.wants.borrow_mut().push(want.clone());
+        self.relocate(located.clone());
         self.follow_wants();
-        Ok(Load { spread: self, shards, hold })
+        Ok(Load { spread: self, want, hold })
     }
 
-    /// How far the wanted shards have loaded; `None` if this is only a manifest.
-    pub(super) fn view(&self) -> Option<ReplicaView> {
-        let upload = &self.located.borrow().upload;
-        if self.blobs == [upload.manifest] {
-            return None;
-        }
+    /// How far the wanted shards of each version have loaded; nothing if this is only a manifest.
+    pub(super) fn views(&self) -> Vec<ReplicaView> {
+        let versions = self.wanted_by_version().into_iter().filter(|_| !self.is_manifest());
+        versions.map(|(name, shards)| self.view(name, &shards)).collect()
+    }
+
+    fn view(&self, (model, version): (ModelName, VersionName), shards: &ShardSet) -> ReplicaView {
         let mut cells = vec![None::<(u64, u64)>; self.blobs.len().min(ReplicaView::MAX_CELLS)];
-        for shard in self.wanted().iter() {
+        for shard in shards.iter() {
             let (resident, cell) = (self.resident(shard), shard as usize * cells.len() / self.blobs.len());
             let (loaded, total) = cells[cell].unwrap_or_default();
             cells[cell] = Some((loaded + resident.loaded_bytes(), total + resident.blob.len));
@@ -115,13 +126,13 @@ impl Spread {
             Some((loaded, total)) if loaded >= total => '#',
             Some((loaded, total)) => char::from(b'0' + (loaded * 10 / total) as u8),
         };
-        Some(ReplicaView {
-            model: upload.model.clone(),
-            version: upload.version.clone(),
+        ReplicaView {
+            model,
+            version,
             loaded_bytes: cells.iter().flatten().map(|cell| cell.0).sum(),
             total_bytes: cells.iter().flatten().map(|cell| cell.1).sum(),
             cells: cells.iter().map(sign).collect(),
-        })
+        }
     }
 
     pub(super) fn handle_place(self: &Rc<Self>, from: NodeId, place: Place) {
@@ -137,8 +148,26 @@ impl Spread {
         self.drive(|replica, now| replica.set_peers(now, self.trackers(), self.holders()));
     }
 
+    fn relocate(self: &Rc<Self>, located: Located) {
+        self.located.replace(located);
+        self.refresh_peers();
+    }
+
+    fn is_manifest(&self) -> bool {
+        self.blobs == [self.located.borrow().upload.manifest]
+    }
+
     fn wanted(&self) -> ShardSet {
-        self.wants.borrow().iter().fold(ShardSet::default(), |all, shards| all.union(shards))
+        self.wants.borrow().iter().fold(ShardSet::default(), |all, want| all.union(&want.shards))
+    }
+
+    fn wanted_by_version(&self) -> BTreeMap<(ModelName, VersionName), ShardSet> {
+        let mut versions = BTreeMap::<_, ShardSet>::new();
+        for want in self.wants.borrow().iter() {
+            let shards = versions.entry(want.name.clone()).or_default();
+            *shards = shards.union(&want.shards);
+        }
+        versions
     }
 
     fn follow_wants(self: &Rc<Self>) {
@@ -232,18 +261,17 @@ impl Spread {
 
     async fn watch_for_stalls(this: Weak<Self>) {
         let mut before = 0;
-        loop {
+        for turn in 0.. {
             sleep(STALL).await;
             let Some(this) = this.upgrade() else { return };
             let residents = this.blobs.iter().filter_map(|blob| this.weights.shelf.get(blob));
             let loaded_bytes = residents.map(|resident| resident.loaded_bytes()).sum();
             if std::mem::replace(&mut before, loaded_bytes) == loaded_bytes {
-                let upload = this.located.borrow().upload.clone();
-                let lookup =
-                    this.weights.saves.locate(&upload.model, &upload.version, Instant::now() + STALL);
-                if let Ok(located) = lookup.await {
-                    this.located.replace(located);
-                    this.refresh_peers();
+                // The versions take turns, since any of them may have been deleted or have lost its holders.
+                let versions = Vec::from_iter(this.wanted_by_version().into_keys());
+                let (model, version) = &versions[turn % versions.len()];
+                if let Ok(located) = this.weights.saves.locate(model, version, Instant::now() + STALL).await {
+                    this.relocate(located);
                 }
             }
         }
@@ -262,7 +290,7 @@ impl Spread {
     /// A holder that has restarted is tried too: what it sends is verified, and it says what it lacks.
     fn holders(&self) -> Holders {
         let (located, members) = (self.located.borrow(), self.weights.members.borrow());
-        if self.blobs == [located.upload.manifest] {
+        if self.is_manifest() {
             let nodes = located.holders().into_iter().filter_map(|key| members.get(&key).copied());
             return vec![((0..1).into(), nodes.collect())];
         }

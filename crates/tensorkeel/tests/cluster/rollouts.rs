@@ -210,6 +210,47 @@ async fn a_rollout_outlives_a_holder_and_replicas_that_die_pause_or_are_cut_off(
 }
 
 #[tokio::test]
+async fn a_version_loads_while_its_deleted_twin_is_still_open() -> Result<()> {
+    let fleet = Fleet::start(5, None).await?;
+    let model = files(&[1000, MIB]);
+    let (holders, others) = fleet.publish("1", &model).await?;
+    let engine = &fleet.clients[others[0]];
+    let twin = engine.open_weights("model", "1", Some(&["part-000"])).await?;
+    assert_holds(&twin, &model[..1]).await?;
+    engine.delete_version("model", "1").await?;
+    try_join_all(holders.iter().map(|&holder| fleet.kill(holder))).await?;
+
+    fleet.clients[others[1]].publish("model", "2", Source::Buffers(model.clone())).await?;
+    let _loaded = fleet.load(others[0], "2", &model).await?;
+
+    let explained = fleet.command(others[0], &["explain", "model", "model", "2"]).await?;
+    assert_eq!(explained["versions"][0]["replicas"][0]["node"], fleet.name(others[0]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn two_nodes_that_swap_versions_do_not_wait_for_each_other() -> Result<()> {
+    let fleet = Fleet::start(4, Some(16 * MIB as u64)).await?;
+    let (old, filler) = (files(&[4 * MIB, 5 * MIB]), files(&[8 * MIB]));
+    let new = vec![files(&[4 * MIB]).remove(0), old[1].clone()];
+    for host in [2, 3] {
+        fleet.clients[0].set_draining(&fleet.name(host), true).await?;
+    }
+    for (version, files) in [("1", &old), ("2", &new), ("filler", &filler)] {
+        fleet.publish(version, files).await?;
+    }
+    // Each keeps only the first shard, and is still taken for a complete replica.
+    let mut kept = Vec::new();
+    for (host, version, files) in [(2, "1", &old), (3, "2", &new)] {
+        fleet.load(host, version, files).await?;
+        kept.push(fleet.clients[host].open_weights("model", version, Some(&["part-000"])).await?);
+        fleet.load(host, "filler", &filler).await?;
+    }
+
+    tokio::try_join!(fleet.load(2, "2", &new), fleet.load(3, "1", &old)).map(drop)
+}
+
+#[tokio::test]
 async fn a_replica_whose_memory_is_damaged_passes_on_no_wrong_byte() -> Result<()> {
     let fleet = Fleet::start(4, None).await?;
     let model = files(&[100, MIB]);
