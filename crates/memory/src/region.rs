@@ -68,6 +68,8 @@ impl Region {
             let start = reserved.add(reserved.align_offset(HUGE_PAGE_BYTES));
             let region = Self { start, len, reserved };
             mm::mmap(start.as_ptr().cast(), len, protection, MapFlags::SHARED | MapFlags::FIXED, file, 0)?;
+            // A core dump would hold every conversation, and take minutes in which the process seems paused.
+            region.advise(0, len, Advice::LeaveOutOfDumps)?;
             Ok(region)
         }
     }
@@ -132,4 +134,6 @@ pub(crate) enum Advice {
     Populate = libc::MADV_POPULATE_READ,
     /// Replaces small pages by huge ones, whatever the system's policy. Not every C library names it.
     Collapse = 25,
+    /// Keeps the range out of core dumps.
+    LeaveOutOfDumps = libc::MADV_DONTDUMP,
 }

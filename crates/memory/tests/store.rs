@@ -168,3 +168,16 @@ fn threads_that_seal_and_drop_the_same_runs_see_right_bytes_and_leak_nothing() {
     });
     assert_empty(&store);
 }
+
+#[test]
+fn the_arena_stays_out_of_an_engines_core_dump() {
+    let store = Store::new(1 << 20).unwrap();
+    let mapping = map(&store);
+
+    let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+
+    let start = format!("{:x}-", mapping.addresses().start);
+    let flags =
+        maps.lines().skip_while(|line| !line.starts_with(&start)).find(|line| line.starts_with("VmFlags"));
+    assert!(flags.unwrap().split(' ').any(|flag| flag == "dd"), "{flags:?}");
+}
