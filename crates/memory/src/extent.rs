@@ -1,7 +1,7 @@
 //! One range of any size that can be read in parts while other parts are still being written.
 //!
-//! Each chunk is empty, drafted by one writer, or sealed for good. So many threads can fill an extent
-//! while others relay its sealed chunks, and nobody sees a byte that has not been vouched for.
+//! Each chunk is empty, drafted by one writer, or sealed. So many threads can fill an extent while others
+//! relay its sealed chunks, and nobody sees a byte that has not been vouched for. Only rot undoes a seal.
 
 use std::fmt;
 use std::sync::Arc;
@@ -51,7 +51,7 @@ impl Extent {
 
     /// All its bytes, once every chunk is sealed.
     pub fn bytes(&self) -> Option<&[u8]> {
-        // SAFETY: sealed chunks are never written again.
+        // SAFETY: sealed chunks are not written, unless they have changed already.
         unsafe { self.shared.arena.bytes(self.offset()?, self.len as usize) }
     }
 
@@ -59,7 +59,7 @@ impl Extent {
     pub fn chunk(&self, index: usize) -> Option<&[u8]> {
         (self.states.get(index)?.load(Ordering::Acquire) == SEALED).then_some(())?;
         let (offset, len) = self.range(index);
-        // SAFETY: a sealed chunk is never written again.
+        // SAFETY: as in `bytes`.
         unsafe { self.shared.arena.bytes(offset, len) }
     }
 
@@ -70,6 +70,15 @@ impl Extent {
             .compare_exchange(EMPTY, DRAFTED, Ordering::Acquire, Ordering::Relaxed)
             .ok()?;
         Some(ChunkDraft { extent: self, index })
+    }
+
+    /// Makes the sealed chunk `index` empty again, so that it can be mended in place. Panics unless it is sealed.
+    ///
+    /// # Safety
+    /// Its bytes must have changed since it was sealed. Whoever is still reading them may see them change back.
+    pub unsafe fn unseal(&self, index: usize) {
+        self.unsealed.fetch_add(1, Ordering::AcqRel);
+        assert_eq!(self.states[index].swap(EMPTY, Ordering::AcqRel), SEALED, "only a sealed chunk can rot");
     }
 
     fn range(&self, index: usize) -> (u64, usize) {

@@ -115,8 +115,11 @@ async fn serve(
     };
     let steering = Steering::start(steered, clock, config.forget_lost_after);
     let damaged_runs = Rc::new(Cell::new(0));
-    let counter = damaged_runs.clone();
-    spawn_local(scrubber::scrub(store, move |_| counter.update(|runs| runs + 1)));
+    let [of_cache, of_weights] = [damaged_runs.clone(), damaged_runs.clone()];
+    spawn_local(scrubber::scrub(store, move |_| of_cache.update(|runs| runs + 1)));
+    spawn_local(
+        weights.clone().scrub(config.upkeep.scrub_interval, move || of_weights.update(|runs| runs + 1)),
+    );
 
     let admin = Rc::new(Admin {
         url: http.as_ref().map(|http| format!("http://{}", http.address)),

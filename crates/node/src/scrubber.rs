@@ -15,7 +15,7 @@ const PASS: Duration = Duration::from_secs(3600);
 /// Large arenas take longer instead of exceeding this: five hours for 300 GB.
 const MAX_BYTES_PER_S: f64 = 16e6;
 /// A slice ends with the run that takes it past this.
-const SLICE_BYTES: u64 = 4 << 20;
+pub(crate) const SLICE_BYTES: u64 = 4 << 20;
 /// What a block costs beyond its bytes, so that many small ones are paced like a few large ones.
 const BLOCK_OVERHEAD_BYTES: u64 = 1024;
 /// A store that was nearly empty is looked at again after this long.
@@ -35,7 +35,7 @@ pub(crate) async fn scrub(store: Store, on_damage: impl Fn(RunId)) {
         }
         cursor = slice.cursor;
         let usage = store.usage();
-        sleep(pause(slice.cost, cost(usage.used_bytes, usage.blocks))).await;
+        sleep(pause(PASS, slice.cost, cost(usage.used_bytes, usage.blocks))).await;
     }
 }
 
@@ -68,10 +68,10 @@ fn cost(bytes: u64, blocks: u64) -> u64 {
     bytes + blocks * BLOCK_OVERHEAD_BYTES
 }
 
-/// How long to rest after a slice, given the cost of the whole store.
-fn pause(slice_cost: u64, total_cost: u64) -> Duration {
+/// How long to rest after a slice, for a `pass` over everything at `total_cost`.
+pub(crate) fn pause(pass: Duration, slice_cost: u64, total_cost: u64) -> Duration {
     let share = (slice_cost.max(SLICE_BYTES) as f64 / total_cost.max(SLICE_BYTES) as f64).min(1.0);
-    PASS.mul_f64(share).min(MAX_PAUSE).max(Duration::from_secs_f64(slice_cost as f64 / MAX_BYTES_PER_S))
+    pass.mul_f64(share).min(MAX_PAUSE).max(Duration::from_secs_f64(slice_cost as f64 / MAX_BYTES_PER_S))
 }
 
 #[cfg(test)]
@@ -112,8 +112,8 @@ mod tests {
 
     #[test]
     fn the_rate_is_bounded_and_an_empty_store_is_left_alone() {
-        assert_eq!(pause(0, 0), MAX_PAUSE);
-        assert_eq!(pause(4 << 20, 4 << 30), PASS / 1024);
-        assert_eq!(pause(64_000_000, 300_000_000_000), Duration::from_secs(4));
+        assert_eq!(pause(PASS, 0, 0), MAX_PAUSE);
+        assert_eq!(pause(PASS, 4 << 20, 4 << 30), PASS / 1024);
+        assert_eq!(pause(PASS, 64_000_000, 300_000_000_000), Duration::from_secs(4));
     }
 }

@@ -41,7 +41,7 @@ pub(super) fn render(figures: &Figures) -> String {
         ("sent_bytes_total", status.sent_bytes, "Bytes sent to peers."),
         ("fetched_bytes_total", status.fetched_bytes, "Cache payload received from peers."),
         ("evicted_bytes_total", status.evicted_bytes, "Payload dropped to make room."),
-        ("damaged_runs_total", status.damaged_runs, "Runs that were found rotten in memory."),
+        ("damaged_runs_total", status.damaged_runs, "Runs, and stretches of weights, that were found rotten in memory."),
     ] {
         out.family(name, help, [(String::new(), value)]);
     }

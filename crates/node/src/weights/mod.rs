@@ -10,6 +10,7 @@ mod declared;
 mod feed;
 mod relay;
 mod rollout;
+mod scrub;
 mod shelf;
 mod spread;
 

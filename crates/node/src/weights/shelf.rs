@@ -62,6 +62,11 @@ impl Shelf {
         self.0.lock().residents.get(blob).cloned()
     }
 
+    /// The shards that are here, whole or in part.
+    pub(super) fn blobs(&self) -> Vec<Blob> {
+        self.0.lock().residents.keys().copied().collect()
+    }
+
     /// Holds all of `blobs` or none, and finds room for those that are new. The hold keeps their order.
     pub(super) fn hold(self: &Arc<Self>, room: &Room, topic: Topic, blobs: &[Blob]) -> Result<Hold> {
         // Those that are here are held first, so that they are not evicted to make room for the others.
@@ -183,6 +188,21 @@ impl Resident {
         self.chunk_sealed.1.notify_all();
         if last {
             self.completed.notify_waiters();
+        }
+    }
+
+    /// Whether the chunk `index` is here, and no longer matches its hash.
+    pub(super) fn is_rotten(&self, index: usize) -> bool {
+        let sealed = self.extent.chunk(index).zip(self.hashes.get());
+        sealed.is_some_and(|(chunk, hashes)| !hashes.verify(index, chunk))
+    }
+
+    /// Takes the chunk `index` for missing if it is rotten. Those who have pinned the shard see it mended in place.
+    pub(super) fn give_up(&self, index: usize) {
+        if self.is_rotten(index) {
+            self.loaded_bytes.fetch_sub(self.blob.chunk_len(index) as u64, Relaxed);
+            // SAFETY: it matched its hash when it was sealed, and no longer does.
+            unsafe { self.extent.unseal(index) };
         }
     }
 

@@ -148,6 +148,15 @@ impl Spread {
         self.drive(|replica, now| replica.set_peers(now, self.trackers(), self.holders()));
     }
 
+    /// Loads again what `blob` has lost, if it is wanted.
+    pub(super) fn reload(self: &Rc<Self>, blob: &Blob) {
+        if self.blobs.contains(blob) {
+            // A replica takes a feed that has ended for done.
+            self.running.take();
+            self.follow_wants();
+        }
+    }
+
     fn relocate(self: &Rc<Self>, located: Located) {
         self.located.replace(located);
         self.refresh_peers();

@@ -266,6 +266,26 @@ async fn a_replica_whose_memory_is_damaged_passes_on_no_wrong_byte() -> Result<(
 }
 
 #[tokio::test]
+async fn weights_that_rot_in_memory_are_mended_under_their_reader() -> Result<()> {
+    let node_args = vec!["--scrub-interval=100ms".into()];
+    let fleet = Fleet(
+        Fixture::with(ClusterOptions { node_args, memory_bytes: 16 * MIB as u64, ..options(3) }).await?,
+    );
+    let model = files(&[100, MIB]);
+    let (holders, others) = fleet.publish("1", &model).await?;
+    for host in [others[0], holders[0]] {
+        let shard = fleet.load(host, "1", &model).await?.shard("part-001").await?;
+
+        fleet.damage_memory(host, &model[1].1[700_000..])?;
+
+        eventually("it is mended", async || Ok(shard.verify().is_ok())).await?;
+        assert_eq!(fleet.status(host).await?.damaged_runs, 1);
+        fleet.load(host, "1", &model).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_declared_replica_is_kept_across_a_restart_until_it_is_withdrawn() -> Result<()> {
     let fleet = Fleet::start(3, None).await?;
     let (model, other) = (files(&[5 * MIB; 2]), files(&[5 * MIB; 2]));

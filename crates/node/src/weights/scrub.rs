@@ -1,0 +1,54 @@
+//! Finds rot in the weights that are in memory, which may lie there for months, and has it mended.
+//!
+//! A rotten chunk becomes a missing one. So an engine that opens its version waits for it like for any other, and
+//! one that has it pinned sees the right bytes come back.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_core::weights::{Blob, CHUNK_BYTES};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::Weights;
+use crate::scrubber::{SLICE_BYTES, pause};
+
+/// Memory rots less than disks do, and every node has weights in it.
+const SCRUB_INTERVALS_PER_PASS: u32 = 10;
+const SLICE_CHUNKS: usize = SLICE_BYTES as usize / CHUNK_BYTES;
+
+impl Weights {
+    /// Reads all shards again and again, and tells `on_damage` of each slice that had rotted.
+    pub(crate) async fn scrub(self: Rc<Self>, scrub_interval: Duration, on_damage: impl Fn()) {
+        let pass = scrub_interval * SCRUB_INTERVALS_PER_PASS;
+        loop {
+            sleep(pause(pass, 0, 0)).await;
+            let blobs = self.shelf.blobs();
+            let chunks: usize = blobs.iter().map(Blob::chunks).sum();
+            let all = blobs.iter().flat_map(|blob| (0..blob.chunks()).map(|index| (*blob, index)));
+            let mut all = all.peekable();
+            while all.peek().is_some() {
+                if !self.scrub_slice(all.by_ref().take(SLICE_CHUNKS).collect()).await {
+                    on_damage();
+                }
+                sleep(pause(pass, SLICE_BYTES, (chunks * CHUNK_BYTES) as u64)).await;
+            }
+        }
+    }
+
+    /// Returns whether these chunks were sound.
+    async fn scrub_slice(&self, mut chunks: Vec<(Blob, usize)>) -> bool {
+        let shelf = self.shelf.clone();
+        let rotten = spawn_blocking(move || {
+            chunks.retain(|(blob, index)| shelf.get(blob).is_some_and(|shard| shard.is_rotten(*index)));
+            chunks
+        });
+        let rotten = rotten.await.unwrap_or_default();
+        for (blob, index) in &rotten {
+            tracing::error!(?blob, chunk = index, "weights have rotted in memory, and are loaded again");
+            self.shelf.get(blob).inspect(|shard| shard.give_up(*index));
+            self.spreads().iter().for_each(|spread| spread.reload(blob));
+        }
+        rotten.is_empty()
+    }
+}
