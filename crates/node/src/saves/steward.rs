@@ -33,7 +33,7 @@ const SCRUB_BYTES_PER_S: f64 = 16e6;
 pub(crate) struct Tally {
     /// Shards of which this node is a listed holder.
     pub(crate) saved_shards: u64,
-    /// Those of them that have too few copies that count.
+    /// Those of them that have too few copies that count, or damage here that could not be mended.
     pub(crate) unsettled_shards: u64,
 }
 
@@ -48,6 +48,8 @@ pub(super) struct Steward {
     shunned_until: BTreeMap<NodeId, Instant>,
     /// Parcels whose files here must be verified and mended.
     suspect: BTreeSet<ParcelId>,
+    /// Those of them for which that has failed.
+    unmended: BTreeSet<ParcelId>,
     /// Parcels that are left alone until the next tick, because work on them has failed.
     resting: BTreeSet<ParcelId>,
     /// The parcel that was scrubbed last, and when the next is due.
@@ -71,7 +73,7 @@ enum Setback {
 
 impl Steward {
     pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep) -> Self {
-        let (uploads, silent_since, shunned_until, suspect, resting) = Default::default();
+        let (uploads, silent_since, shunned_until, suspect, unmended, resting) = Default::default();
         Self {
             saves,
             upkeep,
@@ -79,6 +81,7 @@ impl Steward {
             silent_since,
             shunned_until,
             suspect,
+            unmended,
             resting,
             scrub: (None, Instant::now()),
         }
@@ -150,6 +153,7 @@ impl Steward {
         let ids: BTreeSet<_> = held.iter().map(|parcel| parcel.upload).collect();
         self.uploads.retain(|id, _| ids.contains(id));
         self.suspect.retain(|parcel| held.contains(parcel));
+        self.unmended.retain(|parcel| self.suspect.contains(parcel));
         for &id in &ids {
             self.uploads.entry(id).or_insert(Followed {
                 shipment: None,
@@ -244,7 +248,8 @@ impl Steward {
             let (unsettled, suspect) = (hosts.is_unsettled(parcel, me), self.suspect.contains(&parcel.id));
             if listed {
                 tally.saved_shards += parcel.blobs.len() as u64;
-                tally.unsettled_shards += u64::from(unsettled) * parcel.blobs.len() as u64;
+                let is_short = unsettled || self.unmended.contains(&parcel.id);
+                tally.unsettled_shards += u64::from(is_short) * parcel.blobs.len() as u64;
             }
             // An unlisted copy that was just written is probably about to be listed by whoever ordered it.
             let free = listed || saves.disk().has_rested(parcel.id, self.tick());
@@ -281,6 +286,7 @@ impl Steward {
         if let Some(followed) = self.uploads.get_mut(&parcel.upload) {
             followed.outdated |= settled;
         }
+        self.unmended.extend((!settled && outcome.is_err()).then_some(parcel));
         match outcome {
             Ok(()) => drop(self.suspect.remove(&parcel)),
             Err(Setback::NotRecorded) => {}

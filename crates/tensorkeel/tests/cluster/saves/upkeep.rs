@@ -183,6 +183,22 @@ async fn a_load_that_meets_rot_gets_the_other_copy_or_nothing() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn rot_that_cannot_be_mended_raises_the_alarm_until_the_version_is_published_again() -> Result<()> {
+    let (cluster, files, _) = saved_on(2, &["--scrub-interval=200ms", "--repair-after=1s"]).await?;
+    let client = cluster.connect(0).await?;
+
+    (0..2).try_for_each(|host| cluster.pause(host))?;
+    (0..2).try_for_each(|host| flip(&cluster, host, &files.0[1].1, 300_000))?;
+    for host in 0..2 {
+        cluster.resume(host).await?;
+    }
+
+    until("it is short of a copy", async || Ok(client.status().await?.unsettled_shards == 6)).await?;
+    files.publish(&client, "1").await?;
+    until("it is whole", async || Ok(client.status().await?.unsettled_shards == 0)).await
+}
+
 fn flip(cluster: &LocalCluster, host: usize, shard: &[u8], at: usize) -> std::io::Result<()> {
     let file = fs::File::options().write(true).open(paths_of(cluster, host, shard).remove(0))?;
     file.write_all_at(&[shard[at] ^ 1], at as u64)
