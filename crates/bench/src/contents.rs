@@ -11,7 +11,7 @@ use memmap2::{Advice, MmapMut};
 use rayon::prelude::*;
 use tensorkeel_core::{Key, MAX_BLOCK_BYTES, Namespace, Version};
 
-use crate::stage::NAMESPACE;
+pub(crate) const NAMESPACE: &str = "bench";
 
 /// How many windows there are. It is prime and larger than any block, so every stride visits all.
 const WINDOWS: u64 = (1 << 28) - 57;

@@ -12,9 +12,10 @@ use tensorkeel_cluster::{ClusterError, LocalCluster, Members};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use crate::contents::NAMESPACE;
 use crate::meter::Meter;
 use crate::order::Loan;
-use crate::stage::{NAMESPACE, Stage};
+use crate::stage::Stage;
 use crate::trace::{Fault, FaultKind, Host, Target};
 
 /// The most by which reading a node's counters may delay the fault that ends it.

@@ -5,6 +5,7 @@
 //! trace to the nodes. It is open loop: its own lateness is reported, and counts against the layer.
 
 mod contents;
+mod context;
 mod faults;
 mod meter;
 mod order;
@@ -14,6 +15,7 @@ mod replay;
 mod report;
 mod request;
 mod router;
+mod sample;
 mod session;
 mod share;
 mod stage;
@@ -21,6 +23,7 @@ mod summary;
 mod threads;
 mod trace;
 mod verify;
+mod visits;
 mod weights;
 
 use std::fs::File;

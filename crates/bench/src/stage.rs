@@ -8,15 +8,14 @@ use tensorkeel_client::{Cache, Client};
 use tensorkeel_core::{Error, Name, Result};
 
 use crate::BenchError;
-use crate::contents::Contents;
+use crate::contents::{Contents, NAMESPACE};
 use crate::record::Recorder;
 use crate::router::Router;
-use crate::session::SharedBlocks;
 use crate::threads::Threads;
 use crate::trace::{Host, SessionIndex, Trace};
 use crate::verify::{Checker, Verify};
+use crate::visits::SharedBlocks;
 
-pub(crate) const NAMESPACE: &str = "bench";
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 

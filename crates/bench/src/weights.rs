@@ -21,7 +21,7 @@ use crate::BenchError;
 use crate::meter::Meter;
 use crate::order::Loan;
 use crate::record::{PATIENCE, Timing, TurnRecord};
-use crate::report::Sample;
+use crate::sample::Sample;
 use crate::stage::Stage;
 use crate::trace::Host;
 

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use tensorkeel_core::{BlockInfo, MAX_RUN_BLOCKS, Namespace, RunRef};
 
 use crate::extents::Placement;
-use crate::manifest::Manifest;
-use crate::space::Place;
+use crate::manifest::{Manifest, Place};
 use crate::store::{Shared, Tally};
 use crate::{Full, Run};
 

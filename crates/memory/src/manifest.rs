@@ -6,7 +6,6 @@ use tensorkeel_core::{BlockInfo, Digest, MAX_KEY_BYTES, Version};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::region::Region;
-use crate::space::Place;
 
 /// Sizes are rounded up to this, which keeps entries aligned and slivers out of the index.
 const GRANULE_BYTES: usize = 32;
@@ -19,6 +18,13 @@ pub(crate) struct Manifest<'a> {
     header: &'a Header,
     entries: &'a [Entry],
     keys: &'a [u8],
+}
+
+/// Where one block lies in the arena.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub(crate) offset: u64,
+    pub(crate) len: u32,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]

@@ -3,7 +3,7 @@
 use tensorkeel_core::Error;
 
 use crate::extents::{Extents, PAGE_BYTES, Placement};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Place};
 
 /// Every block starts on a cache line, and occupies whole ones.
 pub(crate) const GRANULE_BYTES: u64 = 64;
@@ -35,13 +35,6 @@ impl From<Full> for Error {
     fn from(full: Full) -> Self {
         Self::Full(full.to_string())
     }
-}
-
-/// Where one block lies in the arena.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Place {
-    pub(crate) offset: u64,
-    pub(crate) len: u32,
 }
 
 impl Space {

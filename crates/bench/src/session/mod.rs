@@ -1,8 +1,6 @@
 //! The events of sessions: turns, forks, frees and moves.
 
-mod context;
 mod turn;
-mod visits;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,14 +10,13 @@ use tensorkeel_client::{Cache, Session};
 use tensorkeel_core::{Error, Result};
 use tokio::sync::oneshot;
 
-use self::context::Context;
-pub(crate) use self::visits::SharedBlocks;
-use self::visits::Visits;
+use crate::context::Context;
 use crate::order::{Lane, Loan, Loans};
 use crate::record::{Timing, add};
 use crate::router::Seat;
 use crate::stage::Stage;
 use crate::trace::{Host, Place, SessionIndex, Turn};
+use crate::visits::Visits;
 
 /// Every session's lane.
 pub(crate) struct Sessions {

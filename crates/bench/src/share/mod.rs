@@ -24,11 +24,11 @@ pub use self::part::Part;
 use self::relay::{Relay, Topic};
 use self::script::{Script, Step};
 use crate::contents::Contents;
+use crate::contents::NAMESPACE;
 use crate::meter::{Totals, Usage};
 use crate::order::Loans;
 use crate::pace::pace;
 use crate::record::{PATIENCE, Recorder, Timing};
-use crate::stage::NAMESPACE;
 use crate::verify::Checker;
 use crate::{BenchError, Trace, Verify};
 

@@ -10,6 +10,9 @@ use super::stage::{Stage, host_of};
 use super::{contents, disks};
 use crate::record::{Answer, BlockNo, Call, Host, Micros, NAMESPACE, Op, SessionNo};
 
+/// The timeout of a probe's calls.
+const CALM: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Copy)]
 pub(super) struct Caller<'a> {
     pub(super) stage: &'a Stage,
@@ -35,6 +38,13 @@ pub(super) struct View {
     pub(super) pinned: Blocks,
     pub(super) blocks: Vec<BlockNo>,
     pub(super) taken: Micros,
+}
+
+impl Stage {
+    /// Makes recorded calls on `host`, with a generous timeout.
+    pub(super) fn on(&self, host: Host) -> Caller<'_> {
+        Caller { stage: self, host, timeout: CALM }
+    }
 }
 
 impl Caller<'_> {

@@ -10,14 +10,11 @@ use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::Client;
 use tensorkeel_cluster::LocalCluster;
 
-use super::caller::Caller;
 use crate::Promise;
 use crate::record::{BlockNo, Demand, Fault, FaultKind, Host, Micros, Record, SessionNo};
 
 /// With five, a group can lose a member and be refilled while another host is down.
 pub(super) const HOSTS: usize = 5;
-/// The timeout of a probe's calls.
-const CALM: Duration = Duration::from_secs(10);
 /// How long a demand may take to be met. It allows for a very busy machine.
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -76,11 +73,6 @@ impl Stage {
 
     pub(super) fn is_ending(&self) -> bool {
         self.ending.load(Relaxed)
-    }
-
-    /// Makes recorded calls on `host`, with a generous timeout.
-    pub(super) fn on(&self, host: Host) -> Caller<'_> {
-        Caller { stage: self, host, timeout: CALM }
     }
 
     pub(super) fn new_session(&self) -> SessionNo {

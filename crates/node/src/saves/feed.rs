@@ -14,7 +14,7 @@ use tensorkeel_core::{Result, frame};
 use tensorkeel_protocol::saving::COPIES;
 
 use super::disk::each_chunk;
-use super::keeper::Asker;
+use super::order::Asker;
 
 /// A publisher that is silent for this long is given up, and its upload left open.
 const PUBLISHER_STALL: Duration = Duration::from_secs(120);

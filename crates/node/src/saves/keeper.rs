@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::{Blob, ParcelId};
-use tensorkeel_transport::Streams;
+use tensorkeel_core::weights::Blob;
+use tensorkeel_transport::{Stream, Streams};
 
 use super::disk::{Disk, Shelf};
+use super::order::{Asker, Keep, Refusal};
 use super::wire;
 
 /// How often a keeper that waits for a shelf looks again.
@@ -28,43 +28,6 @@ pub(super) struct Keeper {
     pub(super) streams: Streams,
 }
 
-/// An order to hold a parcel.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Keep {
-    pub(super) parcel: ParcelId,
-    /// The upload's manifest, and the parcel's own blobs.
-    pub(super) blobs: Vec<Blob>,
-    /// Nodes that may have them, best first.
-    pub(super) sources: Vec<NodeId>,
-    /// Whether [`Asker::supply`] may be called.
-    pub(super) supplied: bool,
-}
-
-/// Whoever waits for a receipt. An error from it ends the order.
-pub(super) trait Asker {
-    /// The keeper is still at work, and has dealt with `bytes` more that were not supplied.
-    fn advanced(&mut self, bytes: u64) -> io::Result<()>;
-
-    /// Passes the bytes of `blob` to `sink`.
-    fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
-}
-
-/// An asker that has no bytes and does not care for progress.
-pub(super) struct Patient;
-
-/// Why there is no receipt.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub(super) enum Refusal {
-    #[error("its disk is full: {0}")]
-    Full(String),
-    #[error("its disk failed: {0}")]
-    Disk(String),
-    #[error("it could not get an intact copy of {:?}", .0.hash)]
-    Lacking(Blob),
-    #[error("it did not answer: {0}")]
-    Silent(String),
-}
-
 impl Keeper {
     /// Has `holder`, which may be this node, carry out `order`.
     pub(super) fn ask(&self, holder: NodeId, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
@@ -72,6 +35,11 @@ impl Keeper {
             return self.keep(order, asker);
         }
         wire::keep(&self.streams, holder, order, asker).map_err(silent)?
+    }
+
+    /// Serves one exchange with another node.
+    pub(super) fn serve(&self, stream: &mut Stream) -> io::Result<()> {
+        wire::serve(stream, &self.disk, |order, asker| self.keep(order, asker))
     }
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
@@ -138,16 +106,6 @@ fn take_supply(shelf: &mut Shelf, blob: Blob, asker: &mut dyn Asker) -> Result<b
     };
     asker.supply(blob, &mut sink).map_err(silent)?;
     shelf.put(writer).map_err(from_disk)
-}
-
-impl Asker for Patient {
-    fn advanced(&mut self, _: u64) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn supply(&mut self, _: Blob, _: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-        Err(io::Error::other("no supply was offered"))
-    }
 }
 
 fn silent(error: io::Error) -> Refusal {

@@ -9,6 +9,7 @@ mod disk;
 mod feed;
 mod keeper;
 mod models;
+mod order;
 mod publish;
 mod steward;
 #[cfg(test)]
@@ -34,8 +35,9 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 pub(crate) use self::disk::Disk;
-use self::keeper::{Asker, Keep, Keeper, Refusal};
+use self::keeper::Keeper;
 use self::models::Models;
+use self::order::{Asker, Keep, Refusal};
 use self::steward::Steward;
 pub(crate) use self::steward::Tally;
 use crate::Config;
@@ -68,7 +70,7 @@ impl Saves {
         unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
         let keeper = Keeper { me, disk, streams };
         let serving = keeper.clone();
-        keeper.streams.serve(Service::Saves, move |_, stream| wire::serve(&serving, stream));
+        keeper.streams.serve(Service::Saves, move |_, stream| serving.serve(stream));
 
         // Until the catalog has been read, everything on the disk may matter.
         let blobs = keeper.disk.blobs() as u64;

@@ -22,8 +22,8 @@ use tokio::task::spawn_local;
 use tracing::{debug, info, warn};
 
 use super::feed::Feed;
-use super::keeper::{Keep, Refusal};
 use super::models::failed;
+use super::order::{Keep, Refusal};
 use super::{Saves, blocking};
 use crate::engines::socket::Socket;
 

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use tracing::{debug, info, warn};
 
 use super::disk::Shelf;
-use super::keeper::{Patient, Refusal};
+use super::order::{Patient, Refusal};
 use super::{Saves, blocking};
 use crate::Upkeep;
 

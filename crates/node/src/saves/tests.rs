@@ -7,7 +7,7 @@ use tensorkeel_core::{ClusterId, Incarnation, Name};
 use tensorkeel_transport::{Listener, Stream, Transport, Urgency};
 use tokio::task::LocalSet;
 
-use super::keeper::Patient;
+use super::order::Patient;
 use super::wire::Order;
 use super::*;
 

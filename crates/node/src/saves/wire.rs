@@ -3,6 +3,7 @@
 //! Bytes travel bare, and their receiver checks them against the hash that it was told to expect.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -10,8 +11,8 @@ use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::{Blob, MAX_BLOB_BYTES};
 use tensorkeel_transport::{Service, Stream, Streams, Urgency};
 
-use super::disk::each_chunk;
-use super::keeper::{Asker, Keep, Keeper, Refusal};
+use super::disk::{Disk, each_chunk};
+use super::order::{Asker, Keep, Refusal};
 
 /// Frames are tiny and show that a node is alive, so they do not queue behind payloads.
 const FRAMES: Urgency = Urgency::Turn;
@@ -94,12 +95,16 @@ pub(super) fn keep(
 }
 
 /// Serves one exchange.
-pub(super) fn serve(keeper: &Keeper, stream: &mut Stream) -> io::Result<()> {
+pub(super) fn serve(
+    stream: &mut Stream,
+    disk: &Arc<Disk>,
+    keep: impl FnOnce(&Keep, &mut dyn Asker) -> Result<(), Refusal>,
+) -> io::Result<()> {
     stream.set_timeout(KEEPER_STALL)?;
     match stream.receive(FRAMES)? {
         Order::Ping => stream.send(&(), FRAMES),
         Order::Fetch(blob) => {
-            let file = keeper.disk.open(blob);
+            let file = disk.open(blob);
             stream.send(&file.is_ok(), FRAMES)?;
             file.map_or(Ok(()), |file| file.read_all(|chunk| stream.write_all(chunk, PAYLOAD)))
         }
@@ -109,7 +114,7 @@ pub(super) fn serve(keeper: &Keeper, stream: &mut Stream) -> io::Result<()> {
         Order::Keep(order) => {
             let mut asker = Remote { stream, unreported_bytes: 0, reported: Instant::now() };
             asker.report()?;
-            match keeper.keep(&order, &mut asker) {
+            match keep(&order, &mut asker) {
                 // The stream may have broken in the middle of a blob, so nothing more can be said on it.
                 Err(Refusal::Silent(reason)) => Err(io::Error::other(reason)),
                 outcome => asker.report().and_then(|()| stream.send(&Report::Done(outcome), FRAMES)),

@@ -8,14 +8,14 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::context::Context;
 use crate::contents::BytesSerial;
+use crate::context::Context;
 use crate::router::Seat;
 use crate::trace::Host;
 
 /// The hosts that one session has been on.
 #[derive(Debug, Default)]
-pub(super) struct Visits(SmallVec<[(Host, Seen); 2]>);
+pub(crate) struct Visits(SmallVec<[(Host, Seen); 2]>);
 
 /// What one host has seen of the blocks that sessions share.
 #[derive(Debug, Default)]
@@ -23,22 +23,22 @@ pub(crate) struct SharedBlocks(Mutex<HashMap<BytesSerial, Seen>>);
 
 /// How many leading blocks a host has seen.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Seen {
+pub(crate) struct Seen {
     /// Those that its engine has read from the node's memory. Appending a block does not read it.
-    pub(super) read: u32,
+    pub(crate) read: u32,
     /// Those that the host ever held.
-    pub(super) held: u32,
+    pub(crate) held: u32,
     /// Which of the node's lives `read` speaks of.
     life: u32,
 }
 
 impl Visits {
-    pub(super) fn hosts(&self) -> impl Iterator<Item = Host> {
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = Host> {
         self.0.iter().map(|(host, _)| *host)
     }
 
     /// Notes that the session was sent to `host`.
-    pub(super) fn enter(&mut self, host: Host) -> &mut Seen {
+    pub(crate) fn enter(&mut self, host: Host) -> &mut Seen {
         let found = self.hosts().position(|visited| visited == host);
         let index = found.unwrap_or_else(|| {
             self.0.push((host, Seen::default()));
@@ -48,7 +48,7 @@ impl Visits {
     }
 
     /// What `seat` has seen of `context`, through this session or another.
-    pub(super) fn seen(&mut self, seat: Seat, context: &Context, shared: &SharedBlocks) -> Seen {
+    pub(crate) fn seen(&mut self, seat: Seat, context: &Context, shared: &SharedBlocks) -> Seen {
         let mut seen = self.enter(seat.host).in_life(seat.life);
         let mut start = 0;
         for (name, len) in context.shared() {
@@ -66,19 +66,19 @@ impl Visits {
     }
 
     /// Records that `seat` has read the first `read` blocks of `context`, and holds all that are stored.
-    pub(super) fn record(&mut self, seat: Seat, read: u32, context: &Context, shared: &SharedBlocks) {
+    pub(crate) fn record(&mut self, seat: Seat, read: u32, context: &Context, shared: &SharedBlocks) {
         let now = Seen { read, held: context.stored_len(), life: seat.life };
         let before = std::mem::replace(self.enter(seat.host), now).in_life(seat.life);
         shared.learn(context, before.read, now);
     }
 
     /// Tells each host what it has seen of blocks that have just come to be shared.
-    pub(super) fn share<'a>(&self, context: &Context, shared: impl Fn(Host) -> &'a SharedBlocks) {
+    pub(crate) fn share<'a>(&self, context: &Context, shared: impl Fn(Host) -> &'a SharedBlocks) {
         self.0.iter().for_each(|&(host, seen)| shared(host).learn(context, 0, seen));
     }
 
     /// The blocks from position `len` on have been replaced, so nobody has seen them.
-    pub(super) fn cut(&mut self, len: u32) {
+    pub(crate) fn cut(&mut self, len: u32) {
         for (_, seen) in &mut self.0 {
             (seen.read, seen.held) = (seen.read.min(len), seen.held.min(len));
         }
@@ -114,7 +114,7 @@ impl Seen {
 mod tests {
     use super::*;
     use crate::contents::Contents;
-    use crate::session::context::tests::append;
+    use crate::context::tests::append;
 
     const A: Seat = Seat { host: 0, life: 0 };
     const B: Seat = Seat { host: 1, life: 0 };

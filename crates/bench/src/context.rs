@@ -10,7 +10,7 @@ use crate::verify::Expected;
 
 /// The replayer's model of one session's blocks.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Context {
+pub(crate) struct Context {
     stored: Vec<Extent>,
     /// One for each stored block.
     versions: Vec<Version>,
@@ -34,34 +34,34 @@ struct Keys {
 }
 
 /// Bytes for keys that are owed.
-pub(super) struct Write {
-    pub(super) blocks: Vec<(Key, Bytes)>,
+pub(crate) struct Write {
+    pub(crate) blocks: Vec<(Key, Bytes)>,
     bytes: BytesSerial,
 }
 
 impl Context {
     /// The length by the trace's account.
-    pub(super) fn len(&self) -> u32 {
+    pub(crate) fn len(&self) -> u32 {
         self.stored_len() + self.owed.iter().map(|keys| keys.len).sum::<u32>()
     }
 
-    pub(super) fn stored_len(&self) -> u32 {
+    pub(crate) fn stored_len(&self) -> u32 {
         self.versions.len() as u32
     }
 
-    pub(super) fn versions(&self) -> &[Version] {
+    pub(crate) fn versions(&self) -> &[Version] {
         &self.versions
     }
 
     /// Owes `count` more blocks, under new keys.
-    pub(super) fn extend(&mut self, count: u32, contents: &Contents) {
+    pub(crate) fn extend(&mut self, count: u32, contents: &Contents) {
         if count > 0 {
             self.owed.push(Keys { first: KeySerial(contents.serials(count)), len: count });
         }
     }
 
     /// Keeps only the first `len` blocks.
-    pub(super) fn cut(&mut self, len: u32) {
+    pub(crate) fn cut(&mut self, len: u32) {
         self.owe_from(len);
         let mut room = len - self.stored_len();
         self.owed.retain_mut(|keys| {
@@ -72,7 +72,7 @@ impl Context {
     }
 
     /// Counts the blocks from position `at` on as no longer stored.
-    pub(super) fn owe_from(&mut self, at: u32) {
+    pub(crate) fn owe_from(&mut self, at: u32) {
         let mut lost = Vec::new();
         while let excess @ 1.. = self.stored_len().saturating_sub(at) {
             let keys = &mut self.stored.last_mut().expect("stored blocks lie in extents").keys;
@@ -88,7 +88,7 @@ impl Context {
     }
 
     /// Makes bytes that were never used before for the first `at_most` keys that are owed.
-    pub(super) fn prepare(&self, at_most: u32, contents: &Contents) -> Write {
+    pub(crate) fn prepare(&self, at_most: u32, contents: &Contents) -> Write {
         let count = at_most.min(self.len() - self.stored_len());
         let first = contents.serials(count);
         let keys = self.owed.iter().flat_map(|keys| (keys.first.0..).take(keys.len as usize));
@@ -99,7 +99,7 @@ impl Context {
     }
 
     /// Records that `write` was acknowledged with these versions.
-    pub(super) fn acknowledge(&mut self, write: &Write, versions: &[Version]) {
+    pub(crate) fn acknowledge(&mut self, write: &Write, versions: &[Version]) {
         assert_eq!(write.blocks.len(), versions.len(), "each block is acknowledged with a version");
         self.versions.extend_from_slice(versions);
         let (mut bytes, mut left) = (write.bytes, versions.len() as u32);
@@ -116,7 +116,7 @@ impl Context {
     }
 
     /// The context of a session that starts with the first `len` blocks of this one.
-    pub(super) fn share(&mut self, len: u32) -> Self {
+    pub(crate) fn share(&mut self, len: u32) -> Self {
         let mut child = Self::default();
         for extent in &mut self.stored {
             if child.stored_len() >= len {
@@ -134,12 +134,12 @@ impl Context {
     }
 
     /// The leading stretches that other sessions may have too: a name for each, and its length.
-    pub(super) fn shared(&self) -> impl Iterator<Item = (BytesSerial, u32)> {
+    pub(crate) fn shared(&self) -> impl Iterator<Item = (BytesSerial, u32)> {
         self.stored.iter().take_while(|extent| extent.shared).map(|extent| (extent.bytes, extent.keys.len))
     }
 
     /// The stored blocks from position `from` on.
-    pub(super) fn expected(&self, mut from: u32) -> impl Iterator<Item = Expected> {
+    pub(crate) fn expected(&self, mut from: u32) -> impl Iterator<Item = Expected> {
         let versions = self.versions.iter().skip(from as usize);
         let serials = self.stored.iter().flat_map(move |&Extent { keys, bytes, .. }| {
             let skipped = from.min(keys.len);
@@ -155,13 +155,13 @@ impl Context {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use tensorkeel_core::Digest;
 
     use super::*;
 
     /// Owes `count` more blocks, then stores all that are owed.
-    pub(in crate::session) fn append(context: &mut Context, count: u32, contents: &Contents) {
+    pub(crate) fn append(context: &mut Context, count: u32, contents: &Contents) {
         context.extend(count, contents);
         store(context, u32::MAX, contents);
     }

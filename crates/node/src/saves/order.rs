@@ -1,0 +1,54 @@
+//! What a holder is asked to keep, by whom, and why it may refuse.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::NodeId;
+use tensorkeel_core::weights::{Blob, ParcelId};
+
+/// An order to hold a parcel.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Keep {
+    pub(super) parcel: ParcelId,
+    /// The upload's manifest, and the parcel's own blobs.
+    pub(super) blobs: Vec<Blob>,
+    /// Nodes that may have them, best first.
+    pub(super) sources: Vec<NodeId>,
+    /// Whether [`Asker::supply`] may be called.
+    pub(super) supplied: bool,
+}
+
+/// Whoever waits for a receipt. An error from it ends the order.
+pub(super) trait Asker {
+    /// The keeper is still at work, and has dealt with `bytes` more that were not supplied.
+    fn advanced(&mut self, bytes: u64) -> io::Result<()>;
+
+    /// Passes the bytes of `blob` to `sink`.
+    fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
+}
+
+/// An asker that has no bytes and does not care for progress.
+pub(super) struct Patient;
+
+/// Why there is no receipt.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub(super) enum Refusal {
+    #[error("its disk is full: {0}")]
+    Full(String),
+    #[error("its disk failed: {0}")]
+    Disk(String),
+    #[error("it could not get an intact copy of {:?}", .0.hash)]
+    Lacking(Blob),
+    #[error("it did not answer: {0}")]
+    Silent(String),
+}
+
+impl Asker for Patient {
+    fn advanced(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn supply(&mut self, _: Blob, _: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        Err(io::Error::other("no supply was offered"))
+    }
+}
