@@ -4,7 +4,6 @@
 
 mod admin;
 mod assembly;
-mod calls;
 mod clock;
 mod config;
 mod directory;
@@ -18,6 +17,7 @@ mod history;
 mod http;
 mod inspect;
 mod membership;
+mod peer_calls;
 mod processors;
 pub mod room;
 mod router;

@@ -12,7 +12,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep};
 
 use super::Service;
-use super::engine::{Engine, Holdings};
+use super::engine::{Engine, Grants};
 use super::outbox::{KEPT_BUFFER_BYTES, Outbox};
 use super::stream::Stream;
 
@@ -39,7 +39,7 @@ struct Connection<S> {
 /// Serves `engine` until `stream` ends, and gives what it may still be using.
 ///
 /// Calls that are under way carry on. What they pin is never announced, and goes when the last one ends.
-pub(super) async fn serve(stream: Stream, engine: Engine, service: Rc<impl Service>) -> Holdings {
+pub(super) async fn serve(stream: Stream, engine: Engine, service: Rc<impl Service>) -> Grants {
     let connection =
         Rc::new(Connection { engine, service, outbox: Outbox::default(), in_flight_bytes: Cell::new(0) });
     // Reading goes on when writing has failed, because an engine's last words are its releases.
@@ -50,7 +50,7 @@ pub(super) async fn serve(stream: Stream, engine: Engine, service: Rc<impl Servi
             connection.outbox.push(&Answer { id: Answer::CONNECTION, result });
         }
         connection.outbox.close();
-        connection.engine.take_holdings()
+        connection.engine.take_grants()
     };
     tokio::join!(biased; receive, connection.outbox.send(&stream)).0
 }

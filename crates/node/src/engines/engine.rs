@@ -24,7 +24,7 @@ const MAX_DRAFTS: usize = 16_384;
 pub struct Engine {
     room: Rc<Room>,
     seat: Rc<Seat>,
-    holdings: RefCell<Holdings>,
+    grants: RefCell<Grants>,
     /// Ids are never reused, so a repeated release cannot end somebody else's view.
     last_id: Cell<u64>,
     /// The count for the whole node.
@@ -33,7 +33,7 @@ pub struct Engine {
 
 /// Memory that an engine may be using. Dropping it frees that memory.
 #[derive(Default)]
-pub(super) struct Holdings {
+pub(super) struct Grants {
     pins: HashMap<PinId, Pin>,
     drafts: HashMap<DraftId, (Draft, Charge)>,
 }
@@ -46,17 +46,17 @@ struct Pin {
 
 impl Engine {
     pub(super) fn new(room: Rc<Room>, seat: Rc<Seat>, pins: Rc<Cell<u64>>) -> Self {
-        Self { room, seat, holdings: RefCell::default(), last_id: Cell::new(0), pins }
+        Self { room, seat, grants: RefCell::default(), last_id: Cell::new(0), pins }
     }
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
     pub fn pin(&self, guard: impl Any, bytes: u64) -> Result<PinId> {
-        if self.holdings.borrow().pins.len() >= MAX_PINS {
+        if self.grants.borrow().pins.len() >= MAX_PINS {
             return Err(Error::Full(format!("this engine holds {MAX_PINS} views: release some")));
         }
         let (_charge, id) = (self.seat.charge(bytes)?, PinId(self.next_id()));
         self.pins.update(|pins| pins + 1);
-        self.holdings
+        self.grants
             .borrow_mut()
             .pins
             .insert(id, Pin { _guard: Box::new(guard), _charge, count: self.pins.clone() });
@@ -99,29 +99,29 @@ impl Engine {
 
     pub(super) fn reserve(&self, lens: &[u32], session: Option<&SessionId>) -> Result<Response> {
         check_lens(lens)?;
-        if self.holdings.borrow().drafts.len() >= MAX_DRAFTS {
+        if self.grants.borrow().drafts.len() >= MAX_DRAFTS {
             return Err(Error::Full(format!("this engine holds {MAX_DRAFTS} reservations")));
         }
         // First, so that nothing is evicted for an engine that may not have the room.
         let charge = self.seat.charge(lens.iter().copied().map(u64::from).sum())?;
         let draft = self.room.reserve(lens, Claim::for_turn(session))?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
-        self.holdings.borrow_mut().drafts.insert(id, (draft, charge));
+        self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         Ok(Response::Reserved { draft: id, offsets })
     }
 
     pub(super) fn discard(&self, id: DraftId) {
-        self.holdings.borrow_mut().drafts.remove(&id);
+        self.grants.borrow_mut().drafts.remove(&id);
     }
 
     pub(super) fn release(&self, id: PinId) {
         // A guard may run anybody's destructor, so it is dropped only after the borrow has ended.
-        let pin = self.holdings.borrow_mut().pins.remove(&id);
+        let pin = self.grants.borrow_mut().pins.remove(&id);
         drop(pin);
     }
 
-    pub(super) fn take_holdings(&self) -> Holdings {
-        self.holdings.take()
+    pub(super) fn take_grants(&self) -> Grants {
+        self.grants.take()
     }
 
     fn draft_of(&self, namespace: &Namespace, new: &NewBlocks, session: Option<&SessionId>) -> Result<Draft> {
@@ -135,7 +135,7 @@ impl Engine {
     }
 
     fn take_draft(&self, id: DraftId, lens: &[u32]) -> Result<Draft> {
-        match self.holdings.borrow_mut().drafts.remove(&id) {
+        match self.grants.borrow_mut().drafts.remove(&id) {
             Some((draft, _)) if draft.lens().eq(lens.iter().copied()) => Ok(draft),
             Some(_) => Err(Error::Invalid("the blocks do not have the lengths that were reserved".into())),
             None => Err(Error::Invalid(format!("reservation {} does not exist, or was used up", id.0))),
@@ -177,7 +177,7 @@ impl Engine {
     }
 }
 
-impl Holdings {
+impl Grants {
     pub(super) fn is_empty(&self) -> bool {
         self.pins.is_empty() && self.drafts.is_empty()
     }

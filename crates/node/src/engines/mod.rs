@@ -116,8 +116,8 @@ impl Engines {
         // The seat is kept for as long as any descriptor or memory is.
         let seat = Rc::new(seat);
         let engine = Engine::new(self.room.clone(), seat.clone(), self.pins.clone());
-        let holdings = connection::serve(stream, engine, service).await;
-        if !holdings.is_empty() {
+        let grants = connection::serve(stream, engine, service).await;
+        if !grants.is_empty() {
             tracing::debug!("an engine left without releasing its memory, which is kept until it dies");
             process.death().await;
         }

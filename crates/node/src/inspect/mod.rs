@@ -22,8 +22,8 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use crate::admin::Admin;
-use crate::calls::Calls;
 use crate::history::name_of;
+use crate::peer_calls::Calls;
 use crate::steering::Policies;
 use crate::weights::Weights;
 

@@ -14,8 +14,8 @@ use tokio::time::Instant;
 
 use super::Sessions;
 use super::prefix::Prefix;
-use crate::calls::Calls;
 use crate::history::Note;
+use crate::peer_calls::Calls;
 use crate::room::Room;
 
 const ABORT_PATIENCE: Duration = Duration::from_secs(1);

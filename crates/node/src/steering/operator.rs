@@ -15,8 +15,8 @@ use tensorkeel_core::{
 use tensorkeel_memory::Store;
 use tokio::time::{Instant, sleep};
 
-use crate::calls::Calls;
 use crate::directory::Directory;
+use crate::peer_calls::Calls;
 use crate::sessions::Sessions;
 use crate::sharing::Sharing;
 use crate::steering::drain::Drain;

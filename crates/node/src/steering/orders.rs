@@ -12,9 +12,9 @@ use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig, ShardId};
 use tensorkeel_protocol::sessions::Bequest;
 use tokio::time::{Instant, sleep};
 
-use crate::calls::Calls;
 use crate::clock::Clock;
 use crate::directory::Directory;
+use crate::peer_calls::Calls;
 use crate::sessions::{Moves, Sessions};
 use crate::sharing::{Parcel, Sharing};
 use crate::steering::gauges::Gauges;

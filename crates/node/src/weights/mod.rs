@@ -34,9 +34,9 @@ use self::rollout::Order;
 use self::shelf::Shelf;
 use self::spread::{Load, Spread};
 use crate::Config;
-use crate::calls::Calls;
 use crate::clock::Clock;
 use crate::engines::Engine;
+use crate::peer_calls::Calls;
 use crate::room::{Claim, Evictor, Room, Tier};
 use crate::saves::Saves;
 

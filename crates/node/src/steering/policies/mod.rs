@@ -20,7 +20,7 @@ use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use crate::calls::Calls;
+use crate::peer_calls::Calls;
 use crate::steering::gauges::Gauges;
 use crate::steering::orders::Orders;
 use crate::steering::rules::Rulebook;
