@@ -14,7 +14,7 @@ use crate::live::Cluster;
 use crate::script::{encode, steps};
 
 /// The peer that inputs come from.
-pub const STRANGER: NodeId = NodeId { key: NodeKey(7), incarnation: Incarnation(1) };
+pub(crate) const STRANGER: NodeId = NodeId { key: NodeKey(7), incarnation: Incarnation(1) };
 const STRANGER_ADDRESS: &str = "127.0.0.1:7000";
 const PEER_MAGIC: [u8; 4] = *b"keel";
 const SERVICES: usize = 3;
@@ -32,7 +32,7 @@ static SERIAL: Mutex<u64> = Mutex::new(0);
 
 /// Where a step goes.
 #[derive(Clone, Copy)]
-pub enum Door {
+pub(crate) enum Door {
     /// Bare bytes to the port for peers.
     PeerPort,
     /// A peer's greeting, from its cluster's id on.
@@ -49,7 +49,7 @@ pub enum Door {
     Publisher,
 }
 
-pub fn run(input: &[u8], doors: &[Door]) {
+pub(crate) fn run(input: &[u8], doors: &[Door]) {
     let cluster = &*CLUSTER;
     let mut steps = steps(input).map(|(pick, text)| (pick, cluster.words.expand(text))).take(8);
     *ANSWER.lock().unwrap() = steps.clone().last().map(|(_, text)| text).unwrap_or_default();

@@ -21,18 +21,18 @@ use crate::sockets::STRANGER;
 
 const CONTENTS: &[u8] = b"data";
 
-pub struct Cluster {
+pub(crate) struct Cluster {
     /// The node that gets the inputs.
-    pub victim: Member,
-    pub id: ClusterId,
-    pub socket: PathBuf,
-    pub words: Words,
+    pub(crate) victim: Member,
+    pub(crate) id: ClusterId,
+    pub(crate) socket: PathBuf,
+    pub(crate) words: Words,
     runtime: Runtime,
     client: Client,
 }
 
 impl Cluster {
-    pub fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let (socket, _) = (start_node("a"), start_node("b"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (client, victim, words) = loop {
@@ -46,13 +46,13 @@ impl Cluster {
     }
 
     /// Returns once the victim's control thread has had a turn.
-    pub fn check_alive(&self) {
+    pub(crate) fn check_alive(&self) {
         self.runtime.block_on(self.client.status()).expect("the node answers");
     }
 }
 
 /// A folder for this process alone.
-pub fn scratch() -> PathBuf {
+pub(crate) fn scratch() -> PathBuf {
     env::temp_dir().join(process::id().to_string())
 }
 

@@ -31,7 +31,7 @@ static WORDS: LazyLock<Words> = LazyLock::new(|| {
         .with(state)
 });
 
-pub fn run(input: &[u8]) {
+pub(crate) fn run(input: &[u8]) {
     match input.split_first() {
         Some((pick, input)) if pick.is_multiple_of(2) => shard(input),
         Some((_, input)) => fan_out(input),

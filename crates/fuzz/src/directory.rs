@@ -55,7 +55,7 @@ static FOUNDED: LazyLock<(Fleet, Words)> = LazyLock::new(|| {
     (fleet, words)
 });
 
-pub fn run(input: &[u8]) {
+pub(crate) fn run(input: &[u8]) {
     let (mut fleet, words) = (FOUNDED.0.clone(), &FOUNDED.1);
     for (pick, text) in steps(input).take(24) {
         let (at, other, text) = (pick % NODES, pick / NODES % NODES, words.expand(text));
@@ -166,10 +166,10 @@ impl Fleet {
     }
 }
 
-pub fn id(index: usize) -> NodeId {
+pub(crate) fn id(index: usize) -> NodeId {
     NodeId { key: NodeKey(index as u64 + 1), incarnation: Incarnation(1) }
 }
 
-pub fn session() -> SessionId {
+pub(crate) fn session() -> SessionId {
     SessionId { name: Name::new("s").unwrap(), namespace: Namespace::new("n").unwrap() }
 }

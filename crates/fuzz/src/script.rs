@@ -6,19 +6,19 @@ use serde::Serialize;
 const FIRST_WORD: u8 = 0xd8;
 
 /// The encodings of real identities, digests and tokens, and of extreme numbers.
-pub struct Words(Vec<Vec<u8>>);
+pub(crate) struct Words(Vec<Vec<u8>>);
 
 impl Words {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self(Vec::new()).with(u32::MAX).with(u64::MAX).with(1u32 << 31)
     }
 
-    pub fn with(mut self, value: impl Serialize) -> Self {
+    pub(crate) fn with(mut self, value: impl Serialize) -> Self {
         self.0.push(encode(value));
         self
     }
 
-    pub fn expand(&self, text: &[u8]) -> Vec<u8> {
+    pub(crate) fn expand(&self, text: &[u8]) -> Vec<u8> {
         let word = |byte: &u8| self.0.get(usize::from(byte.checked_sub(FIRST_WORD)?));
         text.iter()
             .flat_map(|byte| word(byte).map_or(std::slice::from_ref(byte), Vec::as_slice))
@@ -28,18 +28,18 @@ impl Words {
 }
 
 /// Each step is a byte that picks an action, and that action's text. A separator, unlike a length, survives insertions.
-pub fn steps(input: &[u8]) -> impl Iterator<Item = (usize, &[u8])> + Clone {
+pub(crate) fn steps(input: &[u8]) -> impl Iterator<Item = (usize, &[u8])> + Clone {
     input
         .split(|byte| *byte == 0xd7)
         .filter_map(<[u8]>::split_first)
         .map(|(pick, text)| (usize::from(*pick), text))
 }
 
-pub fn encode(value: impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(&value).expect("it is plain data")
 }
 
 /// Ignores what follows the value, so that more inputs get past the decoder.
-pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub(crate) fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes).ok()
 }

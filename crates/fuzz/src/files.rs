@@ -18,7 +18,7 @@ use crate::script::decode;
 
 const INDEX_BYTES: usize = 4096;
 
-pub fn run(input: &[u8]) {
+pub(crate) fn run(input: &[u8]) {
     let Some((pick, bytes)) = input.split_first() else { return };
     match pick % 10 {
         0 => manifest(bytes),
@@ -97,8 +97,10 @@ fn saved_blob(bytes: &[u8]) {
     len.into_iter().for_each(|len| file.set_len(len.into()).unwrap());
 
     let mut read = Vec::new();
-    let outcome =
-        tensorkeel_node::fuzzing::read_saved(&scratch(), blob, |chunk| Ok(read.extend_from_slice(chunk)));
+    let outcome = tensorkeel_node::fuzzing::read_saved(&scratch(), blob, |chunk| {
+        read.extend_from_slice(chunk);
+        Ok(())
+    });
     assert!(contents.starts_with(&read) && outcome.is_ok() == (read == contents));
     assert!(outcome.is_ok() || !damage.is_empty() || len.is_some(), "the layout on disk has changed");
     fs::remove_dir_all(parcel).unwrap();
