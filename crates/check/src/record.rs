@@ -134,6 +134,7 @@ pub enum FaultKind {
     Isolate,
     Partition,
     OneWayPartition,
+    CutPair,
     FullDisk,
     FullMemory,
     CorruptDisk,

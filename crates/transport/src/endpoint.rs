@@ -24,6 +24,8 @@ pub(crate) struct Endpoint {
     pub(crate) sent_bytes: AtomicU64,
     pub(crate) partition: RwLock<Partition>,
     addresses: RwLock<HashMap<NodeKey, (Incarnation, Arc<str>)>>,
+    /// The helper of each link that has one.
+    detours: RwLock<HashMap<NodeId, NodeId>>,
 }
 
 /// Where a process can be found.
@@ -52,6 +54,7 @@ impl Endpoint {
             sent_bytes: AtomicU64::new(0),
             partition: RwLock::default(),
             addresses: RwLock::default(),
+            detours: RwLock::default(),
         }
     }
 
@@ -73,6 +76,22 @@ impl Endpoint {
             Ordering::Equal => Whereabouts::At(address.clone()),
             Ordering::Greater => Whereabouts::Superseded,
         }
+    }
+
+    pub(crate) fn via(&self, peer: NodeId) -> Option<NodeId> {
+        self.detours.read().get(&peer).copied()
+    }
+
+    pub(crate) fn set_via(&self, peer: NodeId, via: Option<NodeId>) {
+        match via {
+            Some(helper) => self.detours.write().insert(peer, helper),
+            None => self.detours.write().remove(&peer),
+        };
+    }
+
+    /// TCP needs both ways, so a loss in either is a cut.
+    pub(crate) fn is_cut_from(&self, peer: NodeId) -> bool {
+        self.is_mute_to(peer) || self.is_deaf_to(peer)
     }
 
     pub(crate) fn is_mute_to(&self, peer: NodeId) -> bool {

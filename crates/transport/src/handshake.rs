@@ -36,6 +36,11 @@ pub(crate) struct Hello {
 pub(crate) enum Purpose {
     Link(Serial),
     Stream(Service),
+    /// Asks the callee to be a helper, and to join this connection to that node.
+    Detour(NodeId),
+    /// A link or a stream that comes through that helper.
+    LinkVia(Serial, NodeId),
+    StreamVia(Service, NodeId),
 }
 
 /// Orders the connections on which one node has sent its messages.

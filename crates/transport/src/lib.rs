@@ -3,8 +3,10 @@
 //! Both share one listening port, one link rate and one injected partition. Both address a process
 //! ([`NodeId`](tensorkeel_core::NodeId)), so nothing meant for one life of a node reaches another.
 //! Neither knows what messages mean. With [`Security`], every connection begins with mutual TLS,
-//! links stay encrypted, and streams do if either end asks for it.
+//! links stay encrypted, and streams do if either end asks for it. Two nodes that cannot reach each
+//! other talk through a third.
 
+mod detour;
 mod endpoint;
 mod handshake;
 mod links;

@@ -15,6 +15,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::detour::Helper;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, Refusal};
 use crate::lobby::{Lobby, Seat};
@@ -93,7 +94,7 @@ impl Listener {
 }
 
 async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Transport) {
-    let lobby = Rc::new(Lobby::default());
+    let (lobby, helper) = (Rc::new(Lobby::default()), Rc::new(Helper::new(endpoint.clone())));
     loop {
         let (socket, caller) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -103,9 +104,9 @@ async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Trans
                 continue;
             }
         };
-        let (endpoint, transport) = (endpoint.clone(), transport.clone());
+        let (endpoint, transport, helper) = (endpoint.clone(), transport.clone(), helper.clone());
         let welcome = move |seat: Seat| async move {
-            let greeted = timeout(HELLO_TIMEOUT, greet(socket, &seat, &endpoint, &transport)).await;
+            let greeted = timeout(HELLO_TIMEOUT, greet(socket, &seat, &endpoint, &transport, &helper)).await;
             match greeted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(()) => {}
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => seat.complain(&error),
@@ -121,6 +122,7 @@ async fn greet(
     seat: &Seat,
     endpoint: &Endpoint,
     transport: &Transport,
+    helper: &Helper,
 ) -> io::Result<()> {
     let mut opening = [0; frame::HEADER_BYTES];
     socket.read_exact(&mut opening).await?;
@@ -147,11 +149,20 @@ async fn greet(
         }
     };
     transport.links.learn(hello.from, &hello.from_address);
+    let via = match hello.purpose {
+        Purpose::LinkVia(_, helper) | Purpose::StreamVia(_, helper) => Some(helper),
+        Purpose::Link(_) | Purpose::Stream(_) | Purpose::Detour(_) => None,
+    };
     match hello.purpose {
-        Purpose::Link(serial) => transport.links.accept(hello.from, serial, socket, tls),
-        Purpose::Stream(service) => {
+        Purpose::Detour(to) => {
+            helper.carry(hello.from, to, socket, &on_the_wire(&Ok(None), &mut tls)?).await?
+        }
+        Purpose::Link(serial) | Purpose::LinkVia(serial, _) => {
+            transport.links.accept(hello.from, via, serial, socket, tls)
+        }
+        Purpose::Stream(service) | Purpose::StreamVia(service, _) => {
             socket.write_all(&on_the_wire(&Ok(None), &mut tls)?).await?;
-            transport.streams.accept(hello.from, service, socket, tls);
+            transport.streams.accept(hello.from, via, service, socket, tls);
         }
     }
     Ok(())

@@ -2,9 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
 
 /// How long a connect may take. It allows for two lost SYNs.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -19,6 +22,41 @@ pub(crate) fn open(address: SocketAddr) -> io::Result<Socket> {
     // that is refused, the default merely costs time.
     let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
     Ok(socket)
+}
+
+/// Connects to the first of the name's addresses that accepts.
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut failure = None;
+    for address in lookup_host(address).await? {
+        let attempt = async {
+            let socket = open(address)?;
+            socket.set_nonblocking(true)?;
+            timeout(CONNECT_TIMEOUT, TcpSocket::from_std_stream(socket.into()).connect(address)).await?
+        };
+        match attempt.await {
+            Ok(socket) => return Ok(socket),
+            Err(error) => failure = worse(failure, error),
+        }
+    }
+    Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
+}
+
+/// If bytes are in flight, how long ago the peer's kernel last acknowledged anything.
+pub(crate) fn unacknowledged_for(socket: &TcpStream) -> Option<Duration> {
+    // SAFETY: `tcp_info` holds only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes, which `info` has.
+    let status = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut len,
+        )
+    };
+    (status == 0 && info.tcpi_unacked > 0).then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
 }
 
 /// Combines the failures of a name's addresses. The result is a refusal only if all of them refused.

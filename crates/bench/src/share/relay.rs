@@ -1,8 +1,10 @@
 //! How the replayers tell each other that a step has ended, and when to start.
 //!
 //! This goes around the layer, so that ordering neither loads it nor trusts it. A notice is sent as soon as
-//! its step ends, which is usually long before the next is due.
+//! its step ends, which is usually long before the next is due. One that is slow to arrive is also sent by way of
+//! another host, since the link between two machines may be dead.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::script::StepId;
 use crate::order::Loans;
@@ -19,6 +22,9 @@ use crate::trace::Host;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
+const ATTEMPT_AROUND: Duration = Duration::from_millis(500);
+/// How many of the following hosts take turns to pass a notice on.
+const MIDDLEMEN: usize = 4;
 const MAX_NOTICE_BYTES: u64 = 256;
 
 /// Everything that this host has heard or said.
@@ -52,17 +58,22 @@ impl Relay {
     pub(super) async fn listen(self: Arc<Self>, listener: TcpListener) {
         loop {
             let Ok((stream, _)) = listener.accept().await else {
-                tokio::time::sleep(BETWEEN_ATTEMPTS).await;
+                sleep(BETWEEN_ATTEMPTS).await;
                 continue;
             };
             let relay = self.clone();
-            tokio::spawn(tokio::time::timeout(ATTEMPT, async move {
+            tokio::spawn(timeout(ATTEMPT, async move {
                 let (mut text, mut stream) = (Vec::new(), stream.take(MAX_NOTICE_BYTES));
                 if stream.read_to_end(&mut text).await.is_ok()
-                    && let Ok((salt, topic, value)) = serde_json::from_slice::<(u64, _, _)>(&text)
+                    && let Ok((salt, to, topic, value)) = serde_json::from_slice::<(u64, Host, _, _)>(&text)
                     && salt == relay.salt
+                    && to < relay.peers.len()
                 {
-                    relay.note(topic, value);
+                    if to == relay.me {
+                        relay.note(topic, value);
+                    } else if relay.hand(to, &text).await.is_err() {
+                        return;
+                    }
                     drop(stream.into_inner().write_u8(1).await);
                 }
             }));
@@ -70,24 +81,41 @@ impl Relay {
     }
 
     /// Tells this host at once, and each of `hosts` until it confirms.
-    pub(super) fn tell(&self, hosts: impl IntoIterator<Item = Host>, topic: Topic, value: u64) {
+    pub(super) fn tell(self: &Arc<Self>, hosts: impl IntoIterator<Item = Host>, topic: Topic, value: u64) {
         self.note(topic, value);
         for host in hosts.into_iter().filter(|&host| host != self.me) {
-            let text = serde_json::to_vec(&(self.salt, topic, value)).expect("numbers can be written");
-            let (peer, unsent) = (self.peers[host].clone(), self.unsent.lend());
+            let text = serde_json::to_vec(&(self.salt, host, topic, value)).expect("numbers can be written");
+            let (relay, unsent) = (self.clone(), self.unsent.lend());
             tokio::spawn(async move {
-                let send = async || {
-                    let mut stream = TcpStream::connect(&peer).await?;
-                    stream.write_all(&text).await?;
-                    stream.shutdown().await?;
-                    stream.read_u8().await
+                let direct = async {
+                    while relay.hand(host, &text).await.is_err() {
+                        sleep(BETWEEN_ATTEMPTS).await;
+                    }
                 };
-                while !matches!(tokio::time::timeout(ATTEMPT, send()).await, Ok(Ok(_))) {
-                    tokio::time::sleep(BETWEEN_ATTEMPTS).await;
-                }
+                let around = async {
+                    for step in (1..=MIDDLEMEN).cycle() {
+                        sleep(BETWEEN_ATTEMPTS).await;
+                        let middleman = (relay.me + step) % relay.peers.len();
+                        if let Ok(Ok(())) = timeout(ATTEMPT_AROUND, relay.hand(middleman, &text)).await {
+                            break;
+                        }
+                    }
+                };
+                tokio::select! { () = direct => {}, () = around => {} }
                 drop(unsent);
             });
         }
+    }
+
+    /// Hands a notice to `host`, and waits until whoever it is for has it.
+    async fn hand(&self, host: Host, text: &[u8]) -> io::Result<()> {
+        let send = async {
+            let mut stream = TcpStream::connect(&self.peers[host]).await?;
+            stream.write_all(text).await?;
+            stream.shutdown().await?;
+            stream.read_u8().await.map(drop)
+        };
+        timeout(ATTEMPT, send).await?
     }
 
     pub(super) async fn hear(&self, topic: Topic) -> u64 {

@@ -53,6 +53,8 @@ const DECK: &[Episode] = {
         Single(Partition),
         Single(OneWayPartition),
         Single(OneWayPartition),
+        Single(CutPair),
+        Single(CutPair),
         Single(FullDisk),
         Single(FullMemory),
         Single(CorruptDisk),
@@ -134,6 +136,21 @@ impl<'a> Nemesis<'a> {
                 cluster.partition(&[side.to_vec(), rest.to_vec()], kind == OneWayPartition).await?;
                 fault.during(self.a_while(300, 3000)).await;
                 tokens::catch_up(stage).await?;
+                Ok(cluster.heal().await?)
+            }
+            CutPair => {
+                let fault = stage.inject(kind, &hosts[..2]);
+                cluster.partition(&[vec![host], vec![hosts[1]]], self.rng.random()).await?;
+                for &end in &hosts[..2] {
+                    let life = async || probes::life_of_a_session(stage, end).await;
+                    stage.eventually(Promise::Progress, "sessions to go on across a dead link", life).await;
+                }
+                fault.during(self.a_while(300, 2000)).await;
+                // Sometimes the helper is the one to fail.
+                if self.rng.random() {
+                    let brief = self.brief_fault();
+                    self.strike(brief, hosts[2]).await?;
+                }
                 Ok(cluster.heal().await?)
             }
             LongPause => self.long_pause(hosts).await,

@@ -28,6 +28,8 @@ const MAX_LANES: usize = 8;
 /// A lane with less to do is not worth its two threads.
 const MIN_LANE_BYTES: u64 = 16 << 20;
 const STACK_BYTES: usize = 256 << 10;
+/// How long TCP takes to repeat a lost SYN.
+const SYN_RETRY: Duration = Duration::from_secs(1);
 /// How often to look at a chunk that another feed is writing.
 const CONTENDED_RETRY: Duration = Duration::from_millis(1);
 
@@ -148,7 +150,7 @@ impl Lane {
         if parts.is_empty() {
             return Ok(());
         }
-        let mut stream = streams.connect(node, Service::Weights)?;
+        let mut stream = streams.connect_within(node, Service::Weights, patience + SYN_RETRY)?;
         self.streams.lock().as_mut().ok_or(ErrorKind::ConnectionAborted)?.push(stream.canceller());
         stream.set_timeout(patience)?;
         stream.set_express(express);

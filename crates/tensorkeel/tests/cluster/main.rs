@@ -3,6 +3,7 @@
 mod bench;
 mod check;
 mod command;
+mod dead_links;
 mod drains;
 mod explain;
 mod failover;

@@ -1,8 +1,8 @@
 //! The task behind one connection of a link: it dials, reads frames and writes the queue.
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,16 +13,17 @@ use std::time::{Duration, Instant};
 use socket2::SockRef;
 use tensorkeel_core::frame;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use tokio::time::{Sleep, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
 use super::peer::Peer;
+use super::routes::Path;
 use super::{Down, Links, MAX_MESSAGE_BYTES};
 use crate::endpoint::Whereabouts;
 use crate::handshake::{self, Answer, Hello, Purpose, Serial, invalid_data};
-use crate::socket::{self, CONNECT_TIMEOUT};
+use crate::socket::CONNECT_TIMEOUT;
 use crate::tls::Tls;
 
 /// Left alone, TCP backs off for minutes, and a link would stay dead long after a partition had healed.
@@ -37,6 +38,7 @@ pub(super) struct Connection {
     generation: u32,
     tls: Option<Box<Tls>>,
     sends: bool,
+    detoured: bool,
     awaits_answer: bool,
     unfinished_frame: Vec<u8>,
     read_pause: Pause,
@@ -44,17 +46,14 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    /// Starts a connection that will send what is queued for `peer`.
-    pub(super) fn dial(links: Rc<Links>, peer: Rc<Peer>, serial: Serial) {
-        let mut hello = Hello::encode(&links.endpoint, peer.id, Purpose::Link(serial));
-        // Under TLS it needs a record of its own, which is all that the callee's listener reads.
-        let in_clear = links.endpoint.security.is_none();
-        peer.start_sending(if in_clear { std::mem::take(&mut hello) } else { Vec::new() });
+    /// Starts a connection that will send what is queued for `peer`, on `path` if one has been found already.
+    pub(super) fn dial(links: Rc<Links>, peer: Rc<Peer>, serial: Serial, path: Option<Path>) {
+        peer.start_sending(Vec::new());
         let connection = Self { awaits_answer: true, ..Self::new(links, peer, true) };
         // Dialling has a task of its own, so that an established link does not carry its state around.
         spawn_local(async move {
             let dialled = {
-                let mut dialling = pin!(connection.introduce(hello));
+                let mut dialling = pin!(connection.introduce(serial, path));
                 poll_fn(|cx| match connection.watch(cx) {
                     Ok(()) => dialling.as_mut().poll(cx),
                     Err(error) => Poll::Ready(Err(error)),
@@ -62,7 +61,9 @@ impl Connection {
                 .await
             };
             match dialled {
-                Ok((socket, tls)) => Self { tls, ..connection }.run(socket),
+                Ok((Path { socket, via }, tls)) => {
+                    Self { tls, detoured: via.is_some(), ..connection }.run(socket)
+                }
                 Err(error) => connection.fail(&error),
             }
         });
@@ -72,14 +73,15 @@ impl Connection {
     pub(super) fn answer(
         links: Rc<Links>,
         peer: Rc<Peer>,
-        socket: TcpStream,
+        Path { socket, via }: Path,
         tls: Option<Box<Tls>>,
         answer: Vec<u8>,
         sends: bool,
     ) {
-        let mut connection = Self { tls, ..Self::new(links, peer, sends) };
+        let mut connection = Self { tls, detoured: via.is_some(), ..Self::new(links, peer, sends) };
         let answered = match &mut connection.tls {
             _ if sends => {
+                connection.links.set_via(&connection.peer, via);
                 connection.peer.start_sending(answer);
                 Ok(())
             }
@@ -100,6 +102,7 @@ impl Connection {
             peer,
             tls: None,
             sends,
+            detoured: false,
             awaits_answer: false,
             unfinished_frame: Vec::new(),
             read_pause: Pause(None),
@@ -107,29 +110,33 @@ impl Connection {
         }
     }
 
-    async fn introduce(&self, hello: Vec<u8>) -> io::Result<(TcpStream, Option<Box<Tls>>)> {
-        let socket = self.connect().await?;
-        let Some(security) = &self.links.endpoint.security else { return Ok((socket, None)) };
+    async fn introduce(&self, serial: Serial, path: Option<Path>) -> io::Result<(Path, Option<Box<Tls>>)> {
+        let path = match path {
+            Some(path) => path,
+            None => self.connect().await?,
+        };
+        self.links.set_via(&self.peer, path.via);
+        let purpose = path.via.map_or(Purpose::Link(serial), |helper| Purpose::LinkVia(serial, helper));
+        let hello = Hello::encode(&self.links.endpoint, self.peer.id, purpose);
+        let Some(security) = &self.links.endpoint.security else {
+            self.peer.start_sending(hello);
+            return Ok((path, None));
+        };
         // Nothing is unacknowledged while the callee's turn lasts, so TCP would never notice its machine die.
-        let mut tls = timeout(UNACKNOWLEDGED_TIMEOUT, security.call(&socket, &self.links.turns)).await??;
+        let mut tls =
+            timeout(UNACKNOWLEDGED_TIMEOUT, security.call(&path.socket, &self.links.turns)).await??;
+        // It needs a record of its own, which is all that the callee's listener reads.
         tls.seal(&hello)?;
-        Ok((socket, Some(tls)))
+        Ok((path, Some(tls)))
     }
 
-    async fn connect(&self) -> io::Result<TcpStream> {
+    async fn connect(&self) -> io::Result<Path> {
         let delay = self.peer.dial_delay();
         if !delay.is_zero() {
             sleep(delay).await;
         }
         let address = timeout(CONNECT_TIMEOUT, self.address()).await??;
-        let mut failure = None;
-        for address in lookup_host(&*address).await? {
-            match connect_to(address).await {
-                Ok(socket) => return Ok(socket),
-                Err(error) => failure = socket::worse(failure, error),
-            }
-        }
-        Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
+        self.links.find_path(&self.peer, &address).await.inspect_err(|_| self.links.set_via(&self.peer, None))
     }
 
     async fn address(&self) -> io::Result<Arc<str>> {
@@ -142,11 +149,16 @@ impl Connection {
         }
     }
 
-    fn run(mut self, mut socket: TcpStream) {
+    fn run(mut self, socket: TcpStream) {
         if let Err(error) = SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT)) {
             return self.fail(&error);
         }
-        spawn_local(poll_fn(move |cx| match self.advance(&mut socket, cx) {
+        let socket = Rc::new(RefCell::new(socket));
+        if self.sends {
+            self.peer.set_socket(&socket);
+            self.links.watch_route(&self.peer);
+        }
+        spawn_local(poll_fn(move |cx| match self.advance(&mut socket.borrow_mut(), cx) {
             Ok(()) => Poll::Pending,
             Err(error) => {
                 self.fail(&error);
@@ -183,8 +195,9 @@ impl Connection {
                 len => invalid_data(format!("the connection ended {len} bytes into a frame")),
             }));
         }
-        if !links.endpoint.is_deaf_to(self.peer.id) {
-            self.peer.pulse.update(|pulse| pulse.wrapping_add(1));
+        if !self.is_deaf() {
+            links.reads.update(|reads| reads.wrapping_add(1));
+            self.peer.pulse.set(links.reads.get());
         }
         self.read_pause.set(links.endpoint.inbound.charge(arrived.len()));
         let mut gathered = std::mem::take(&mut self.unfinished_frame);
@@ -214,7 +227,7 @@ impl Connection {
             self.check_current()?;
             if self.awaits_answer {
                 self.take_answer(frame::decode(body).map_err(invalid_data)?)?;
-            } else if self.links.endpoint.is_deaf_to(self.peer.id) {
+            } else if self.is_deaf() {
                 self.peer.lost_inbound.set(true);
             } else {
                 self.links.deliver(self.peer.id, body).map_err(invalid_data)?;
@@ -264,6 +277,10 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
+    fn is_deaf(&self) -> bool {
+        !self.detoured && self.links.endpoint.is_deaf_to(self.peer.id)
+    }
+
     fn watch(&self, cx: &Context) -> io::Result<()> {
         self.check_current().map(|()| self.peer.watch(self.sends, cx.waker()))
     }
@@ -287,12 +304,6 @@ impl Connection {
         let refused = error.kind() == io::ErrorKind::ConnectionRefused;
         self.links.close(&self.peer, if refused { Down::Refused } else { Down::Reset });
     }
-}
-
-async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = socket::open(address)?;
-    socket.set_nonblocking(true)?;
-    timeout(CONNECT_TIMEOUT, TcpSocket::from_std_stream(socket.into()).connect(address)).await?
 }
 
 /// A wait that the link's rate imposes. The timer is boxed because there is hardly ever one.

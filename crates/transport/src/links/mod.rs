@@ -6,9 +6,11 @@
 //! breaks, so no message ever has to change connections.
 //!
 //! An idle link has no buffer and no timer. Finding out that a peer has gone quiet is up to the caller.
+//! A link that the network will not carry goes through a third member: see `routes`.
 
 mod connection;
 mod peer;
+mod routes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -30,6 +32,7 @@ use tracing::{debug, error, warn};
 
 use self::connection::Connection;
 use self::peer::Peer;
+use self::routes::{Path, Routes};
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Serial};
 use crate::tls::{Tls, Turns};
@@ -46,6 +49,8 @@ pub struct Links {
     subscribers: RefCell<Vec<(Channel, Subscriber)>>,
     down_listeners: RefCell<Vec<DownListener>>,
     last_serial: Cell<Serial>,
+    reads: Cell<u32>,
+    routes: Routes,
     /// Shared by all connections. Each keeps only what it has of an unfinished frame.
     read_buffer: RefCell<Box<[MaybeUninit<u8>]>>,
     /// Callbacks never run inside a caller's call, so these two wait for a task of their own.
@@ -87,6 +92,8 @@ pub enum Channel {
     Rollouts,
     /// Operators' questions about the whole cluster.
     Operator,
+    /// The links' own questions to their helpers.
+    Probe,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.
@@ -107,6 +114,8 @@ impl Links {
             subscribers: RefCell::default(),
             down_listeners: RefCell::default(),
             last_serial: Cell::default(),
+            reads: Cell::default(),
+            routes: Routes::default(),
             read_buffer: RefCell::new(Box::new_uninit_slice(READ_BUFFER_BYTES)),
             downs: RefCell::default(),
             to_self: RefCell::default(),
@@ -115,6 +124,7 @@ impl Links {
             turns: Turns::default(),
         });
         spawn_local(links.clone().run_deferred());
+        links.start_routing();
         links
     }
 
@@ -130,19 +140,25 @@ impl Links {
             return self.deferred.notify_one();
         }
         let peer = self.peer(to);
-        if self.endpoint.is_mute_to(to) {
+        self.watch_route(&peer);
+        self.enqueue(&peer, channel, message);
+    }
+
+    fn enqueue(&self, peer: &Rc<Peer>, channel: Channel, message: &impl Serialize) {
+        let to = peer.id;
+        if peer.route.via().is_none() && self.endpoint.is_mute_to(to) {
             return peer.lost_outbound.set(true);
         }
         if peer.queued_bytes() > MAX_MESSAGE_BYTES {
             warn!(peer = ?to, "reset a link whose peer does not keep up");
-            return self.close(&peer, Down::Reset);
+            return self.close(peer, Down::Reset);
         }
         let len = peer.enqueue(|queue| frame::encode(&(channel, message), queue));
         if len - frame::HEADER_BYTES > MAX_MESSAGE_BYTES {
             error!(peer = ?to, ?channel, len, "reset a link instead of sending an oversized message");
-            self.close(&peer, Down::Reset);
+            self.close(peer, Down::Reset);
         } else if !peer.can_send() {
-            Connection::dial(self.rc(), peer, self.next_serial());
+            Connection::dial(self.rc(), peer.clone(), self.next_serial(), None);
         }
     }
 
@@ -169,6 +185,10 @@ impl Links {
         *self.endpoint.partition.write() = partition;
         let peers: Vec<_> = self.peers.borrow().values().cloned().collect();
         for peer in peers {
+            if peer.route.via().is_some_and(|helper| self.endpoint.is_cut_from(helper)) {
+                self.reset(&peer);
+                self.set_via(&peer, None);
+            }
             let outbound = !self.endpoint.is_mute_to(peer.id) && peer.lost_outbound.take();
             let inbound = !self.endpoint.is_deaf_to(peer.id) && peer.lost_inbound.take();
             if outbound || inbound {
@@ -207,11 +227,21 @@ impl Links {
         self.address_learned.notify_waiters();
     }
 
-    /// Takes over a connection that `from` dialled.
-    pub(crate) fn accept(&self, from: NodeId, serial: Serial, socket: TcpStream, tls: Option<Box<Tls>>) {
+    /// Takes over a connection that `from` dialled, perhaps `via` a helper.
+    pub(crate) fn accept(
+        &self,
+        from: NodeId,
+        via: Option<NodeId>,
+        serial: Serial,
+        socket: TcpStream,
+        tls: Option<Box<Tls>>,
+    ) {
         let peer = self.peer(from);
-        if peer.has_moved_past(serial) {
+        if peer.has_moved_past(serial) || via.is_some_and(|helper| self.endpoint.is_cut_from(helper)) {
             return;
+        }
+        if via.is_some() && (peer.can_receive() || peer.lost_inbound.get() || peer.lost_outbound.get()) {
+            self.reset(&peer);
         }
         // The peer has given up the connection that it sent on before, though its end has yet to arrive.
         if peer.can_receive() {
@@ -222,7 +252,7 @@ impl Links {
         Connection::answer(
             self.rc(),
             peer,
-            socket,
+            Path { socket, via },
             tls,
             handshake::encode_answer(&Ok(answer)),
             answer.is_some(),
@@ -232,7 +262,7 @@ impl Links {
     /// Ends the link with `peer`. A node that is deaf to the peer would not learn of it yet.
     fn close(&self, peer: &Peer, down: Down) {
         peer.hang_up();
-        if self.endpoint.is_deaf_to(peer.id) {
+        if peer.route.via().is_none() && self.endpoint.is_deaf_to(peer.id) {
             peer.lost_inbound.set(true);
         } else {
             self.report(peer.id, down);

@@ -1,12 +1,16 @@
 //! What a node keeps about its link with one peer. There are a thousand of these, so it is small.
 
 use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
 use tensorkeel_core::NodeId;
+use tokio::net::TcpStream;
 
+use super::routes::Route;
 use crate::handshake::Serial;
+use crate::socket;
 
 const FIRST_REDIAL_DELAY: Duration = Duration::from_millis(2);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(100);
@@ -17,8 +21,11 @@ pub(super) struct Peer {
     /// An injected partition has swallowed something.
     pub(super) lost_outbound: Cell<bool>,
     pub(super) lost_inbound: Cell<bool>,
-    /// Counts reads.
+    /// The number, among all links' reads, of the latest on this one.
     pub(super) pulse: Cell<u32>,
+    pub(super) route: Route,
+    /// Of the connection that sends, once it is made.
+    socket: RefCell<Weak<RefCell<TcpStream>>>,
     /// Rises with each hang-up. A connection from an earlier generation must end.
     generation: Cell<u32>,
     /// Dials since a message last arrived.
@@ -45,6 +52,8 @@ impl Peer {
             lost_outbound: Cell::default(),
             lost_inbound: Cell::default(),
             pulse: Cell::default(),
+            route: Route::default(),
+            socket: RefCell::default(),
             generation: Cell::default(),
             dials: Cell::default(),
             sending: Cell::default(),
@@ -66,6 +75,7 @@ impl Peer {
         self.sending.set(false);
         self.receiving.set(false);
         self.queue.take();
+        self.socket.take();
         [self.sender.take(), self.receiver.take()].into_iter().flatten().for_each(Waker::wake);
     }
 
@@ -78,6 +88,15 @@ impl Peer {
     pub(super) fn start_sending(&self, greeting: Vec<u8>) {
         self.sending.set(true);
         self.queue.borrow_mut().bytes.splice(..0, greeting);
+    }
+
+    pub(super) fn set_socket(&self, socket: &Rc<RefCell<TcpStream>>) {
+        self.socket.replace(Rc::downgrade(socket));
+    }
+
+    /// See [`socket::unacknowledged_for`].
+    pub(super) fn unacknowledged_for(&self) -> Option<Duration> {
+        socket::unacknowledged_for(&self.socket.borrow().upgrade()?.borrow())
     }
 
     /// Whether the peer has a connection that it sends on.

@@ -23,9 +23,10 @@ use tracing::{debug, warn};
 use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};
+use crate::detour;
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::socket::{self, CONNECT_TIMEOUT};
-use crate::tls::Tls;
+use crate::tls::{Tls, Turns};
 
 const MAX_POOLED_STREAMS: usize = 256;
 /// Well under the time after which the callee closes an idle stream, so that the two never race.
@@ -72,10 +73,20 @@ impl Streams {
     ///
     /// `ConnectionRefused`, here or from the stream's first read, means that the process is gone.
     pub fn connect(&self, to: NodeId, service: Service) -> io::Result<Stream> {
-        while let Some(stream) = self.take_pooled(to, service) {
+        self.connect_within(to, service, CONNECT_TIMEOUT)
+    }
+
+    /// The same, for a caller that has others to turn to.
+    pub fn connect_within(&self, to: NodeId, service: Service, patience: Duration) -> io::Result<Stream> {
+        // Weights have other sources, and would fill a helper's link for long.
+        let via = self.0.endpoint.via(to).filter(|_| service == Service::Runs);
+        while let Some(stream) = self.take_pooled(to, via, service) {
             if stream.is_quiet() {
                 return Ok(stream);
             }
+        }
+        if let Some(helper) = via {
+            return Stream::call(self.0.endpoint.clone(), to, via, service, self.through(helper, to)?);
         }
         let address = match self.0.endpoint.locate(to) {
             Whereabouts::At(address) => address,
@@ -84,16 +95,23 @@ impl Streams {
         };
         let mut failure = None;
         for address in address.to_socket_addrs()? {
-            match connect_to(address) {
-                Ok(socket) => return Stream::call(self.0.endpoint.clone(), to, service, socket),
+            match connect_to(address, patience) {
+                Ok(socket) => return Stream::call(self.0.endpoint.clone(), to, None, service, socket),
                 // No refusal would come back through a partition.
-                Err(_) if self.0.endpoint.is_mute_to(to) || self.0.endpoint.is_deaf_to(to) => {
+                Err(_) if self.0.endpoint.is_cut_from(to) => {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 Err(error) => failure = socket::worse(failure, error),
             }
         }
         Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
+    }
+
+    fn through(&self, helper: NodeId, to: NodeId) -> io::Result<TcpStream> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let socket =
+            runtime.block_on(detour::through(&self.0.endpoint, &Turns::default(), helper, to))?.into_std()?;
+        socket.set_nonblocking(false).map(|()| socket)
     }
 
     /// Puts a stream in the pool. Call it only between exchanges; to close a stream, drop it.
@@ -122,6 +140,7 @@ impl Streams {
     pub(crate) fn accept(
         &self,
         peer: NodeId,
+        via: Option<NodeId>,
         service: Service,
         socket: tokio::net::TcpStream,
         tls: Option<Box<Tls>>,
@@ -133,7 +152,7 @@ impl Streams {
         let (share, sealed) = (self.share_of(peer), tls.filter(|tls| tls.covers_payloads()).map(Sealed::new));
         tokio::task::spawn_local(async move {
             if let Err(error) =
-                (Served { endpoint, peer, service, handler, threads, share }).run(socket, sealed).await
+                (Served { endpoint, peer, via, service, handler, threads, share }).run(socket, sealed).await
             {
                 match error.kind() {
                     io::ErrorKind::InvalidData => warn!(?peer, ?service, %error, "closed a stream"),
@@ -151,17 +170,17 @@ impl Streams {
         share
     }
 
-    fn take_pooled(&self, to: NodeId, service: Service) -> Option<Stream> {
+    fn take_pooled(&self, to: NodeId, via: Option<NodeId>, service: Service) -> Option<Stream> {
         let mut pool = self.0.pool.lock();
         while pool.pop_front_if(|(since, _)| since.elapsed() > MAX_POOLED_TIME).is_some() {}
         // The newest is the likeliest to have a thread waiting at the other end.
-        let index = pool.iter().rposition(|(_, stream)| stream.leads_to(to, service))?;
+        let index = pool.iter().rposition(|(_, stream)| stream.leads_to(to, via, service))?;
         pool.remove(index).map(|(_, stream)| stream)
     }
 }
 
-fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+fn connect_to(address: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
     let socket = socket::open(address)?;
-    socket.connect_timeout(&address.into(), CONNECT_TIMEOUT)?;
+    socket.connect_timeout(&address.into(), patience)?;
     Ok(socket.into())
 }

@@ -29,6 +29,7 @@ pub(super) type Handler = Arc<dyn Fn(NodeId, &mut Stream) -> io::Result<()> + Se
 pub(super) struct Served {
     pub(super) endpoint: Arc<Endpoint>,
     pub(super) peer: NodeId,
+    pub(super) via: Option<NodeId>,
     pub(super) service: Service,
     pub(super) handler: Handler,
     pub(super) threads: Arc<Semaphore>,
@@ -58,7 +59,8 @@ impl Served {
         sealed: Option<Sealed>,
     ) -> io::Result<(std::net::TcpStream, Option<Sealed>)> {
         socket.set_nonblocking(false)?;
-        let mut stream = Stream::new(self.endpoint.clone(), self.peer, self.service, socket, sealed)?;
+        let mut stream =
+            Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, socket, sealed)?;
         loop {
             (self.handler)(self.peer, &mut stream)?;
             // Once threads are scarce, those that only wait must not keep out those with work.

@@ -35,6 +35,8 @@ const MESSAGE_STEP_BYTES: usize = 64 << 10;
 pub struct Stream {
     endpoint: Arc<Endpoint>,
     peer: NodeId,
+    /// The helper, if this is a detour.
+    via: Option<NodeId>,
     service: Service,
     wire: Arc<Wire>,
     timeout: Duration,
@@ -65,14 +67,24 @@ impl Stream {
     pub(super) fn new(
         endpoint: Arc<Endpoint>,
         peer: NodeId,
+        via: Option<NodeId>,
         service: Service,
         socket: TcpStream,
         sealed: Option<Sealed>,
     ) -> io::Result<Self> {
         let (stage, sealed) = (Stage::Greeted, sealed.map(RefCell::new));
         let wire = Arc::new(Wire { socket, cancelled: AtomicBool::new(false) });
-        let mut stream =
-            Self { endpoint, peer, service, wire, timeout: Duration::ZERO, express: false, stage, sealed };
+        let mut stream = Self {
+            endpoint,
+            peer,
+            via,
+            service,
+            wire,
+            timeout: Duration::ZERO,
+            express: false,
+            stage,
+            sealed,
+        };
         stream.set_timeout(DEFAULT_TIMEOUT)?;
         Ok(stream)
     }
@@ -82,24 +94,25 @@ impl Stream {
     pub(super) fn call(
         endpoint: Arc<Endpoint>,
         peer: NodeId,
+        via: Option<NodeId>,
         service: Service,
         mut socket: TcpStream,
     ) -> io::Result<Self> {
         let (stage, sealed) = match &endpoint.security {
             Some(security) => (Stage::OwesHandshake, Some(Sealed::new(security.caller()?))),
             None => {
-                socket.write_all(&Hello::encode(&endpoint, peer, Purpose::Stream(service)))?;
+                socket.write_all(&Hello::encode(&endpoint, peer, purpose(service, via)))?;
                 (Stage::AwaitsAnswer, None)
             }
         };
-        Ok(Self { stage, ..Self::new(endpoint, peer, service, socket, sealed)? })
+        Ok(Self { stage, ..Self::new(endpoint, peer, via, service, socket, sealed)? })
     }
 
     /// Makes sure of the callee before anything is sent to it.
     fn introduce(&mut self) -> io::Result<()> {
         if self.stage == Stage::OwesHandshake {
-            let hello = Hello::encode(&self.endpoint, self.peer, Purpose::Stream(self.service));
-            self.stall_while(|| self.endpoint.is_mute_to(self.peer))?;
+            let hello = Hello::encode(&self.endpoint, self.peer, purpose(self.service, self.via));
+            self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
             self.hear(|sealed, socket| sealed.introduce(socket, &hello))?;
             self.stage = Stage::AwaitsAnswer;
         }
@@ -122,7 +135,7 @@ impl Stream {
         let sealed = self.sealed.as_ref().expect("a greeting over TLS keeps its session");
         let outcome = step(&mut sealed.borrow_mut(), &self.wire.socket);
         self.check_cancelled()?;
-        self.stall_while(|| self.endpoint.is_deaf_to(self.peer))?;
+        self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         outcome.map_err(as_timeout)
     }
 
@@ -178,7 +191,7 @@ impl Stream {
             Some(cipher) => cipher.borrow_mut().read(socket, &mut piece),
             None => socket.read_vectored(&mut piece),
         });
-        self.stall_while(|| self.endpoint.is_deaf_to(self.peer))?;
+        self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         let count = outcome?;
         self.endpoint.inbound.pass(count, urgency, self.express);
         Ok(count)
@@ -261,7 +274,7 @@ impl Stream {
     ) -> io::Result<()> {
         self.endpoint.outbound.pass(len, urgency, self.express);
         while len > 0 {
-            self.stall_while(|| self.endpoint.is_mute_to(self.peer))?;
+            self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
             let count = self.transfer(|socket| write(socket, len))?;
             self.endpoint.sent_bytes.fetch_add(count as u64, Ordering::Relaxed);
             len -= count;
@@ -294,8 +307,13 @@ impl Stream {
         frame::decode(&body).map_err(invalid_data)
     }
 
-    pub(super) fn leads_to(&self, peer: NodeId, service: Service) -> bool {
-        self.peer == peer && self.service == service
+    pub(super) fn leads_to(&self, peer: NodeId, via: Option<NodeId>, service: Service) -> bool {
+        (self.peer, self.via, self.service) == (peer, via, service)
+    }
+
+    /// The node at the other end of the socket.
+    fn neighbour(&self) -> NodeId {
+        self.via.unwrap_or(self.peer)
     }
 
     /// Whether an idle stream is still good: the callee has neither closed it nor sent anything more.
@@ -365,6 +383,10 @@ impl Canceller {
             let _ = wire.socket.shutdown(Shutdown::Both);
         }
     }
+}
+
+fn purpose(service: Service, via: Option<NodeId>) -> Purpose {
+    via.map_or(Purpose::Stream(service), |helper| Purpose::StreamVia(service, helper))
 }
 
 /// A blocking socket reports its timeout as `WouldBlock`.

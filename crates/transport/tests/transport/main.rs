@@ -1,5 +1,6 @@
 //! Links and streams between nodes that share a process, over real sockets.
 
+mod detours;
 mod links;
 mod security;
 mod streams;
@@ -55,9 +56,21 @@ impl Network {
     }
 
     fn start_in(&self, cluster: ClusterId, name: &str, link_bytes_per_s: Option<u64>) -> Node {
+        self.start_as(cluster, name, link_bytes_per_s, None)
+    }
+
+    /// With `advertised`, the node tells those that it calls of another address than its own.
+    fn start_as(
+        &self,
+        cluster: ClusterId,
+        name: &str,
+        link_bytes_per_s: Option<u64>,
+        advertised: Option<String>,
+    ) -> Node {
         let listener = Listener::bind("127.0.0.1:0").unwrap().secured(self.0.clone());
         let member = member(name, listener.local_addr().unwrap());
-        let transport = listener.start(&member, cluster, link_bytes_per_s).unwrap();
+        let told = Member { address: advertised.unwrap_or(member.address.clone()), ..member.clone() };
+        let transport = listener.start(&told, cluster, link_bytes_per_s).unwrap();
         let (messages, events) = unbounded_channel();
         let downs = messages.clone();
         let links = transport.links;

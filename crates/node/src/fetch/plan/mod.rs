@@ -156,6 +156,11 @@ impl Plan {
             Down::Refused => self.give_up(now, source),
             Down::Reset => {
                 self.sources.pardon(source);
+                // The link may have left a way that is dead. Its pings would then vouch for streams that are still on it.
+                self.schedule
+                    .transfers_where(|from, _| from == source)
+                    .into_iter()
+                    .for_each(|id| self.recall(id));
                 self.change_all(|wanted| wanted.ask_again(source));
             }
         }

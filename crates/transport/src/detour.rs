@@ -1,0 +1,152 @@
+//! Connections by way of a third member, for two nodes that cannot reach each other.
+//!
+//! The *helper* connects to the callee and from then on only copies bytes. The two ends greet each other
+//! through it as they would directly, so it changes nothing about order or loss, and TLS runs from end to end.
+//! A helper never takes a detour itself, and never passes on a refusal: that would be hearsay of a death.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tensorkeel_core::{NodeId, frame};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::endpoint::{Endpoint, Whereabouts};
+use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
+use crate::tls::{Queue, Turns};
+use crate::{Urgency, socket};
+
+/// How long a helper has to reach the callee. It allows for one lost SYN.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// The ends cannot see a leg fail beyond the helper, so it hangs up on them soon.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many connections a node carries or tries to make for others. Each has two threads.
+const MAX_CARRIED: usize = 128;
+const PIECE_BYTES: usize = 64 << 10;
+const STACK_BYTES: usize = 128 << 10;
+
+/// A connection that leads to `to`, if `helper` can make one.
+pub(crate) async fn through(
+    endpoint: &Endpoint,
+    turns: &Turns,
+    helper: NodeId,
+    to: NodeId,
+) -> io::Result<TcpStream> {
+    let ask = async {
+        let mut socket = reach(endpoint, helper).await?;
+        let hello = Hello::encode(endpoint, helper, Purpose::Detour(to));
+        let answer = match &endpoint.security {
+            Some(security) => {
+                let mut tls = security.call(&socket, turns).await?;
+                tls.seal(&hello)?;
+                tls.admit(&socket, &Queue::default(), turns).await?
+            }
+            None => {
+                socket.write_all(&hello).await?;
+                let mut header = [0; frame::HEADER_BYTES];
+                socket.read_exact(&mut header).await?;
+                handshake::read_first_frame(&mut socket, header).await?
+            }
+        };
+        frame::decode::<Answer>(&answer).map_err(invalid_data)??;
+        check_uncut(endpoint, helper).map(|()| socket)
+    };
+    // Whatever the helper's failure is, it says nothing about `to`.
+    timeout(PATIENCE, ask).await?.map_err(|error: io::Error| io::Error::other(error.to_string()))
+}
+
+/// A node's part as a helper.
+pub(crate) struct Helper {
+    endpoint: Arc<Endpoint>,
+    places: Arc<Semaphore>,
+}
+
+impl Helper {
+    pub(crate) fn new(endpoint: Arc<Endpoint>) -> Self {
+        Self { endpoint, places: Arc::new(Semaphore::new(MAX_CARRIED)) }
+    }
+
+    /// Joins `caller` to the node `to`, and tells it so with `consent`. A failure just hangs up.
+    pub(crate) async fn carry(
+        &self,
+        from: NodeId,
+        to: NodeId,
+        mut caller: TcpStream,
+        consent: &[u8],
+    ) -> io::Result<()> {
+        let _place = self.places.clone().try_acquire_owned().map_err(io::Error::other)?;
+        check_uncut(&self.endpoint, from)?;
+        let callee = timeout(PATIENCE, reach(&self.endpoint, to)).await??;
+        caller.write_all(consent).await?;
+        let legs = [blocking(caller)?, blocking(callee)?];
+        let splice = Arc::new(Splice { endpoint: self.endpoint.clone(), ends: [from, to], legs, _place });
+        for source in 0..2 {
+            let (builder, half) = (thread::Builder::new().name("detour".into()), splice.clone());
+            builder.stack_size(STACK_BYTES).spawn(move || half.run(source)).inspect_err(|_| splice.end())?;
+        }
+        Ok(())
+    }
+}
+
+/// Two connections, joined. They end together.
+struct Splice {
+    endpoint: Arc<Endpoint>,
+    ends: [NodeId; 2],
+    legs: [std::net::TcpStream; 2],
+    _place: OwnedSemaphorePermit,
+}
+
+impl Splice {
+    fn run(&self, source: usize) {
+        // The ends learn of any failure from the end of their connection.
+        let _ = self.copy(&self.legs[source], &self.legs[1 - source]);
+        self.end();
+    }
+
+    fn copy(&self, mut source: &std::net::TcpStream, mut sink: &std::net::TcpStream) -> io::Result<()> {
+        let Endpoint { inbound, outbound, sent_bytes, .. } = &*self.endpoint;
+        let mut piece = vec![0; PIECE_BYTES.min(outbound.piece_bytes())];
+        while let count @ 1.. = source.read(&mut piece)? {
+            self.ends.iter().try_for_each(|&end| check_uncut(&self.endpoint, end))?;
+            inbound.pass(count, Urgency::Turn, false);
+            outbound.pass(count, Urgency::Turn, false);
+            sink.write_all(&piece[..count])?;
+            sent_bytes.fetch_add(count as u64, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn end(&self) {
+        // It fails only if the connection has already ended.
+        self.legs.iter().for_each(|leg| drop(leg.shutdown(Shutdown::Both)));
+    }
+}
+
+async fn reach(endpoint: &Endpoint, node: NodeId) -> io::Result<TcpStream> {
+    check_uncut(endpoint, node)?;
+    match endpoint.locate(node) {
+        Whereabouts::At(address) => socket::connect(&address).await,
+        Whereabouts::Unknown | Whereabouts::Superseded => Err(io::ErrorKind::AddrNotAvailable.into()),
+    }
+}
+
+fn check_uncut(endpoint: &Endpoint, node: NodeId) -> io::Result<()> {
+    if endpoint.is_cut_from(node) { Err(io::ErrorKind::HostUnreachable.into()) } else { Ok(()) }
+}
+
+fn blocking(leg: TcpStream) -> io::Result<std::net::TcpStream> {
+    let leg = leg.into_std()?;
+    leg.set_nonblocking(false)?;
+    let options = SockRef::from(&leg);
+    options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    // Or an idle leg to a machine that has vanished would keep its place for ever.
+    options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+    Ok(leg)
+}

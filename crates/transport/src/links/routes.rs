@@ -1,0 +1,274 @@
+//! Notices that a link gets nowhere, takes it through a helper, and brings it back.
+//!
+//! The evidence is TCP's own: a connect that hangs, or bytes that stay unacknowledged. A peer that is paused or busy
+//! still acknowledges, and a dead one refuses, so neither causes a detour and nothing is sent to find out.
+//! A link is given up only once another way has been found. A change of way is a [`Down::Reset`] like any other.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::NodeId;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+use tracing::info;
+
+use super::connection::Connection;
+use super::peer::Peer;
+use super::{Channel, Down, Links};
+use crate::endpoint::Whereabouts;
+use crate::{detour, socket};
+
+/// No progress for this long is a stall. TCP repairs a single loss sooner, and a fetch gives up later.
+const STALL: Duration = Duration::from_millis(240);
+const SWEEPS_IN_STALL: u8 = 3;
+const SWEEP: Duration = Duration::from_millis(STALL.as_millis() as u64 / SWEEPS_IN_STALL as u64);
+/// How many helpers one search asks, and how long each has before the next is asked too.
+const HELPERS: usize = 3;
+const HEAD_START: Duration = Duration::from_millis(60);
+/// A node that is cut off from everybody would otherwise search for everybody at once.
+const MAX_SEARCHES: usize = 32;
+const SEARCH_PAUSE: Duration = Duration::from_secs(1);
+/// The direct way is tried after this long, and then ever less often.
+const FIRST_RETURN: Duration = Duration::from_secs(1);
+const SLOWEST_RETURN: Duration = Duration::from_secs(16);
+
+/// The links on which something was sent that is not yet known to have left.
+#[derive(Default)]
+pub(super) struct Routes {
+    watched: RefCell<Vec<Rc<Peer>>>,
+    any_watched: Notify,
+    searches: Cell<usize>,
+}
+
+/// What is known of the way to one peer.
+#[derive(Default)]
+pub(super) struct Route {
+    /// The helper of the connection that sends, or that last did.
+    via: Cell<Option<NodeId>>,
+    /// The helper's pulse when the watch began.
+    helper_pulse: Cell<u32>,
+    stuck_sweeps: Cell<u8>,
+    watched: Cell<bool>,
+    searching: Cell<bool>,
+    returning: Cell<bool>,
+}
+
+/// A connection on which nothing has been said yet.
+pub(super) struct Path {
+    pub(super) socket: TcpStream,
+    pub(super) via: Option<NodeId>,
+}
+
+/// A paused helper's kernel goes on acknowledging, so it is asked to show that it runs.
+#[derive(Serialize, Deserialize)]
+enum Probe {
+    Ping,
+    Pong,
+}
+
+impl Route {
+    pub(super) fn via(&self) -> Option<NodeId> {
+        self.via.get()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.stuck_sweeps.get() > SWEEPS_IN_STALL
+    }
+}
+
+impl Links {
+    pub(super) fn start_routing(self: &Rc<Self>) {
+        let this = self.this.clone();
+        self.subscribe(Channel::Probe, move |from, probe| {
+            if let (Probe::Ping, Some(links)) = (probe, this.upgrade()) {
+                links.enqueue(&links.peer(from), Channel::Probe, &Probe::Pong);
+            }
+        });
+        spawn_local(self.clone().sweep());
+    }
+
+    /// Something is being sent to `peer`.
+    pub(super) fn watch_route(&self, peer: &Rc<Peer>) {
+        if !peer.route.watched.replace(true) {
+            peer.route.helper_pulse.set(peer.route.via().map_or(0, |helper| self.pulse(helper)));
+            self.routes.watched.borrow_mut().push(peer.clone());
+            self.routes.any_watched.notify_one();
+        }
+    }
+
+    /// Connects to `peer` at `address`, or through a helper if that is slow and this is quicker.
+    pub(super) async fn find_path(&self, peer: &Peer, address: &str) -> io::Result<Path> {
+        let detoured = peer.route.via().is_some();
+        if detoured && self.endpoint.is_cut_from(peer.id) {
+            return self.search(peer).await;
+        }
+        let mut direct = pin!(async { Ok(Path { socket: socket::connect(address).await?, via: None }) });
+        let detour = async {
+            if !detoured {
+                sleep(STALL).await;
+            }
+            Box::pin(self.search(peer)).await
+        };
+        let error: io::Error = tokio::select! {
+            biased;
+            direct = &mut direct => match direct {
+                Ok(path) => return Ok(path),
+                Err(error) => error,
+            },
+            Ok(path) = detour => return Ok(path),
+        };
+        match error.kind() {
+            io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
+                Box::pin(self.search(peer)).await
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// Records the way by which this node sends to `peer`, for streams too.
+    pub(super) fn set_via(&self, peer: &Rc<Peer>, via: Option<NodeId>) {
+        peer.route.stuck_sweeps.set(0);
+        if peer.route.via.replace(via) != via {
+            info!(peer = ?peer.id, helper = ?via, "a link changed its way");
+            self.endpoint.set_via(peer.id, via);
+        }
+        if via.is_some() && !peer.route.returning.replace(true) {
+            spawn_local(self.rc().return_in_time(peer.clone()));
+        }
+    }
+
+    /// One timer serves all links, and only while some are in use.
+    async fn sweep(self: Rc<Self>) {
+        loop {
+            while self.routes.watched.borrow().is_empty() {
+                self.routes.any_watched.notified().await;
+            }
+            sleep(SWEEP).await;
+            for peer in self.routes.watched.take() {
+                let (route, stuck) = (&peer.route, self.stuck_sweeps(&peer));
+                route.stuck_sweeps.set(stuck);
+                route.watched.set(stuck > 0);
+                if route.is_stalled() && !route.searching.replace(true) {
+                    spawn_local(self.clone().go_around(peer.clone()));
+                }
+                self.routes.watched.borrow_mut().extend((stuck > 0).then_some(peer));
+            }
+        }
+    }
+
+    /// How many sweeps in a row, with this one, have found the same thing outstanding.
+    fn stuck_sweeps(&self, peer: &Peer) -> u8 {
+        let again = peer.route.stuck_sweeps.get().saturating_add(1);
+        match peer.route.via() {
+            Some(helper) if peer.can_send() && self.pulse(helper) == peer.route.helper_pulse.get() => {
+                self.enqueue(&self.peer(helper), Channel::Probe, &Probe::Ping);
+                again
+            }
+            Some(_) => 0,
+            None if self.endpoint.is_cut_from(peer.id) && self.is_current(peer) => again,
+            None => peer.unacknowledged_for().map_or(0, |quiet| if quiet < SWEEP { 1 } else { again }),
+        }
+    }
+
+    async fn go_around(self: Rc<Self>, peer: Rc<Peer>) {
+        let generation = peer.generation();
+        match self.search(&peer).await {
+            Ok(path) if peer.generation() == generation && peer.route.is_stalled() => {
+                self.relink(&peer, path)
+            }
+            _ => sleep(SEARCH_PAUSE).await,
+        }
+        peer.route.searching.set(false);
+    }
+
+    async fn return_in_time(self: Rc<Self>, peer: Rc<Peer>) {
+        let mut pause = FIRST_RETURN;
+        while peer.route.via().is_some() {
+            sleep(pause).await;
+            pause = (pause * 2).min(SLOWEST_RETURN);
+            let Whereabouts::At(address) = self.endpoint.locate(peer.id) else { break };
+            let direct = socket::connect(&address).await;
+            match direct {
+                _ if peer.route.via().is_none() || self.endpoint.is_cut_from(peer.id) => {}
+                Ok(socket) => self.relink(&peer, Path { socket, via: None }),
+                Err(_) if !peer.can_send() => break,
+                Err(_) => {}
+            }
+        }
+        self.set_via(&peer, None);
+        peer.route.returning.set(false);
+    }
+
+    /// Dials at once, even with nothing to send, so that the peer learns of the loss and of the new way.
+    fn relink(&self, peer: &Rc<Peer>, path: Path) {
+        self.reset(peer);
+        self.set_via(peer, path.via);
+        Connection::dial(self.rc(), peer.clone(), self.next_serial(), Some(path));
+    }
+
+    /// Ends the link and says so, whatever an injected partition would hide.
+    pub(super) fn reset(&self, peer: &Peer) {
+        peer.hang_up();
+        peer.lost_inbound.set(false);
+        peer.lost_outbound.set(false);
+        self.report(peer.id, Down::Reset);
+    }
+
+    async fn search(&self, peer: &Peer) -> io::Result<Path> {
+        let helpers = self.helpers(peer);
+        let Some(_search) = Search::begin(&self.routes.searches).filter(|_| !helpers.is_empty()) else {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        };
+        let attempts = (0..).zip(helpers).map(|(rank, helper)| {
+            Box::pin(async move {
+                sleep(HEAD_START * rank).await;
+                let socket = detour::through(&self.endpoint, &self.turns, helper, peer.id).await?;
+                Ok(Path { socket, via: Some(helper) })
+            })
+        });
+        select_ok(attempts).await.map(|(path, _)| path)
+    }
+
+    /// The members that were heard most recently, and directly. They are running, and the way to them works.
+    fn helpers(&self, to: &Peer) -> Vec<NodeId> {
+        let peers = self.peers.borrow();
+        let is_fit = |peer: &&Rc<Peer>| {
+            peer.id != to.id
+                && peer.can_receive()
+                && peer.route.via().is_none()
+                && !self.endpoint.is_cut_from(peer.id)
+        };
+        let mut fit: Vec<_> = peers.values().filter(is_fit).collect();
+        fit.sort_unstable_by_key(|peer| self.reads.get().wrapping_sub(peer.pulse.get()));
+        fit.iter().take(HELPERS).map(|peer| peer.id).collect()
+    }
+
+    fn is_current(&self, peer: &Peer) -> bool {
+        matches!(self.endpoint.locate(peer.id), Whereabouts::At(_))
+    }
+}
+
+/// One of the [`MAX_SEARCHES`].
+struct Search<'a>(&'a Cell<usize>);
+
+impl<'a> Search<'a> {
+    fn begin(count: &'a Cell<usize>) -> Option<Self> {
+        (count.get() < MAX_SEARCHES).then(|| {
+            count.update(|count| count + 1);
+            Self(count)
+        })
+    }
+}
+
+impl Drop for Search<'_> {
+    fn drop(&mut self) {
+        self.0.update(|count| count - 1);
+    }
+}

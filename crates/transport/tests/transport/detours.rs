@@ -1,0 +1,90 @@
+use socket2::{SockFilter, SockRef};
+use tensorkeel_core::engine::Partition;
+use tokio::net::{TcpListener, TcpStream};
+
+use super::streams::{call, exchange, serve_bytes};
+use super::*;
+
+/// Makes the kernel drop every packet for `socket`, as a dead link does.
+fn drop_packets(socket: &impl std::os::fd::AsFd) {
+    const RETURN_CONSTANT: u16 = 6;
+    SockRef::from(socket).attach_filter(&[SockFilter::new(RETURN_CONSTANT, 0, 0, 0)]).unwrap();
+}
+
+/// `a` and `b`, a third that both talk to, and the port that each of the two takes for the other's.
+async fn triangle(network: &Network) -> (Node, Node, Node, TcpListener) {
+    let wire = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut a = network.start_as(CLUSTER, "a", None, Some(wire.local_addr().unwrap().to_string()));
+    let (mut b, helper) = (network.start("b"), network.start("helper"));
+    for node in [&mut a, &mut b] {
+        helper.links.set_member(&node.member);
+        helper.say(node.id(), "hello");
+        node.hears(helper.id(), "hello").await;
+    }
+    a.links.set_member(&member("b", wire.local_addr().unwrap()));
+    (a, b, helper, wire)
+}
+
+#[test]
+fn a_link_that_cannot_be_made_goes_through_a_third_and_loses_nothing() {
+    on_every_network(async |network| {
+        let (mut a, mut b, helper, wire) = triangle(&network).await;
+        drop_packets(&wire);
+        serve_bytes(&b);
+
+        a.say(b.id(), "first");
+        a.say(b.id(), "second");
+
+        b.hears(a.id(), "first").await;
+        b.hears(a.id(), "second").await;
+        b.say(a.id(), "answer");
+        a.hears(b.id(), "answer").await;
+        call(&a, b.id(), |stream| exchange(stream, 1_000_000)).await.unwrap();
+        assert!(helper.links.sent_bytes() > 900_000 && helper.events.is_empty());
+    });
+}
+
+#[test]
+fn a_link_that_dies_in_silence_is_reset_goes_around_and_comes_back() {
+    on_every_network(async |network| {
+        let (mut a, mut b, _helper, wire) = triangle(&network).await;
+        a.say(b.id(), "direct");
+        let (mut near, _) = wire.accept().await.unwrap();
+        let mut far = TcpStream::connect(&b.member.address).await.unwrap();
+        tokio::select! {
+            _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link ended"),
+            () = b.hears(a.id(), "direct") => {}
+        }
+
+        drop_packets(&near);
+        drop_packets(&wire);
+        a.say(b.id(), "lost");
+        assert_eq!(a.next().await, Event::Down(b.id(), Down::Reset));
+        assert_eq!(b.next().await, Event::Down(a.id(), Down::Reset));
+        a.say(b.id(), "around");
+        b.hears(a.id(), "around").await;
+
+        a.links.set_member(&b.member);
+        assert_eq!(a.next().await, Event::Down(b.id(), Down::Reset));
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_its_helper_too_says_nothing_to_anybody() {
+    on_control_thread(async {
+        let (mut a, mut b, helper, wire) = triangle(&OPEN).await;
+        drop_packets(&wire);
+        a.say(b.id(), "around");
+        b.hears(a.id(), "around").await;
+
+        let all = vec![b.id().key, helper.id().key];
+        a.links.set_partition(Partition { mute_to: all.clone(), deaf_to: all, metadata: true });
+        assert_eq!(a.next().await, Event::Down(b.id(), Down::Reset));
+        a.say(b.id(), "lost");
+        assert_eq!(b.next().await, Event::Down(a.id(), Down::Reset));
+
+        a.links.set_partition(Partition::default());
+        a.say(b.id(), "healed");
+        b.hears(a.id(), "healed").await;
+    });
+}
