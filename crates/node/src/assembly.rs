@@ -75,8 +75,9 @@ async fn serve(
     let me = joined.member.id;
     tracing::info!(name = %config.name, id = ?me, address = joined.member.address, "joined");
     spawn_local(catalog.clone().keep_watermark(config.data_dir.clone()));
+    let updates = membership::catch_up(&catalog).await;
 
-    // No await comes between here and the last subscription, so no message can arrive unheard.
+    // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
     let transport = listener.secured(security).start(&joined.member, joined.cluster, config.link_bytes_per_s);
     let transport = transport.map_err(NodeError::doing("accept peers"))?;
     let (links, clock) = (transport.links.clone(), Clock::start());
@@ -156,7 +157,7 @@ async fn serve(
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;
     tokio::select! {
-        error = membership::follow(&catalog, &links, &directory, &saves, &weights, &steering.rules) => Err(error),
+        error = membership::follow(updates, &links, &directory, &saves, &weights, &steering.rules) => Err(error),
         () = stop_when_told(terminate, &steering, &catalog) => Ok(()),
     }
 }

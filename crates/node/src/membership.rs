@@ -5,8 +5,8 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use tensorkeel_catalog::{Applicant, Catalog, Joined, Watermark};
+use futures::{Stream, StreamExt, stream};
+use tensorkeel_catalog::{Applicant, Catalog, Joined, Update, Watermark};
 use tensorkeel_transport::Links;
 use tokio::time::sleep;
 
@@ -44,16 +44,22 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
     }
 }
 
+/// Every record and then the changes. It returns once the records are at hand, so that a node which has just
+/// started does not answer as if it were alone.
+pub(crate) async fn catch_up(catalog: &Catalog) -> impl Stream<Item = Update> + Unpin + use<> {
+    let mut updates = catalog.watch();
+    stream::iter(updates.next().await).chain(updates)
+}
+
 /// Passes on every change, until the store says that this process is no longer a member.
 pub(crate) async fn follow(
-    catalog: &Catalog,
+    mut updates: impl Stream<Item = Update> + Unpin,
     links: &Links,
     directory: &Rc<Directory>,
     saves: &Saves,
     weights: &Weights,
     rules: &Rulebook,
 ) -> NodeError {
-    let mut updates = catalog.watch();
     while let Some(mut update) = updates.next().await {
         rules.update(update.rules.take());
         update.members.iter().for_each(|member| links.set_member(member));
