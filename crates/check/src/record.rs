@@ -89,7 +89,7 @@ pub enum Answer {
     // How many hosts' disks then held the shard with the fewest intact copies.
     Saved { copies: usize },
     Loaded { stale: bool },
-    // Bytes, keys or versions other than those that were stored.
+    // Bytes, keys or versions other than those that were stored, or a proper call taken for an improper one.
     Wrong(String),
     Miss(String),
     // `Moved`, `Unavailable`, `Full` or `Conflict`: nothing was written.
@@ -127,6 +127,7 @@ pub struct Fault {
 pub enum FaultKind {
     Kill,
     Terminate,
+    Drain,
     OldDisk,
     EmptyDisk,
     Pause,
@@ -135,6 +136,8 @@ pub enum FaultKind {
     Partition,
     OneWayPartition,
     CutPair,
+    DeadLinks,
+    ShardMoves,
     FullDisk,
     FullMemory,
     CorruptDisk,
@@ -311,6 +314,10 @@ impl std::fmt::Debug for BlockNo {
 impl FaultKind {
     pub(crate) fn kills_node(self) -> bool {
         matches!(self, Self::Kill | Self::Terminate | Self::OldDisk | Self::EmptyDisk)
+    }
+
+    pub(crate) fn hands_over(self) -> bool {
+        matches!(self, Self::Terminate | Self::Drain)
     }
 
     pub(crate) fn strikes_etcd(self) -> bool {

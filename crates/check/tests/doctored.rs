@@ -190,10 +190,13 @@ fn a_freed_block_is_found_by_its_key_only_through_a_fork() {
 }
 
 #[test]
-fn a_session_changes_its_home_unasked_only_when_that_host_stops() {
+fn a_session_changes_its_home_unasked_only_when_that_host_stops_or_is_drained() {
     let home = |story: Story| story.call(1, Op::Home { session: S }, Answer::Home(3));
-    home(Story::begun().fault(FaultKind::Terminate, &[0])).breaks(&[]);
-    home(Story::begun().fault(FaultKind::Terminate, &[1])).breaks(&[RightBytes]);
+    for kind in [FaultKind::Terminate, FaultKind::Drain] {
+        home(Story::begun().fault(kind, &[0])).breaks(&[]);
+        home(Story::begun().fault(kind, &[1])).breaks(&[RightBytes]);
+    }
+    home(Story::begun().fault(FaultKind::ShardMoves, &[0])).breaks(&[RightBytes]);
 }
 
 #[test]

@@ -66,7 +66,7 @@ pub(super) enum Step {
     Lose(u32),
     /// Its home evicted all of it, and left it idle until the open with this epoch.
     Expire(Option<Stamp>),
-    /// This host is stopping, and moved it away.
+    /// This host is stopping or being drained, and moved it away.
     Leave(Host),
     /// A resolve by keys found this block at this position.
     Holds(usize, BlockNo),

@@ -10,7 +10,7 @@ use super::model::{Grant, List, Step};
 use super::search::{Claim, Event, Failure, linearize};
 use super::{Verdict, handles};
 use crate::Promise;
-use crate::record::{Answer, BlockNo, Call, FaultKind, Micros, Op, SessionNo};
+use crate::record::{Answer, BlockNo, Call, Micros, Op, SessionNo};
 
 /// How far back a new token or a move is taken to be the cause of a wrong answer.
 const SUSPECT: Micros = 2_000_000;
@@ -39,9 +39,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
             events.extend(expiries(&events));
         }
         let begun = events.first().map_or(0, |event| event.start);
-        for stop in
-            verdict.record.faults.iter().filter(|it| it.kind == FaultKind::Terminate && it.end >= begun)
-        {
+        for stop in verdict.record.faults.iter().filter(|it| it.kind.hands_over() && it.end >= begun) {
             let leave = |&host| Event {
                 call: None,
                 start: stop.start,

@@ -235,7 +235,8 @@ impl Caller<'_> {
     }
 
     fn payload(&self, keys: impl Iterator<Item = u64>, blocks: &[BlockNo]) -> (Payload, Vec<Version>) {
-        let new: Payload = keys.zip(blocks).map(|(key, &block)| contents::block(key, block)).collect();
+        let new: Payload =
+            keys.zip(blocks).map(|(key, &block)| contents::block(key, block, self.stage.scale)).collect();
         let cache = self.cache();
         let versions =
             new.iter().map(|(key, bytes)| Version::of(cache.namespace(), key.as_bytes(), bytes)).collect();
@@ -274,6 +275,10 @@ impl Caller<'_> {
             Ok(value) => answer(value),
             Err(Error::Miss(text)) => Answer::Miss(text.clone()),
             Err(Error::Unconfirmed(text)) => Answer::Unconfirmed(text.clone()),
+            // Only an append can be improper: an unconfirmed truncate may have left its position beyond the end.
+            Err(error @ Error::Invalid(_)) if !matches!(op, Op::Append { .. }) => {
+                Answer::Wrong(error.to_string())
+            }
             Err(error) => Answer::Refused(error.to_string()),
         };
         self.record(start, end, op, answer);

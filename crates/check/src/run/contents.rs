@@ -18,7 +18,8 @@ pub(super) fn key(number: u64) -> Key {
 }
 
 /// Most blocks are small, for the sake of many calls a second. One in a thousand has up to half a megabyte.
-pub(super) fn block(key_number: u64, block: BlockNo) -> (Key, Bytes) {
+/// All are `scale` times that.
+pub(super) fn block(key_number: u64, block: BlockNo, scale: u32) -> (Key, Bytes) {
     let draw = mix(block.0.into());
     let most = match draw % 1000 {
         0 => 512 << 10,
@@ -26,7 +27,7 @@ pub(super) fn block(key_number: u64, block: BlockNo) -> (Key, Bytes) {
         10..100 => 8 << 10,
         _ => 512,
     };
-    sized_block(key_number, block, 16 + (draw >> 32) as usize % most)
+    sized_block(key_number, block, 16 + (draw >> 32) as usize % (most * scale as usize))
 }
 
 pub(super) fn sized_block(key_number: u64, block: BlockNo, len: usize) -> (Key, Bytes) {

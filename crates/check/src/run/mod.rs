@@ -8,6 +8,7 @@ mod engine;
 mod finale;
 mod names;
 mod nemesis;
+mod operator;
 mod probes;
 mod publisher;
 mod stage;
@@ -50,6 +51,8 @@ pub struct Options {
     pub duration: Duration,
     /// About how many calls a second the clients try to make.
     pub rate: u32,
+    /// Multiplies the lengths of blocks and the nodes' memory.
+    pub scale: u32,
     /// Gives the nodes and etcd certificates.
     pub secure: bool,
     /// More flags for every node.
@@ -63,7 +66,7 @@ pub async fn run(options: Options) -> Result<Record> {
     let defaults = ClusterOptions::default();
     let shape = ClusterOptions {
         hosts: HOSTS,
-        memory_bytes: MEMORY_BYTES,
+        memory_bytes: MEMORY_BYTES * u64::from(options.scale),
         metadata_members: 3,
         secure: options.secure,
         node_args: NODE_ARGS.map(String::from).into_iter().chain(options.node_args).collect(),
@@ -72,7 +75,7 @@ pub async fn run(options: Options) -> Result<Record> {
         ..defaults
     };
     let keep_files = shape.keep_files;
-    let stage = Arc::new(Stage::new(LocalCluster::start(shape).await?, options.seed).await?);
+    let stage = Arc::new(Stage::new(LocalCluster::start(shape).await?, options.seed, options.scale).await?);
     if keep_files {
         eprintln!("Logs are in {}", stage.cluster.dir().display());
     }

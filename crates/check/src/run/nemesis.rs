@@ -20,7 +20,7 @@ use super::disks::{self, Damage};
 use super::engine::{self, EngineProcess};
 use super::probes::{self, LocalCopies};
 use super::stage::{HOSTS, Stage};
-use super::{contents, tokens};
+use super::{contents, operator, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
@@ -44,6 +44,7 @@ const DECK: &[Episode] = {
         Single(Kill),
         Single(Kill),
         Single(Terminate),
+        Single(Drain),
         Single(OldDisk),
         Single(EmptyDisk),
         Single(Pause),
@@ -55,6 +56,8 @@ const DECK: &[Episode] = {
         Single(OneWayPartition),
         Single(CutPair),
         Single(CutPair),
+        Single(DeadLinks),
+        Single(ShardMoves),
         Single(FullDisk),
         Single(FullMemory),
         Single(CorruptDisk),
@@ -153,6 +156,9 @@ impl<'a> Nemesis<'a> {
                 }
                 Ok(cluster.heal().await?)
             }
+            DeadLinks => self.dead_links(hosts).await,
+            Drain => operator::drain_then_kill(stage, host, hosts[1]).await,
+            ShardMoves => operator::shuffle_shards(stage, host, &mut self.rng).await,
             LongPause => self.long_pause(hosts).await,
             FullDisk => {
                 let fault = stage.inject(kind, &[host]);
@@ -218,6 +224,22 @@ impl<'a> Nemesis<'a> {
         self.a_while(0, 100).await;
         self.strike(FaultKind::Kill, second).await?;
         Ok(self.stage.cluster.restart(first, Disk::Same).await?)
+    }
+
+    /// One host loses its links to two or three others, and the rest reach both ends. Sometimes one of those
+    /// fails meanwhile, and with it whatever took a way around.
+    async fn dead_links(&mut self, hosts: &[Host]) -> Result<()> {
+        let (ends, bystanders) = hosts.split_at(self.rng.random_range(3..HOSTS));
+        let mut sides = [ends[..1].to_vec(), ends[1..].to_vec()];
+        sides.shuffle(&mut self.rng);
+        let _fault = self.stage.inject(FaultKind::DeadLinks, ends);
+        self.stage.cluster.partition(&sides, self.rng.random_ratio(1, 3)).await?;
+        self.a_while(300, 3000).await;
+        if self.rng.random() {
+            let kind = self.brief_fault();
+            self.strike(kind, bystanders[0]).await?;
+        }
+        Ok(self.stage.cluster.heal().await?)
     }
 
     /// Other hosts fail while one sleeps, so that it wakes up several tokens behind.

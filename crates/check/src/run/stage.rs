@@ -23,6 +23,8 @@ pub(super) struct Stage {
     pub(super) catalog: Catalog,
     pub(super) clients: Vec<Client>,
     pub(super) record: Mutex<Record>,
+    /// Multiplies the lengths of blocks.
+    pub(super) scale: u32,
     /// Versions that were acknowledged, and that nobody has begun to delete.
     pub(super) saved: Mutex<BTreeSet<u32>>,
     pub(super) sessions: Counter,
@@ -43,7 +45,7 @@ pub(super) struct Injection<'a> {
 }
 
 impl Stage {
-    pub(super) async fn new(cluster: LocalCluster, seed: u64) -> Result<Self> {
+    pub(super) async fn new(cluster: LocalCluster, seed: u64, scale: u32) -> Result<Self> {
         let clients = futures::future::try_join_all((0..HOSTS).map(|host| cluster.connect(host))).await?;
         Ok(Self {
             catalog: Catalog::connect(
@@ -53,6 +55,7 @@ impl Stage {
             )?,
             cluster,
             clients,
+            scale,
             record: Mutex::new(Record { seed, ..Record::default() }),
             saved: Mutex::default(),
             sessions: Counter::default(),

@@ -19,11 +19,14 @@ pub(crate) struct Args {
     /// About how many calls a second the clients try to make
     #[arg(long, default_value_t = 5000)]
     rate: u32,
+    /// Multiplies the lengths of blocks and the nodes' memory, which takes 60 MiB in all at 1
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
+    scale: u32,
     /// Where to save the record [default: tensorkeel-check-SEED-PID.jsonl in the temporary directory]
     #[arg(long, value_name = "PATH")]
     record: Option<PathBuf>,
     /// Checks a saved record again, and starts nothing
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["seconds", "seed", "rate", "record"])]
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["seconds", "seed", "rate", "scale", "record"])]
     again: Option<PathBuf>,
     /// Gives the nodes and etcd certificates, as in production
     #[arg(long)]
@@ -47,7 +50,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 async fn check(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { seconds, seed, rate, record, again, secure, node_args, keep_files, engine } = args;
+    let Args { seconds, seed, rate, scale, record, again, secure, node_args, keep_files, engine } = args;
     if let Some(socket) = engine {
         return tensorkeel_check::engine(&socket).await;
     }
@@ -61,9 +64,8 @@ async fn check(args: Args, output: Output) -> anyhow::Result<()> {
         Record::default().save(&path).with_context(cannot_write)?;
         eprintln!("Running load and faults for {seconds} s");
         let (binary, duration) = (std::env::current_exe()?, Duration::from_secs(seconds));
-        let record =
-            tensorkeel_check::run(Options { binary, seed, duration, rate, secure, node_args, keep_files })
-                .await?;
+        let options = Options { binary, seed, duration, rate, scale, secure, node_args, keep_files };
+        let record = tensorkeel_check::run(options).await?;
         record.save(&path).with_context(cannot_write)?;
         (record, path)
     };
