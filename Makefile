@@ -5,15 +5,21 @@ VENV := $(CURDIR)/.venv
 # As if it were activated, which is how maturin and PyO3 find it.
 IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
 
+# The demo and Python's tests use the optimised build if there is one, and otherwise do not wait for it.
+AT_HAND := $(if $(wildcard target/release/tensorkeel),build,quick)
+
 .PHONY: engines test-engines demo-llm bench-llm
 .PHONY: test-page test-deploy fuzz
-.PHONY: build wheel test demo bench lint test-rust test-python etcd clean
+.PHONY: build quick wheel test demo bench lint test-rust test-python etcd clean
 .NOTPARALLEL:
 
-build: etcd .venv/installed
-	cargo build --release --locked --package tensorkeel
-	$(IN_VENV) maturin develop --release --locked --extras dev
-	ln -sf ../../target/release/tensorkeel .venv/bin/tensorkeel
+# Both leave the command and the Python package in .venv.
+build: PROFILE := release
+quick: PROFILE := quick
+build quick: etcd .venv/installed
+	cargo build --profile $(PROFILE) --locked --package tensorkeel
+	$(IN_VENV) maturin develop --profile $(PROFILE) --locked
+	ln -sf ../../target/$(PROFILE)/tensorkeel .venv/bin/tensorkeel
 
 # Leaves in target/wheels a wheel that also installs the binary. maturin finds the staging folder by its name.
 wheel: build
@@ -22,7 +28,8 @@ wheel: build
 
 test: lint test-rust test-python
 
-demo: build
+demo: $(AT_HAND)
+	@[ $< = build ] || printf '\nThis build is not optimised. After `make build`, turns take about a fifth as long.\n\n'
 	@$(IN_VENV) python examples/demo.py
 
 # For a shorter comparison: make bench BENCH="--loads 1 --seeds 1"
@@ -51,13 +58,13 @@ test-rust: etcd
 	@tools/install-promtool
 	cargo test --workspace --locked
 
-test-python: build
+test-python: $(AT_HAND) .venv/dev-installed
 	.venv/bin/ruff format --check . && .venv/bin/ruff check .
 	.venv/bin/mypy
 	.venv/bin/pytest
 
 # The live page in Chromium, which must be installed. PAGE_HOSTS=400 tries a large cluster.
-test-page: build
+test-page: $(AT_HAND) .venv/dev-installed
 	.venv/bin/pip install --quiet playwright
 	$(IN_VENV) pytest --capture=no crates/node/tests/page
 
@@ -75,6 +82,12 @@ etcd:
 .venv/installed: pyproject.toml
 	$(PYTHON) -m venv .venv
 	.venv/bin/python -m pip install --quiet 'maturin>=1.9.4,<2'
+	touch $@
+
+.venv/dev-installed: .venv/installed
+	.venv/bin/python -c 'import sys, tomllib; print(*tomllib.load(sys.stdin.buffer)["project"]["optional-dependencies"]["dev"], sep="\n")' \
+		<pyproject.toml >.venv/dev.txt
+	.venv/bin/python -m pip install --quiet --requirement .venv/dev.txt
 	touch $@
 
 clean:

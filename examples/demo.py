@@ -120,7 +120,7 @@ def roll_out(cluster: tk.LocalCluster) -> None:
 def stay_up(cluster: tk.LocalCluster, caches: list[tk.Cache], agents: list[Agent]) -> None:
     print(f"\nThe agents go on until Ctrl-C. Watch them at {cluster.connect(0).status()['url']}, or run:")
     print(f"  export TENSORKEEL_SOCKET={cluster.socket(0)}")
-    print("  target/release/tensorkeel status")
+    print("  .venv/bin/tensorkeel status")
     with contextlib.suppress(KeyboardInterrupt):
         for number in itertools.count(len(agents)):
             for place, agent in enumerate(agents):
