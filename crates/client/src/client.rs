@@ -55,8 +55,8 @@ impl Client {
 
     async fn open(socket: &Path, timeout: Duration, paging: Paging) -> Result<Self> {
         let path = std::path::absolute(socket).map_err(|error| Error::Invalid(error.to_string()))?;
-        let connection =
-            Deadline::after(timeout).bound("connecting", Connection::open(&path, paging)).await??;
+        let what = format!("connecting to {}: its node may be paused, or still starting", path.display());
+        let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
         let endpoint =
             Endpoint { path, paging, current: Mutex::new(connection), reconnecting: Default::default() };
         Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT })

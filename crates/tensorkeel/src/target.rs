@@ -28,8 +28,11 @@ impl NodeTarget {
     pub(crate) async fn connect(&self) -> anyhow::Result<Client> {
         let socket = self.socket.clone().unwrap_or_else(default_socket);
         let timeout = self.timeout.unwrap_or(tensorkeel_client::DEFAULT_TIMEOUT);
+        let hint = match socket.try_exists() {
+            Ok(false) => "start a node with `tensorkeel up` or `tensorkeel node`, or give --socket",
+            _ => "cannot use this machine's node; see its log, or `tensorkeel doctor`",
+        };
         let client = Client::connect_lightly(socket, timeout).await;
-        let hint = "no node answers (start one with `tensorkeel up` or `tensorkeel node`, or give --socket)";
         Ok(client.context(hint)?.with_timeout(timeout))
     }
 }

@@ -45,6 +45,7 @@ pub(crate) trait Rpc: prost::Message + Clone + 'static {
 /// The members of one etcd cluster. Connections are made when they are first needed.
 pub(crate) struct Etcd {
     endpoints: Vec<(String, Channel)>,
+    has_credentials: bool,
     /// The endpoint that answered last.
     preferred: Sender<usize>,
     cut_off: Sender<bool>,
@@ -61,6 +62,7 @@ impl Etcd {
                 .iter()
                 .map(|url| Ok((url.clone(), channel(url, credentials)?)))
                 .collect::<Result<_>>()?,
+            has_credentials: credentials.is_some(),
             // Spreads a fleet's watches over the members.
             preferred: Sender::new(rand::random_range(0..endpoints.len())),
             cut_off: Sender::new(false),
@@ -149,7 +151,9 @@ impl Etcd {
     fn error(&self, index: usize, status: &Status) -> CatalogError {
         let cause = std::iter::successors(status.source(), |&error| error.source()).last();
         let cause = cause.map_or_else(|| status.message().to_owned(), ToString::to_string);
-        let text = format!("{}: {cause}", self.endpoints[index].0);
+        // An etcd that wants TLS just hangs up, so the cause alone would not tell.
+        let how = if self.has_credentials { "" } else { ", called without certificates" };
+        let text = format!("{}{how}: {cause}", self.endpoints[index].0);
         match status.code() {
             Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated => {
                 CatalogError::Invalid(format!("etcd refused a request: {text}"))

@@ -14,7 +14,7 @@ use crate::output::Output;
 pub(crate) struct Args {
     /// Where to put them. An authority that is there already is kept, so running this again renews the rest
     dir: PathBuf,
-    /// The names and addresses at which etcd's members are reached, separated by commas
+    /// The names and addresses at which etcd's members are reached and from which they call each other, separated by commas
     #[arg(long, value_name = "HOST", value_delimiter = ',', default_value = "localhost,127.0.0.1")]
     etcd: Vec<String>,
     /// Gives each of these machines a key of its own, in nodes/NAME, instead of one for all in node

@@ -14,7 +14,8 @@ use crate::target::listening;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 const MAX_NAMED_MEMBERS: usize = 5;
-const UNREACHABLE: &str = "check that it runs, and check --etcd-endpoints, --etcd-certs and the firewall";
+const UNREACHABLE: &str =
+    "check that it runs and has a leader, and check --etcd-endpoints, --etcd-certs and the firewall";
 
 pub(super) struct Node {
     pub(super) is_running: bool,
@@ -40,7 +41,7 @@ pub(super) async fn node(config: &Config) -> Node {
             "node",
             if status.ready { "ready" } else { "some shard has no owner or lacks a backup" },
         )
-        .fail_if(!status.ready, "start the missing members, or forget those that are gone for good"),
+        .fail_if(!status.ready, "start the missing members (a new cluster waits for --initial-hosts), or forget those that are gone for good"),
         Finding::new(
             "weights",
             format!("{} saved shards, {} short of a copy", status.saved_shards, status.unsettled_shards),
