@@ -47,6 +47,12 @@ pub enum Safeguard {
     NoticesCarryStamps,
     /// An old handle gives nothing once a later epoch has truncated.
     HandlesHeedTruncates,
+    /// An append replaces the blocks that it overlaps only if they are the same.
+    OverlapMustAgree,
+    /// The reply to a node's own question is ignored if an engine's request has overlapped it.
+    InquiriesYield,
+    /// A move commits only if its last copy has every block that is due.
+    CopyBeforeCommit,
 }
 
 #[cfg(not(feature = "safeguard-switches"))]

@@ -80,6 +80,18 @@ interleavings! {
     FreeDuringMove,
     /// A move's target runs short of memory.
     EvictionDuringMove,
+    /// A move's first round of copying is so slow that it lists the session again.
+    SecondRoundOfMove,
+    /// A move aborts one whose target has given up or is silent.
+    MoveClearsAnother,
+    /// An append aborts a move that has held it off for too long.
+    AppendThawsMove,
+    /// An append repeats the session's last blocks, and goes on beyond them.
+    AppendOverlapsEnd,
+    /// A draining node hands over a session that has another home by then.
+    BequestComesLate,
+    /// A home frees a session that has been idle or empty for too long.
+    HomeEndsLifetime,
 }
 
 /// How often each interleaving has occurred.

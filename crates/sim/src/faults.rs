@@ -29,10 +29,19 @@ pub enum Crash {
 /// The end of a fault.
 #[derive(Debug)]
 pub(crate) enum Mend {
-    Resume { node: usize, since: Duration, clock: Clock },
+    Resume {
+        node: usize,
+        since: Duration,
+        clock: Clock,
+    },
     Restart(usize),
     Lift(Barrier),
     Store,
+    /// A draining node tries again to hand over what it has, unless its drain ends now.
+    Drain {
+        node: usize,
+        until: Duration,
+    },
 }
 
 impl Sim {
@@ -157,6 +166,11 @@ impl Sim {
         self.input(node, Input::EvictSpares);
     }
 
+    /// Has `node` ask about each of its copies, as its sweep does in time.
+    pub fn audit(&mut self, node: usize) {
+        self.input(node, Input::Audit);
+    }
+
     /// Ends every fault now, except that nodes which are down stay so.
     pub fn heal(&mut self) {
         self.note(format_args!("all is healed"));
@@ -165,6 +179,7 @@ impl Sim {
         self.network.barriers.clear();
         self.store_is_down = false;
         for node in 0..self.nodes.len() {
+            self.set_draining(node, false);
             if let Some(since) = self.nodes[node].process.as_ref().and_then(|process| process.paused_since) {
                 self.mend(Mend::Resume { node, since, clock: Clock::Running });
             }
@@ -188,6 +203,7 @@ impl Sim {
             }
             Mend::Restart(node) => self.restart(node),
             Mend::Lift(barrier) => self.network.barriers.retain(|standing| *standing != barrier),
+            Mend::Drain { node, until } => self.go_on_draining(node, until),
             Mend::Store => self.store_is_down = false,
         }
     }

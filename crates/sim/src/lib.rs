@@ -6,6 +6,7 @@
 
 mod check;
 mod coverage;
+mod drain;
 mod explore;
 mod faults;
 mod flaw;

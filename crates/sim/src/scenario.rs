@@ -11,6 +11,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tensorkeel_core::SessionId;
+use tensorkeel_core::engine::Retention;
 use tensorkeel_protocol::directory::HEDGE;
 
 use crate::faults::Mend;
@@ -55,6 +56,7 @@ enum Fault {
     Compact,
     Adopt,
     Split,
+    Drain,
     Trap,
 }
 
@@ -158,8 +160,10 @@ impl Scenario {
             .map(|_| session(rng.random_range(0..1_000_000)))
             .collect::<std::collections::BTreeSet<_>>();
         use Fault::*;
-        let all =
-            [Crash, Forget, Pause, Partition, ResetLink, StopStore, Compact, Adopt, Adopt, Split, Trap, Trap];
+        let all = [
+            Crash, Forget, Pause, Partition, ResetLink, StopStore, Compact, Adopt, Adopt, Split, Drain, Trap,
+            Trap,
+        ];
         let (kinds, fault_rate) = match rng.random_range(0..100) {
             0..3 => (vec![StopStore], 0.1),
             // Some mistakes show only when one handover follows hard upon another.
@@ -248,13 +252,13 @@ impl Scenario {
             .process
             .as_ref()
             .is_some_and(|process| process.host.sessions.has_handle(&session));
-        let (node, call) = match self.rng.random_range(0..100) {
+        let (node, call) = match self.rng.random_range(0..108) {
             0..45 if !has_handle => (at_home, Call::Open),
             0..32 => (at_home, Call::Append { dropping: 0, runs: self.new_runs(1) }),
             32..41 => {
                 (at_home, Call::Append { dropping: self.rng.random_range(1..6), runs: self.new_runs(0) })
             }
-            41..45 => (at_home, Call::Repeat),
+            41..45 => (at_home, Call::Repeat(Vec::new())),
             45..56 => (anywhere, Call::Open),
             56..68 => (anywhere, Call::Move),
             68..76 => (anywhere, Call::Read),
@@ -269,7 +273,19 @@ impl Scenario {
             89..93 => (anywhere, Call::Free),
             93..94 => (at_home, Call::Expire),
             94..96 => (at_home, Call::Unfreeze),
-            _ => return self.sim.evict_spares(anywhere),
+            96..100 => return self.sim.evict_spares(anywhere),
+            100..103 => (at_home, Call::Repeat(self.new_runs(1))),
+            103..104 => (at_home, Call::Contradict(self.new_runs(1))),
+            104..106 => {
+                let lifetime = Retention::WhileUsed(self.span(Duration::from_secs(2), 1));
+                (
+                    at_home,
+                    Call::Retain(
+                        [Retention::Pinned, Retention::Evictable, lifetime][self.rng.random_range(0..3)],
+                    ),
+                )
+            }
+            _ => return self.sim.audit(at_home),
         };
         if matches!(call, Call::Open | Call::Move) {
             self.homes[which] = node;
@@ -333,6 +349,7 @@ impl Scenario {
                 .iter()
                 .for_each(|rival| self.sim.adopt(*rival, &session)),
             Fault::Split => self.sim.split(node, &session),
+            Fault::Drain => self.sim.drain(if self.rng.random() { node } else { self.homes[0] }, span),
             Fault::Trap => self.sim.set_trap(*Trap::all().choose(&mut self.rng).expect("there are some")),
         }
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tensorkeel_core::{SessionId, ShardConfig};
 use tensorkeel_protocol::Time;
 
-use crate::host::Input;
 use crate::sim::index_of;
 use crate::{Call, Outcome, Promise, Sim, Violation};
 
@@ -34,7 +33,7 @@ impl Sim {
         self.run_for(STRAGGLERS);
         self.settle()?;
         // A notice that was lost in silence costs memory until its holder asks. From here on none is lost.
-        (0..self.nodes.len()).for_each(|node| self.input(node, Input::Audit));
+        (0..self.nodes.len()).for_each(|node| self.audit(node));
         self.settle()?;
         self.take_stock(sessions)?;
         let running: Vec<_> = self.hosts().map(|host| index_of(host.id)).collect();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tensorkeel_core::{Incarnation, Member, Name, NodeId, NodeKey, ShardConfig, ShardId, Slot, Swap};
 
-use crate::host::{Effect, Input};
+use crate::host::{Effect, Input, Update};
 
 #[derive(Debug, Clone, Default, Hash)]
 pub(crate) struct Store {
@@ -13,14 +13,6 @@ pub(crate) struct Store {
     lives: BTreeMap<NodeKey, u64>,
     shards: BTreeMap<ShardId, ShardConfig>,
     changes: Vec<Arc<Update>>,
-}
-
-/// What a watch delivers.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Update {
-    pub(crate) members: Vec<Member>,
-    pub(crate) forgotten: Vec<NodeKey>,
-    pub(crate) shards: Vec<ShardConfig>,
 }
 
 impl Store {
@@ -36,6 +28,17 @@ impl Store {
         self.members.insert(key, member.clone());
         self.changes.push(Arc::new(Update { members: vec![member], ..Update::default() }));
         id
+    }
+
+    pub(crate) fn set_draining(&mut self, key: NodeKey, draining: bool) {
+        if let Some(member) = self.members.get_mut(&key).filter(|member| member.draining != draining) {
+            member.draining = draining;
+            self.changes.push(Arc::new(Update { members: vec![member.clone()], ..Update::default() }));
+        }
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
     }
 
     pub(crate) fn forget(&mut self, key: NodeKey) {

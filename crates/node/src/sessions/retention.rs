@@ -7,6 +7,7 @@ use std::time::Duration;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{Error, Result, SessionId, Stamp};
 use tensorkeel_protocol::copies::Role;
+use tensorkeel_protocol::sessions::Bequest;
 use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep};
 
@@ -60,15 +61,14 @@ impl Sessions {
         copies.iter().filter(|(_, copy)| copy.role() != Role::Spare).map(|(id, _)| id.clone()).collect()
     }
 
-    /// How many of the first blocks of `session` are here, or `u32::MAX` for a home that has all, however it grows.
-    pub(crate) fn blocks_left(&self, session: &SessionId) -> u32 {
-        let left = self.holdings.with_copy(session, |copy| {
+    /// The terms on which this node can hand `session` over.
+    pub(crate) fn bequest(&self, session: &SessionId) -> Bequest {
+        let bequest = self.holdings.with_copy(session, |copy| {
             let may_be_had = |bytes: &Bytes| bytes.peek().is_none() || bytes.run().is_some();
             let here = copy.runs().iter().take_while(|held| held.bytes.as_ref().is_some_and(may_be_had));
-            let blocks = here.map(|held| held.run.blocks).sum();
-            (blocks < copy.handle().len || copy.role() != Role::Home).then_some(blocks)
+            Bequest::of(self.me, copy, here.map(|held| held.run.blocks).sum())
         });
-        left.flatten().unwrap_or(u32::MAX)
+        bequest.unwrap_or(Bequest { from: self.me, enough: u32::MAX })
     }
 
     /// The new home of `session` has all that this node has. It says so itself only if that is the whole, and the

@@ -17,7 +17,6 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Remains;
 use tensorkeel_core::{Error, Member, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
-use tensorkeel_protocol::sessions::Bequest;
 use tensorkeel_protocol::state::KeyId;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -210,8 +209,7 @@ impl Drain {
         {
             heirs.sort_by_key(|heir| *heir != roomy);
         }
-        let bequest = || Bequest { from: self.me, enough: self.sessions.blocks_left(&id) };
-        self.offer(heirs, || Order::Inherit(id.clone(), bequest())).await?;
+        self.offer(heirs, || Order::Inherit(id.clone(), self.sessions.bequest(&id))).await?;
         self.sessions.relinquish(&id).await;
         Ok(())
     }

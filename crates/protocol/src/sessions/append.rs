@@ -5,8 +5,8 @@ use std::time::Duration;
 use tensorkeel_core::engine::Handle;
 use tensorkeel_core::{RunRef, Stamp};
 
-use crate::Time;
 use crate::state::{Reply, SessionOp, Verdict};
+use crate::{Safeguard, Time};
 
 /// How long a move may hold off an append. After that its target is taken to have failed.
 const MAX_FREEZE: Duration = Duration::from_millis(250);
@@ -57,7 +57,7 @@ impl Appending {
             Verdict::Applied | Verdict::AlreadyThere if self.truncate => AppendStep::Done(self.end),
             Verdict::Applied | Verdict::AlreadyThere => AppendStep::Done(self.end.max(self.len)),
             // The directory compares whole runs. It says this only to the home, whose copy is exact.
-            Verdict::Conflict if !self.truncate && agrees() => {
+            Verdict::Conflict if !self.truncate && (agrees() || !Safeguard::OverlapMustAgree.is_on()) => {
                 self.truncate = self.end > self.len;
                 if self.truncate { AppendStep::Again } else { AppendStep::Done(self.len) }
             }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{SessionId, Stamp};
 
-use crate::Time;
 use crate::copies::{Copies, Role, SessionCopy};
 use crate::state::{Reply, SessionOp, Verdict};
+use crate::{Safeguard, Time};
 
 /// A copy that the directory has not vouched for in this long is asked about, and an emptied home is freed.
 pub const SWEEP: Duration = Duration::from_secs(60);
@@ -74,7 +74,7 @@ impl Inquiry {
         let is_disturbed = is_busy || copies.get(id).map(SessionCopy::last_reply) != Some(self.last_reply);
         // A settlement names its epoch, so it can undo nothing.
         let is_settled = matches!(self.op, SessionOp::Settle(_)) && reply.verdict == Verdict::Applied;
-        if is_disturbed && !is_settled && !self.is_exclusive() {
+        if is_disturbed && !is_settled && !self.is_exclusive() && Safeguard::InquiriesYield.is_on() {
             return Finding::Overlapped;
         }
         copies.replied(now, id, &self.op, reply, Vec::new());

@@ -10,8 +10,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{NodeId, Stamp};
 
-use crate::Time;
+use crate::copies::{Role, SessionCopy};
 use crate::state::{Move, Reply, Session, SessionOp, Verdict};
+use crate::{Safeguard, Time};
 
 /// The session is frozen once a round of copying has been this quick, since the last one will be no slower.
 const QUICK_ROUND: Duration = Duration::from_millis(10);
@@ -159,7 +160,9 @@ impl Moving {
         let enough = self.bequest.map_or(u32::MAX, |bequest| bequest.enough);
         let Phase::Begun { id, task, .. } = &mut self.phase else { unreachable!("nothing was copied") };
         match *task {
-            Task::Copy(of) | Task::LastCopy(of) if blocks < of.min(enough) => {
+            Task::Copy(of) | Task::LastCopy(of)
+                if blocks < of.min(enough) && Safeguard::CopyBeforeCommit.is_on() =>
+            {
                 MoveStep::Failed(MoveFailure::Lacking { blocks, of })
             }
             Task::Copy(_) => MoveStep::Stayed,
@@ -207,5 +210,13 @@ impl Moving {
         let Phase::Begun { id, task, .. } = &mut self.phase else { unreachable!("it has begun") };
         *task = Task::Freeze;
         MoveStep::Ask(SessionOp::Freeze(*id))
+    }
+}
+
+impl Bequest {
+    /// The terms for a copy on `from` whose first `here` blocks can be had. A whole home gives all, however it grows.
+    pub fn of<B>(from: NodeId, copy: &SessionCopy<B>, here: u32) -> Self {
+        let is_whole_home = here == copy.handle().len && copy.role() == Role::Home;
+        Self { from, enough: if is_whole_home { u32::MAX } else { here } }
     }
 }

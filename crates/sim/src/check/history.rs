@@ -6,7 +6,7 @@ use std::fmt::Write;
 use tensorkeel_core::{NodeId, SessionId};
 use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, Verdict};
 
-use super::linearize::linearize;
+use super::linearize::{Request, linearize};
 use crate::{Promise, Violation};
 
 #[derive(Debug, Clone, Default, Hash)]
@@ -20,16 +20,6 @@ struct Record {
     requests: BTreeMap<(NodeId, RequestId), Request>,
     /// Rises between a question and an answer, so that orders which mean the same are recorded alike.
     clock: u32,
-}
-
-#[derive(Debug, Clone, Hash)]
-pub(super) struct Request {
-    pub(super) from: NodeId,
-    pub(super) op: SessionOp,
-    /// Even.
-    pub(super) asked: u32,
-    /// At an odd moment.
-    pub(super) answer: Option<(u32, Reply)>,
 }
 
 impl History {

@@ -6,13 +6,23 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use tensorkeel_protocol::state::{Session, SessionOp, Verdict};
+use tensorkeel_core::NodeId;
+use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use twox_hash::XxHash3_64;
 
-use super::history::Request;
 use super::reference::Reference;
 
 const NEVER: u32 = u32::MAX;
+
+#[derive(Debug, Clone, Hash)]
+pub(super) struct Request {
+    pub(super) from: NodeId,
+    pub(super) op: SessionOp,
+    /// Even.
+    pub(super) asked: u32,
+    /// At an odd moment.
+    pub(super) answer: Option<(u32, Reply)>,
+}
 
 /// One moment's worth of a request. The answer to a retry is a verdict from one moment and a list from a later one.
 struct Move<'a> {

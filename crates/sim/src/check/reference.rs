@@ -1,5 +1,6 @@
 //! What one session would do on a single machine that never fails. It shares no code with the directory.
 
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{NodeId, Stamp};
 use tensorkeel_protocol::state::{Session, SessionOp, Verdict};
 
@@ -20,6 +21,7 @@ struct Live {
     blocks: Vec<Block>,
     /// Its id, and whether it is frozen.
     moving: Option<(Label, bool)>,
+    retention: Retention,
 }
 
 /// The directory picks stamps, so the reference learns each when it is first listed.
@@ -38,7 +40,14 @@ impl Reference {
                 SessionOp::Create(runs) => blocks_of(runs).collect(),
                 _ => return Verdict::Missing,
             };
-            self.session = Some(Live { incarnation: fresh, epoch: fresh, home: from, blocks, moving: None });
+            self.session = Some(Live {
+                incarnation: fresh,
+                epoch: fresh,
+                home: from,
+                blocks,
+                moving: None,
+                retention: Retention::Evictable,
+            });
             return Verdict::Applied;
         };
         let is_home = |epoch: &Stamp| live.home == from && live.epoch == Label::Is(*epoch);
@@ -76,6 +85,7 @@ impl Reference {
             }
             SessionOp::Expire(epoch) if live.epoch == Label::Is(*epoch) => self.session = None,
             SessionOp::Settle(epoch) if is_home(epoch) => {}
+            SessionOp::Retain(epoch, retention) if is_home(epoch) => live.retention = *retention,
             SessionOp::Read { .. } => {}
             SessionOp::BeginMove if live.moving.is_some() => return Verdict::Conflict,
             SessionOp::BeginMove => live.moving = Some((fresh, false)),
@@ -106,6 +116,7 @@ impl Reference {
             && bind(&mut live.incarnation, listed.incarnation)
             && bind(&mut live.epoch, listed.epoch)
             && live.home == listed.home
+            && live.retention == listed.retention
             && live.blocks.len() == listed.len as usize
             && blocks_of(&listed.runs).eq(live.blocks.iter().copied())
     }

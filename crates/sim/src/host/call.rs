@@ -1,6 +1,8 @@
 //! What a simulated engine asks of its node.
 
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{RunId, RunRef, SessionId};
+use tensorkeel_protocol::sessions::Bequest;
 use tensorkeel_protocol::state::Verdict;
 
 /// An engine's call about one session.
@@ -8,15 +10,18 @@ use tensorkeel_protocol::state::Verdict;
 pub enum Call {
     /// Makes the node its home, fetches it and releases the former homes.
     Open,
-    /// Writes through the node's newest handle.
+    /// Writes through the node's newest handle. It has no time to wait for a move.
     Append {
         /// How many blocks to truncate first.
         dropping: u32,
         /// The new blocks.
         runs: Vec<RunRef>,
     },
-    /// Repeats the node's last append, as an engine does that was not told its outcome.
-    Repeat,
+    /// Repeats the node's last append, as an engine does that was not told its outcome, with these runs after it.
+    /// It waits for a move, and aborts one that takes too long.
+    Repeat(Vec<RunRef>),
+    /// Appends these at the position of the node's last append, without truncating.
+    Contradict(Vec<RunRef>),
     /// Looks at what each of the node's handles gives.
     Resolve,
     /// Lists it and takes a copy.
@@ -29,8 +34,18 @@ pub enum Call {
     Expire,
     /// Moves it to the node.
     Move,
-    /// Aborts its move, as a home does that has been held off for too long.
+    /// Moves it to the node, in place of one that is being drained.
+    Inherit(Bequest),
+    /// Aborts its move at once.
     Unfreeze,
+    /// Says for how long it is kept.
+    Retain(Retention),
+}
+
+impl Call {
+    pub(super) fn bequest(&self) -> Option<Bequest> {
+        if let Self::Inherit(bequest) = self { Some(*bequest) } else { None }
+    }
 }
 
 /// How a call ended.

@@ -3,6 +3,8 @@
 //! A host is itself a pure state machine, so that the simulator and the model checker can both run it.
 
 mod call;
+mod engine;
+mod job;
 mod sessions;
 mod upkeep;
 
@@ -11,13 +13,12 @@ use std::sync::Arc;
 pub(crate) use call::{Block, Ticket, blocks_of};
 pub use call::{Call, Outcome};
 use sessions::Sessions;
-use tensorkeel_core::{NodeId, RunId, SessionId, ShardConfig, ShardId, Swap};
+use tensorkeel_core::{Member, NodeId, NodeKey, RunId, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
 use tensorkeel_protocol::state::{Reply, RequestId, SessionOp};
 
 use crate::Interleaving;
-use crate::store::Update;
 
 #[derive(Debug, Clone, Hash)]
 pub(crate) struct Host {
@@ -48,12 +49,23 @@ pub(crate) enum Input {
     Audit,
 }
 
+/// What a watch delivers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Update {
+    pub(crate) members: Vec<Member>,
+    pub(crate) forgotten: Vec<NodeKey>,
+    pub(crate) shards: Vec<ShardConfig>,
+}
+
 /// What travels between hosts. A run's id stands for its bytes.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Packet {
     Directory(Message),
     Fetch(SessionId, Vec<RunId>),
     Fetched(SessionId, Vec<RunId>),
+    /// Is your move of this session still under way?
+    IsArriving(SessionId),
+    Arriving(SessionId, bool),
 }
 
 /// What a host does to the world.
@@ -72,7 +84,7 @@ pub(crate) enum Report {
     /// The request has changed nothing and never will.
     Withdrawn(RequestId),
     Finished(Ticket, Outcome),
-    /// A handle gave these blocks, and its engine had been told of those.
+    /// These blocks were given or confirmed, and must be the first of those, which the engine had been told of.
     Resolved {
         session: SessionId,
         given: Vec<Block>,
@@ -112,7 +124,16 @@ impl Host {
                 runs.retain(|run| sessions.holds(*run));
                 out.effects.push(Effect::Send(from, Packet::Fetched(session, runs)));
             }
-            Input::Packet(_, Packet::Fetched(session, runs)) => sessions.fetched(&session, &runs, &mut out),
+            Input::Packet(from, Packet::Fetched(session, runs)) => {
+                sessions.fetched(from, &session, &runs, &mut out)
+            }
+            Input::Packet(from, Packet::IsArriving(session)) => {
+                let is_arriving = sessions.is_arriving(&session);
+                out.effects.push(Effect::Send(from, Packet::Arriving(session, is_arriving)));
+            }
+            Input::Packet(from, Packet::Arriving(session, is_arriving)) => {
+                sessions.probed(from, &session, is_arriving, &mut out)
+            }
             Input::Tick => {
                 directory.handle_timeout(now);
                 sessions.tick(now, directory, &mut out);

@@ -1,7 +1,4 @@
-//! A node's own questions about its copies, and its word that it has all of a session.
-//!
-//! As on a real node they do not wait for the engine's requests, and a reply that one of those has overlapped
-//! is dropped.
+//! Sends a host's own questions about its copies. [`Inquiry`] decides what they are, and which replies count.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,26 +6,20 @@ use tensorkeel_core::{RunId, SessionId};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
-use tensorkeel_protocol::state::{Command, Reply, RequestId, SessionOp, Verdict};
+use tensorkeel_protocol::sessions::{Finding, Inquiry};
+use tensorkeel_protocol::state::{Command, Reply, RequestId, Verdict};
 
+use super::job::Job;
 use super::{Output, Report};
 use crate::Interleaving;
 
 #[derive(Debug, Clone, Default, Hash)]
 pub(super) struct Upkeep {
-    due: BTreeSet<SessionId>,
-    /// Those whose settlement was refused, so that their copies are out of date.
-    refused: BTreeSet<SessionId>,
+    /// Each with the question that follows up on the last, if any.
+    due: BTreeMap<SessionId, Option<Inquiry>>,
     /// Those that are due again at the next tick.
     postponed: BTreeSet<SessionId>,
-    open: BTreeMap<RequestId, Question>,
-}
-
-#[derive(Debug, Clone, Hash)]
-struct Question {
-    session: SessionId,
-    op: SessionOp,
-    is_overlapped: bool,
+    open: BTreeMap<RequestId, (SessionId, Inquiry)>,
 }
 
 impl Upkeep {
@@ -36,78 +27,80 @@ impl Upkeep {
         self.due.is_empty() && self.postponed.is_empty() && self.open.is_empty()
     }
 
-    pub(super) fn doubt(&mut self, session: &SessionId) {
-        self.due.insert(session.clone());
+    /// Whether engines' requests about `session` must wait.
+    pub(super) fn has_pass(&self, session: &SessionId) -> bool {
+        self.open.values().any(|(id, inquiry)| id == session && inquiry.is_exclusive())
     }
 
-    /// Tells the directory soon if the copy has become whole.
-    pub(super) fn after_change(&mut self, session: &SessionId, copies: &Copies<RunId>) {
-        if copies.get(session).is_some_and(can_settle) {
+    pub(super) fn doubt(&mut self, session: &SessionId) {
+        self.due.entry(session.clone()).or_default();
+    }
+
+    pub(super) fn settle_if_whole(&mut self, session: &SessionId, copies: &Copies<RunId>) {
+        if copies.get(session).is_some_and(|copy| copy.owes_settlement() && is_whole(copy)) {
             self.doubt(session);
         }
     }
 
-    /// An engine's request about `session` has been answered.
-    pub(super) fn overlap(&mut self, session: &SessionId) {
-        self.open.values_mut().for_each(|question| question.is_overlapped |= question.session == *session);
-    }
-
     pub(super) fn tick(&mut self) {
-        self.due.append(&mut self.postponed);
+        std::mem::take(&mut self.postponed).iter().for_each(|session| self.doubt(session));
     }
 
     pub(super) fn ask(
         &mut self,
         now: Time,
         copies: &Copies<RunId>,
+        jobs: &[Job],
         directory: &mut Directory,
         out: &mut Output,
     ) {
-        for session in std::mem::take(&mut self.due) {
+        for (session, follow_up) in std::mem::take(&mut self.due) {
             let Some(copy) = copies.get(&session) else { continue };
-            if self.open.values().any(|question| question.session == session) {
+            let is_in_use = jobs.iter().any(|job| job.session == session);
+            let inquiry = follow_up.unwrap_or_else(|| Inquiry::about(now, copy, is_whole(copy), is_in_use));
+            // A node may have several open. Two show what more would, and keep the search for an order short.
+            let is_crowded = self.open.values().filter(|(id, _)| *id == session).count() >= 2;
+            if is_crowded || (inquiry.is_exclusive() && self.is_busy(&session, jobs)) {
                 self.postponed.insert(session);
                 continue;
             }
-            let op = if !self.refused.remove(&session) && can_settle(copy) {
-                SessionOp::Settle(copy.handle().epoch)
-            } else {
-                SessionOp::Read { hold: false }
-            };
+            let op = inquiry.op().clone();
             let request =
                 directory.submit(now, session.slot(), Command::Session(session.clone(), op.clone()));
-            out.reports.push(Report::Asked(request, session.clone(), op.clone()));
-            self.open.insert(request, Question { session, op, is_overlapped: false });
+            out.reports.push(Report::Asked(request, session.clone(), op));
+            self.open.insert(request, (session, inquiry));
         }
     }
 
-    /// Takes the reply if it is to one of its own questions, and returns whether it was.
     pub(super) fn answered(
         &mut self,
         now: Time,
         request: RequestId,
         reply: &Reply,
         copies: &mut Copies<RunId>,
-        is_busy: impl Fn(&SessionId) -> bool,
+        jobs: &[Job],
         out: &mut Output,
-    ) -> bool {
-        let Some(Question { session, op, is_overlapped }) = self.open.remove(&request) else { return false };
-        let is_settled = matches!(op, SessionOp::Settle(_)) && reply.verdict == Verdict::Applied;
-        if !is_settled && (is_overlapped || is_busy(&session)) {
-            self.postponed.insert(session);
-        } else if reply.verdict == Verdict::Superseded {
-            self.doubt(&session);
-            self.refused.insert(session);
-        } else {
-            if reply.verdict == Verdict::Missing && copies.get(&session).is_some() {
-                out.reports.push(Report::Reached(Interleaving::MissedFree));
+    ) {
+        let (session, inquiry) = self.open.remove(&request).expect("only open requests are answered");
+        let (had_copy, is_exclusive) = (copies.get(&session).is_some(), inquiry.is_exclusive());
+        match inquiry.replied(now, &session, reply, copies, self.is_busy(&session, jobs)) {
+            Finding::Overlapped => _ = self.postponed.insert(session),
+            Finding::FollowUp(next) => _ = self.due.insert(session, Some(next)),
+            Finding::Resolved if reply.verdict == Verdict::Missing && had_copy => {
+                out.reports.push(Report::Reached(Interleaving::MissedFree))
             }
-            copies.replied(now, &session, &op, reply, Vec::new());
+            Finding::Resolved if reply.verdict == Verdict::Applied && is_exclusive => {
+                out.reports.push(Report::Reached(Interleaving::HomeEndsLifetime))
+            }
+            Finding::Resolved => {}
         }
-        true
+    }
+
+    fn is_busy(&self, session: &SessionId, jobs: &[Job]) -> bool {
+        self.has_pass(session) || jobs.iter().any(|job| job.session == *session && job.has_pass)
     }
 }
 
-fn can_settle(copy: &SessionCopy<RunId>) -> bool {
-    copy.owes_settlement() && copy.runs_held() == copy.runs().len()
+fn is_whole(copy: &SessionCopy<RunId>) -> bool {
+    copy.runs_held() == copy.runs().len()
 }

@@ -45,6 +45,9 @@ without! {
     releasing_the_source_at_the_commit: KeepUntilSettled breaks Kept,
     releasing_without_a_stamp: NoticesCarryStamps breaks Kept,
     resolving_an_old_handle_after_a_truncate: HandlesHeedTruncates breaks RightBytes,
+    replacing_whatever_an_append_overlaps: OverlapMustAgree breaks RightBytes,
+    believing_an_overlapped_reply: InquiriesYield breaks Kept,
+    committing_a_partial_copy: CopyBeforeCommit breaks Moved,
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Sessions being written, moved and freed while things fail.
 
+use tensorkeel_core::engine::Retention;
 use tensorkeel_protocol::state::Verdict;
 use tensorkeel_sim::{Barrier, Blow, Call, Crash, Interleaving, Outcome, Step, Trap, Victim, session};
 
@@ -75,6 +76,68 @@ fn a_session_that_a_dead_target_left_frozen_can_be_thawed() {
     story.expect_all(story.home, Call::Unfreeze);
 
     story.append(story.home);
+    story.end();
+}
+
+#[test]
+fn an_append_that_can_wait_thaws_such_a_session_by_itself() {
+    let mut story = Story::begin();
+    story.sim.set_trap(Trap { step: Step::CommitMove, victim: Victim::Actor, blow: Blow::Kill });
+    story.call(story.bystander, Call::Move);
+    let more = story.sim.new_run(1);
+
+    assert_eq!(story.call(story.home, Call::Repeat(vec![more])), Outcome::Done(Vec::new()));
+
+    assert_eq!(story.sim.coverage().of(Interleaving::AppendThawsMove), 1);
+    story.runs.push(more);
+    story.expect_all(story.owner, Call::Read);
+    story.end();
+}
+
+#[test]
+fn a_pin_follows_its_session_through_a_failover_and_a_move_and_only_the_home_sets_it() {
+    let mut story = Story::begin();
+    story.expect_all(story.home, Call::Retain(Retention::WhileUsed(MOMENT)));
+    story.expect_all(story.home, Call::Retain(Retention::Pinned));
+    story.sim.crash(story.owner, Crash::Kill);
+    story.expect_all(story.bystander, Call::Move);
+
+    let late = story.call(story.home, Call::Retain(Retention::WhileUsed(MOMENT)));
+
+    assert_eq!(late, Outcome::Refused(Verdict::Superseded));
+    story.sim.run_for(LONG);
+    story.sim.audit(story.bystander);
+    story.expect_all(story.home, Call::Read);
+    story.end();
+}
+
+#[test]
+fn a_lifetime_follows_its_session_and_the_new_home_ends_it() {
+    let mut story = Story::begin();
+    story.expect_all(story.home, Call::Retain(Retention::WhileUsed(LONG)));
+    story.expect_all(story.bystander, Call::Move);
+    story.sim.run_for(LONG + MOMENT);
+
+    story.sim.audit(story.bystander);
+
+    story.sim.run_for(MOMENT);
+    story.sim.require_no_leak().unwrap();
+}
+
+#[test]
+fn a_drained_node_can_die_without_a_takeover_or_a_miss() {
+    let mut story = Story::begin();
+    story.expect_all(story.owner, Call::Move);
+    let leaving = story.owner;
+
+    story.sim.drain(leaving, LONG + LONG);
+    assert!(story.sim.run_until(LONG, |sim| !sim.is_needed(leaving)));
+    story.sim.crash(leaving, Crash::PowerLoss);
+
+    (0..5).for_each(|node| story.sim.evict_spares(node));
+    story.sim.run_for(LONG);
+    story.expect_all(story.bystander, Call::Read);
+    assert_eq!(story.sim.takeovers(), 0);
     story.end();
 }
 
