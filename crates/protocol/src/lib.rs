@@ -3,6 +3,7 @@
 //! Nothing here does I/O, reads a clock or draws a random number, and no payload passes through. The node
 //! and the simulator drive the same code.
 
+pub mod claims;
 pub mod copies;
 pub mod directory;
 pub mod fanout;

@@ -92,6 +92,12 @@ interleavings! {
     BequestComesLate,
     /// A home frees a session that has been idle or empty for too long.
     HomeEndsLifetime,
+    /// The directory lists a block that its holder has let go of meanwhile.
+    ClaimOutlivesBlock,
+    /// A request names keys of both halves of a shard that has been split since.
+    KeysAcrossSplit,
+    /// An owner removes the holdings of a dead process.
+    DeadHolderPurged,
 }
 
 /// How often each interleaving has occurred.

@@ -17,7 +17,8 @@ use tensorkeel_protocol::directory::HEDGE;
 use crate::faults::Mend;
 use crate::sim::{Event, index_of};
 use crate::{
-    Barrier, Call, Clock, Coverage, Crash, Flaw, LEASE, Promise, Sim, Trap, Violation, Weather, session,
+    Barrier, Call, Clock, Coverage, Crash, Flaw, LEASE, Promise, Sim, Trap, Violation, Weather, key_beside,
+    session,
 };
 
 /// Bursts of calls in one run.
@@ -69,6 +70,8 @@ struct Scenario {
     kinds: Vec<Fault>,
     /// The chance of a fault in each round.
     fault_rate: f64,
+    /// The chance that something happens to a key along with a call.
+    key_rate: f64,
     faults: u64,
 }
 
@@ -180,6 +183,7 @@ impl Scenario {
             sessions: sessions.into_iter().collect(),
             kinds,
             fault_rate,
+            key_rate: if seed % 2 == 1 { 0.7 } else { 0.0 },
             faults: 0,
         }
     }
@@ -200,6 +204,9 @@ impl Scenario {
             }
             for _ in 0..self.rng.random_range(1..=4 + self.sim.nodes.len() / 8) {
                 self.make_call();
+                if self.rng.random_bool(self.key_rate) {
+                    self.use_keys();
+                }
                 let gap = self.span(Duration::from_millis(20), 4);
                 self.sim.run_for(gap);
             }
@@ -274,7 +281,7 @@ impl Scenario {
             93..94 => (at_home, Call::Expire),
             94..96 => (at_home, Call::Unfreeze),
             96..100 => return self.sim.evict_spares(anywhere),
-            100..103 => (at_home, Call::Repeat(self.new_runs(1))),
+            100..103 => (self.sim.home_of(&session).unwrap_or(at_home), Call::Repeat(self.new_runs(1))),
             103..104 => (at_home, Call::Contradict(self.new_runs(1))),
             104..106 => {
                 let lifetime = Retention::WhileUsed(self.span(Duration::from_secs(2), 1));
@@ -291,6 +298,17 @@ impl Scenario {
             self.homes[which] = node;
         }
         self.sim.begin(node, &session, call);
+    }
+
+    fn use_keys(&mut self) {
+        // Few hosts take part, or a key would always have some holder and never be contended.
+        let [node, other] = [(); 2].map(|()| self.rng.random_range(0..self.sim.nodes.len().min(4)));
+        let keys: Vec<_> = self.sessions.choose_multiple(&mut self.rng, 3).map(key_beside).collect();
+        match self.rng.random_range(0..10) {
+            0..3 => self.sim.put(node, &keys, self.rng.random_bool(0.1)),
+            3..5 => self.sim.copy_block(other, node, keys[0]),
+            _ => keys.into_iter().for_each(|key| self.sim.evict_block(node, key)),
+        }
     }
 
     fn new_runs(&mut self, at_least: u32) -> Vec<tensorkeel_core::RunRef> {

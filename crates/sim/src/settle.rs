@@ -36,6 +36,7 @@ impl Sim {
         (0..self.nodes.len()).for_each(|node| self.audit(node));
         self.settle()?;
         self.take_stock(sessions)?;
+        self.wind_up_keys()?;
         let running: Vec<_> = self.hosts().map(|host| index_of(host.id)).collect();
         for (session, &node) in sessions.iter().zip(running.iter().rev().cycle()) {
             // Its blocks may have died with their holders, so the open may miss.
@@ -77,7 +78,7 @@ impl Sim {
             if !directory.topology().shards().eq(self.store.shards()) {
                 return Some(format!("{id:?} does not know the store's records"));
             }
-            if !process.host.sessions.is_idle() {
+            if !process.host.sessions.is_idle() || !process.host.puts.is_idle() {
                 return Some(format!("{id:?} still has a call open"));
             }
         }

@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tensorkeel_core::{Digest, Name, Namespace, NodeId, RunId, RunRef, SessionId, ShardConfig};
 use tensorkeel_protocol::Time;
+use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::directory::Settings;
 use twox_hash::XxHash3_64;
 
@@ -208,6 +209,13 @@ impl Sim {
     /// The owner of that shard, then its backups.
     pub fn group_of(&self, session: &SessionId) -> Vec<usize> {
         self.config_of(session).members().map(index_of).collect()
+    }
+
+    /// A node that takes itself for the home of `session`.
+    pub(crate) fn home_of(&self, session: &SessionId) -> Option<usize> {
+        let is_home =
+            |host: &&Host| host.sessions.copies.get(session).is_some_and(|copy| copy.role() == Role::Home);
+        self.hosts().find(is_home).map(|host| index_of(host.id))
     }
 
     /// How many entries of the shard of `session` the process of `node` has applied.

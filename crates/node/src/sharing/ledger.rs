@@ -95,9 +95,6 @@ impl Ledger {
             self.shelf.changed.notified().await;
             sleep(GATHER).await;
             let changes = self.shelf.take_changes(MAX_BATCH);
-            if changes.len() == MAX_BATCH {
-                self.shelf.changed.notify_one();
-            }
             // Whatever fails is noted on the shelf again.
             drop(self.commit(changes, Instant::now() + PATIENCE).await);
         }
@@ -136,21 +133,15 @@ struct Sent {
 impl Sent {
     /// The reply to a request that was given up says nothing about keys.
     fn settle(&mut self, reply: Reply) -> Vec<Standing> {
-        let answered = self.changes.drain(..reply.keys.len());
-        for (KeyChange { key, ticket, .. }, standing) in answered.zip(&reply.keys) {
-            match standing {
-                // The block may have been evicted, and its release have overtaken this claim.
-                Standing::Held { .. } if self.shelf.confirm(key, ticket) => {}
-                Standing::Held { .. } | Standing::Elsewhere => self.shelf.unsettle(key, ticket),
-                Standing::Taken(_) | Standing::Vacant => self.shelf.reject(key, ticket),
-            }
-        }
+        self.shelf.settle(&std::mem::take(&mut self.changes), &reply.keys);
         reply.keys
     }
 }
 
 impl Drop for Sent {
     fn drop(&mut self) {
-        self.changes.iter().for_each(|change| self.shelf.unsettle(change.key, change.ticket));
+        if !self.changes.is_empty() {
+            self.shelf.settle(&self.changes, &[]);
+        }
     }
 }

@@ -1,16 +1,15 @@
-//! The blocks that this node keeps by key.
+//! The blocks that this node keeps by key, in their order of eviction.
 //!
-//! The directory lags behind the shelf. Each difference is noted as a holding whose record is out of date,
-//! and the ledger works those off.
+//! [`Claims`] knows where the directory lags behind, and the ledger works that off.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tensorkeel_core::{Namespace, RunRef, Version};
 use tensorkeel_memory::Run;
-use tensorkeel_protocol::state::{KeyChange, KeyClaim, KeyId, Ticket};
+use tensorkeel_protocol::claims::{Claimable, Claims, Title};
+use tensorkeel_protocol::state::{KeyChange, KeyId, Standing};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -35,42 +34,27 @@ pub(super) struct Shelf {
 }
 
 struct Inner {
-    items: BTreeMap<KeyId, Item>,
+    claims: Claims<Item>,
+    /// It has exactly the keys that `claims` has.
     ranking: Ranking,
-    outdated: BTreeSet<(KeyId, Ticket)>,
-    last_ticket: Ticket,
 }
 
 struct Item {
     namespace: Namespace,
     run: Run,
-    ticket: Ticket,
-    state: State,
     used: Instant,
-}
-
-/// What the directory has said about a block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum State {
-    /// It was put here, and is invisible until it has won its key.
-    Contending,
-    /// Its version has won.
-    Won,
 }
 
 impl Shelf {
     pub(super) fn new(capacity_bytes: u64) -> Self {
-        let ranking = Ranking::new(capacity_bytes);
-        let inner =
-            Inner { items: BTreeMap::new(), ranking, outdated: BTreeSet::new(), last_ticket: Ticket(0) };
+        let inner = Inner { claims: Claims::default(), ranking: Ranking::new(capacity_bytes) };
         let [changed, decided, grown, relieved] = Default::default();
         Self { inner: RefCell::new(inner), changed, decided, grown, relieved }
     }
 
     /// The block that has won `key`, if it is here.
     pub(super) fn get(&self, key: KeyId) -> Option<Run> {
-        let run =
-            self.inner.borrow().items.get(&key).filter(|item| item.state != State::Contending)?.run.clone();
+        let run = self.inner.borrow().won(key)?.run.clone();
         if run.is_damaged() {
             self.drop_key(key);
             return None;
@@ -80,18 +64,18 @@ impl Shelf {
 
     /// Whether a put from this node is waiting to hear about `key`.
     pub(super) fn is_contending(&self, key: KeyId) -> bool {
-        self.inner.borrow().items.get(&key).is_some_and(|item| item.state == State::Contending)
+        matches!(self.inner.borrow().claims.get(key), Some((_, Title::Contending)))
     }
 
     /// Whether this version is here. The asker may have heard that it has won before this node has.
     pub(super) fn has(&self, key: KeyId, version: Version) -> bool {
         let inner = self.inner.borrow();
-        inner.items.get(&key).is_some_and(|item| item.run.version(0) == version && !item.run.is_damaged())
+        inner.claims.get(key).is_some_and(|(item, _)| item.version() == version && !item.run.is_damaged())
     }
 
     /// Takes a block that was put here, and gives its claim to the key.
     pub(super) fn contend(&self, key: KeyId, namespace: &Namespace, run: &Run) -> KeyChange {
-        self.insert(key, namespace, run, State::Contending, Duration::ZERO)
+        self.insert(key, namespace, run, Title::Contending, Duration::ZERO)
     }
 
     /// Takes a block that was fetched and has been idle this long, unless it is here or a put is deciding its key.
@@ -103,7 +87,7 @@ impl Shelf {
         idle: Duration,
     ) -> Option<KeyChange> {
         let is_new = !self.has(key, run.version(0)) && !self.is_contending(key);
-        is_new.then(|| self.insert(key, namespace, run, State::Won, idle))
+        is_new.then(|| self.insert(key, namespace, run, Title::Won, idle))
     }
 
     /// An engine has read this chain.
@@ -161,9 +145,8 @@ impl Shelf {
     /// The blocks that are not spares, the last to go first.
     pub(super) fn only_copies(&self) -> Vec<(KeyId, Namespace, RunRef)> {
         let inner = self.inner.borrow();
-        let items =
-            inner.ranking.between(Segment::New, Segment::Popular).map(|key| (key, &inner.items[&key]));
-        let won = items.filter(|(_, item)| item.state == State::Won && !item.run.is_damaged());
+        let won =
+            inner.won_between(Segment::New, Segment::Popular).filter(|(_, item)| !item.run.is_damaged());
         let mut blocks: Vec<_> =
             won.map(|(key, item)| (key, item.namespace.clone(), item.run.whole())).collect();
         blocks.reverse();
@@ -172,53 +155,37 @@ impl Shelf {
 
     /// Drops the blocks of `namespace`, except those whose put is under way.
     pub(super) fn drop_namespace(&self, namespace: &Namespace) {
-        let is_in = |(key, item): (&KeyId, &Item)| {
-            (item.namespace == *namespace && item.state == State::Won).then_some(*key)
-        };
-        let keys: Vec<_> = self.inner.borrow().items.iter().filter_map(is_in).collect();
+        let is_in = |(key, item): (KeyId, &Item)| (item.namespace == *namespace).then_some(key);
+        let keys: Vec<_> = self.inner.borrow().claims.won().filter_map(is_in).collect();
         keys.into_iter().for_each(|key| self.drop_key(key));
     }
 
-    /// The directory lists this holding. Returns whether the block is still here.
-    pub(super) fn confirm(&self, key: KeyId, ticket: Ticket) -> bool {
-        let mut inner = self.inner.borrow_mut();
-        let item = inner.items.get_mut(&key).filter(|item| item.ticket == ticket);
-        self.decided.notify_waiters();
-        item.map(|item| item.state = State::Won).is_some()
-    }
-
-    /// Drops the block of this holding, which the directory does not list.
-    pub(super) fn reject(&self, key: KeyId, ticket: Ticket) {
-        let mut inner = self.inner.borrow_mut();
-        if inner.items.get(&key).is_some_and(|item| item.ticket == ticket) {
-            inner.remove(key);
-            self.decided.notify_waiters();
-        }
-    }
-
-    /// The directory may or may not list this holding. A put that cannot be confirmed is taken back.
-    pub(super) fn unsettle(&self, key: KeyId, ticket: Ticket) {
-        if self.is_contending(key) {
-            self.reject(key, ticket);
-        }
-        self.inner.borrow_mut().outdated.insert((key, ticket));
-        self.changed.notify_one();
+    /// The directory has given these `standings` for the first of `changes`, and will say nothing of the others.
+    pub(super) fn settle(&self, changes: &[KeyChange], standings: &[Standing]) {
+        self.edit(|Inner { claims, ranking }| {
+            for (place, change) in changes.iter().enumerate() {
+                let is_gone = match standings.get(place) {
+                    Some(standing) => claims.replied(change, standing),
+                    None => claims.unanswered(change),
+                };
+                if is_gone {
+                    ranking.remove(change.key);
+                }
+                if is_gone || matches!(standings.get(place), Some(Standing::Held { .. })) {
+                    self.decided.notify_waiters();
+                }
+            }
+        });
     }
 
     /// The directory may have lost or replaced these keys.
     pub(super) fn doubt(&self, keys: RangeInclusive<KeyId>) {
-        let Inner { items, outdated, .. } = &mut *self.inner.borrow_mut();
-        for (key, item) in items.range(keys).filter(|(_, item)| item.state != State::Contending) {
-            outdated.insert((*key, item.ticket));
-            self.changed.notify_one();
-        }
+        self.edit(|inner| inner.claims.doubt(keys));
     }
 
     /// What would bring up to `limit` outdated records up to date.
     pub(super) fn take_changes(&self, limit: usize) -> Vec<KeyChange> {
-        let mut inner = self.inner.borrow_mut();
-        let next = || inner.outdated.pop_first().map(|(key, ticket)| inner.change(key, ticket));
-        std::iter::from_fn(next).take(limit).collect()
+        self.edit(|inner| inner.claims.take_changes(limit))
     }
 
     fn insert(
@@ -226,24 +193,28 @@ impl Shelf {
         key: KeyId,
         namespace: &Namespace,
         run: &Run,
-        state: State,
+        title: Title,
         idle: Duration,
     ) -> KeyChange {
-        self.drop_key(key);
-        let (mut inner, now) = (self.inner.borrow_mut(), Instant::now());
-        inner.last_ticket.0 += 1;
-        let (ticket, used) = (inner.last_ticket, now.checked_sub(idle).unwrap_or(now));
-        inner.ranking.insert(key, run.bytes());
-        inner.items.insert(key, Item { namespace: namespace.clone(), run: run.clone(), ticket, state, used });
+        let now = Instant::now();
+        let item = Item {
+            namespace: namespace.clone(),
+            run: run.clone(),
+            used: now.checked_sub(idle).unwrap_or(now),
+        };
         self.grown.notify_one();
-        inner.change(key, ticket)
+        self.edit(|Inner { claims, ranking }| {
+            ranking.remove(key);
+            ranking.insert(key, run.bytes());
+            claims.insert(key, item, title)
+        })
     }
 
     /// A chain's head counts as the most recent, so that the chain goes from its tail.
     fn note_use(&self, chain: &[KeyId], rank: impl Fn(&mut Ranking, KeyId)) {
-        let (Inner { items, ranking, .. }, now) = (&mut *self.inner.borrow_mut(), Instant::now());
+        let (Inner { claims, ranking }, now) = (&mut *self.inner.borrow_mut(), Instant::now());
         for key in chain.iter().rev() {
-            if let Some(item) = items.get_mut(key) {
+            if let Some(item) = claims.get_mut(*key) {
                 item.used = now;
                 rank(ranking, *key);
             }
@@ -251,10 +222,20 @@ impl Shelf {
     }
 
     fn drop_key(&self, key: KeyId) {
-        let ticket = self.inner.borrow_mut().remove(key);
-        if let Some(ticket) = ticket {
-            self.unsettle(key, ticket);
+        self.edit(|Inner { claims, ranking }| {
+            claims.remove(key);
+            ranking.remove(key);
+        });
+    }
+
+    /// Makes a change, and wakes the ledger if that leaves it anything to do.
+    fn edit<T>(&self, change: impl FnOnce(&mut Inner) -> T) -> T {
+        let mut inner = self.inner.borrow_mut();
+        let result = change(&mut inner);
+        if inner.claims.is_outdated() {
+            self.changed.notify_one();
         }
+        result
     }
 }
 
@@ -300,23 +281,24 @@ impl Inner {
 
     /// Dropping a block that is pinned would free nothing.
     fn evictable(&self, lowest: Segment, highest: Segment) -> impl Iterator<Item = (KeyId, &Item)> {
-        let items = self.ranking.between(lowest, highest).map(|key| (key, &self.items[&key]));
-        items.filter(|(_, item)| item.state != State::Contending && !item.run.is_shared())
+        self.won_between(lowest, highest).filter(|(_, item)| !item.run.is_shared())
     }
 
-    fn change(&self, key: KeyId, ticket: Ticket) -> KeyChange {
-        let held = self.items.get(&key).filter(|item| item.ticket == ticket);
-        let claim = held.map(|item| KeyClaim {
-            version: item.run.version(0),
-            len: item.run.bytes(),
-            ousts: Vec::new(),
-        });
-        KeyChange { key, ticket, claim }
+    fn won_between(&self, lowest: Segment, highest: Segment) -> impl Iterator<Item = (KeyId, &Item)> {
+        self.ranking.between(lowest, highest).filter_map(|key| Some((key, self.won(key)?)))
     }
 
-    fn remove(&mut self, key: KeyId) -> Option<Ticket> {
-        let item = self.items.remove(&key)?;
-        self.ranking.remove(key);
-        Some(item.ticket)
+    fn won(&self, key: KeyId) -> Option<&Item> {
+        self.claims.get(key).filter(|(_, title)| *title == Title::Won).map(|(item, _)| item)
+    }
+}
+
+impl Claimable for Item {
+    fn version(&self) -> Version {
+        self.run.version(0)
+    }
+
+    fn bytes(&self) -> u32 {
+        self.run.bytes()
     }
 }

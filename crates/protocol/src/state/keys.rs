@@ -115,6 +115,11 @@ impl Keys {
         Some(Record { holders: latest.into(), ..*record })
     }
 
+    /// Every record.
+    pub fn iter(&self) -> impl Iterator<Item = (KeyId, &Record)> {
+        self.records.iter().map(|(key, record)| (*key, record))
+    }
+
     /// Every node that holds anything.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.holdings.keys().copied()

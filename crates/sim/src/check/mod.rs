@@ -3,6 +3,7 @@
 mod fencing;
 mod history;
 mod kept;
+mod keys;
 mod linearize;
 mod reference;
 
@@ -11,7 +12,9 @@ use std::fmt;
 
 use fencing::Fencing;
 use history::History;
+pub(crate) use keys::check_records;
 use tensorkeel_core::{NodeId, RunId, SessionId, Swap};
+use tensorkeel_protocol::state::KeyId;
 
 use crate::host::{Host, Report};
 use crate::store::Store;
@@ -23,6 +26,8 @@ pub(crate) struct Checks {
     dead: BTreeSet<NodeId>,
     /// Runs that a process held when it died, and that may therefore be lost.
     excused: BTreeSet<RunId>,
+    /// Holders that may have lost a key without knowing.
+    ousted: BTreeSet<(NodeId, KeyId)>,
     first: Option<Violation>,
 }
 
@@ -45,6 +50,10 @@ pub enum Promise {
     Generation,
     /// The last copy of a listed block is never called a spare.
     Kept,
+    /// The first version that is put keeps its key for as long as anybody holds it.
+    FirstVersionWins,
+    /// Once the faults end, the directory lists every block that is held by key.
+    Findable,
     /// Once the faults end, groups become whole and calls succeed.
     Progress,
     /// Once everything is freed, nothing is left.
@@ -78,6 +87,7 @@ impl Checks {
             Report::Asked(id, session, op) => return self.history.asked(node, *id, session, op),
             Report::Withdrawn(id) => return self.history.withdrawn(node, *id),
             Report::Cut(replica, cut) => return self.fencing.offered(*replica, *cut),
+            Report::Ousting(holder, key) => return self.ousted.extend([(*holder, *key)]),
             Report::Finished(..) | Report::Reached(_) => return,
             Report::Answered(id, reply) => self.history.answered(node, *id, reply),
             Report::Exposed(replica, index) => self.fencing.exposed(*replica, *index),
@@ -116,7 +126,12 @@ impl Checks {
         store: &Store,
         sessions: &[SessionId],
     ) -> Result<(), Violation> {
+        keys::check_versions(hosts, &self.ousted)?;
         sessions.iter().try_for_each(|session| kept::check(hosts, store, session, &self.excused))
+    }
+
+    pub(crate) fn ousted(&self) -> impl Iterator<Item = (NodeId, KeyId)> {
+        self.ousted.iter().copied()
     }
 
     /// The first violation that the running checks have seen.

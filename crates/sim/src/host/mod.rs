@@ -5,6 +5,7 @@
 mod call;
 mod engine;
 mod job;
+mod puts;
 mod sessions;
 mod upkeep;
 
@@ -12,11 +13,13 @@ use std::sync::Arc;
 
 pub(crate) use call::{Block, Ticket, blocks_of};
 pub use call::{Call, Outcome};
+pub(crate) use puts::KeyCall;
+use puts::Puts;
 use sessions::Sessions;
 use tensorkeel_core::{Member, NodeId, NodeKey, RunId, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
-use tensorkeel_protocol::state::{Reply, RequestId, SessionOp};
+use tensorkeel_protocol::state::{KeyId, Reply, RequestId, SessionOp};
 
 use crate::Interleaving;
 
@@ -25,6 +28,7 @@ pub(crate) struct Host {
     pub(crate) id: NodeId,
     pub(crate) directory: Directory,
     pub(crate) sessions: Sessions,
+    pub(crate) puts: Puts,
 }
 
 /// What can happen to a host.
@@ -39,6 +43,7 @@ pub(crate) enum Input {
     IntentFinished(Option<Vec<ShardConfig>>),
     SwapFinished(Vec<ShardConfig>),
     Call(Ticket, SessionId, Call),
+    Keys(KeyCall),
     Adopt(ShardId),
     Split(ShardId),
     /// Memory is short, so the bytes of spare copies go.
@@ -95,6 +100,8 @@ pub(crate) enum Report {
         session: SessionId,
         lacking: Vec<RunId>,
     },
+    /// A put is about to oust this holder of this key.
+    Ousting(NodeId, KeyId),
     /// An owner has made this many entries visible.
     Exposed(ReplicaId, u64),
     /// A configuration that is about to be swapped in begins with this many entries.
@@ -112,7 +119,7 @@ pub(crate) struct Output {
 impl Host {
     pub(crate) fn new(settings: Settings) -> Self {
         let directory = Directory::new(Time::default(), settings);
-        Self { id: settings.me, directory, sessions: Sessions::new(settings.me) }
+        Self { id: settings.me, directory, sessions: Sessions::new(settings.me), puts: Puts::default() }
     }
 
     pub(crate) fn handle(&mut self, now: Time, input: Input) -> Output {
@@ -137,16 +144,21 @@ impl Host {
             Input::Tick => {
                 directory.handle_timeout(now);
                 sessions.tick(now, directory, &mut out);
+                self.puts.tick(now, directory);
             }
             Input::Hedge => directory.handle_hedge(now),
             Input::Reset(peer) => directory.handle_reset(peer),
             Input::Gone(peer) => directory.handle_gone(now, peer),
             Input::Update(update) => {
                 directory.handle_update(now, update.members.clone(), &update.forgotten, &update.shards);
+                if !update.members.is_empty() || !update.forgotten.is_empty() {
+                    self.puts.members_changed();
+                }
             }
             Input::IntentFinished(records) => directory.intent_finished(now, records.as_deref()),
             Input::SwapFinished(records) => directory.swap_finished(now, &records),
             Input::Call(ticket, session, call) => sessions.call(now, ticket, session, call, &mut out),
+            Input::Keys(call) => self.puts.call(call),
             Input::Adopt(shard) => directory.adopt(shard),
             Input::Split(shard) => directory.split(shard),
             Input::EvictSpares => sessions.evict_spares(&mut out),
@@ -161,6 +173,7 @@ impl Host {
         let mut has_replied = false;
         loop {
             self.sessions.advance(now, &mut self.directory, out);
+            self.puts.advance(now, &mut self.directory);
             let Some(action) = self.directory.poll_action() else { break };
             has_replied |= matches!(action, Action::Answer(..) | Action::Send(_, Message::Reply { .. }));
             match action {
@@ -174,9 +187,13 @@ impl Host {
                     );
                     out.effects.push(Effect::Swap(swaps));
                 }
+                Action::Answer(id, reply) if self.puts.answered(id, &reply, out) => {}
                 Action::Answer(id, reply) => self.sessions.answered(now, id, reply, out),
                 Action::Notice(notice) => self.sessions.notified(&notice, out),
-                Action::Recheck(config) => self.sessions.recheck(|slot| config.covers(slot)),
+                Action::Recheck(config) => {
+                    self.sessions.recheck(|slot| config.covers(slot));
+                    self.puts.recheck(&config, config.owner == self.id);
+                }
             }
         }
         if has_replied {
