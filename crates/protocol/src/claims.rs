@@ -104,7 +104,14 @@ impl<B: Claimable> Claims<B> {
             }
             // The block may have been evicted, and its release have overtaken this claim.
             (Standing::Held { .. } | Standing::Elsewhere, _) => self.unanswered(change),
-            (Standing::Taken(_) | Standing::Vacant, Some(_)) => self.items.remove(&change.key).is_some(),
+            (Standing::Taken(_) | Standing::Vacant, Some(Item { title: Title::Contending, .. })) => {
+                self.items.remove(&change.key).is_some()
+            }
+            // It may have been claimed twice, and the other claim be the later one and stand.
+            (Standing::Taken(_) | Standing::Vacant, Some(_)) => {
+                self.remove(change.key);
+                true
+            }
             (Standing::Taken(_) | Standing::Vacant, None) => false,
         }
     }
@@ -125,5 +132,35 @@ impl<B: Claimable> Claims<B> {
         let claim =
             held.map(|block| KeyClaim { version: block.version(), len: block.bytes(), ousts: Vec::new() });
         KeyChange { key, ticket, claim }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Digest, Namespace};
+
+    use super::*;
+
+    impl Claimable for Version {
+        fn version(&self) -> Version {
+            *self
+        }
+
+        fn bytes(&self) -> u32 {
+            1
+        }
+    }
+
+    #[test]
+    fn a_block_that_a_late_refusal_drops_is_released() {
+        let (mut claims, key) = (Claims::default(), KeyId::of(&Namespace::new("m").unwrap(), b"key"));
+        let first = claims.insert(key, Version(Digest::of(b"block")), Title::Won);
+        claims.doubt(key..=key);
+        let second = claims.take_changes(1).remove(0);
+
+        claims.replied(&second, &Standing::Held { after: None });
+        assert!(claims.replied(&first, &Standing::Vacant));
+
+        assert_eq!(claims.take_changes(1), [KeyChange { claim: None, ..first }]);
     }
 }

@@ -53,6 +53,10 @@ pub enum Safeguard {
     InquiriesYield,
     /// A move commits only if its last copy has every block that is due.
     CopyBeforeCommit,
+    /// A key takes no second version while its first is held.
+    OneVersionForEachKey,
+    /// A release ends only the holding that it names.
+    ReleasesNameTickets,
 }
 
 #[cfg(not(feature = "safeguard-switches"))]

@@ -166,7 +166,7 @@ impl Sim {
         self.input(node, Input::EvictSpares);
     }
 
-    /// Has `node` ask about each of its copies, as its sweep does in time.
+    /// Has `node` do now what its sweeps would in time.
     pub fn audit(&mut self, node: usize) {
         self.input(node, Input::Audit);
     }

@@ -17,8 +17,8 @@ use tensorkeel_protocol::directory::HEDGE;
 use crate::faults::Mend;
 use crate::sim::{Event, index_of};
 use crate::{
-    Barrier, Call, Clock, Coverage, Crash, Flaw, LEASE, Promise, Sim, Trap, Violation, Weather, key_beside,
-    session,
+    Barrier, Blow, Call, Clock, Coverage, Crash, Flaw, LEASE, Promise, Sim, Step, Trap, Victim, Violation,
+    Weather, key_beside, session,
 };
 
 /// Bursts of calls in one run.
@@ -366,7 +366,15 @@ impl Scenario {
             Fault::Adopt => [node, other][..self.rng.random_range(1..=2)]
                 .iter()
                 .for_each(|rival| self.sim.adopt(*rival, &session)),
-            Fault::Split => self.sim.split(node, &session),
+            Fault::Split => {
+                // By chance alone, a split would hardly ever come between an append and its retry.
+                if let Some(home) = self.sim.home_of(&session).filter(|_| self.rng.random_bool(0.3)) {
+                    let runs = self.new_runs(1);
+                    self.sim.set_trap(Trap { step: Step::Reply, victim: Victim::Actor, blow: Blow::Lose });
+                    self.sim.begin(home, &session, Call::Append { dropping: 0, runs });
+                }
+                self.sim.split(node, &session);
+            }
             Fault::Drain => self.sim.drain(if self.rng.random() { node } else { self.homes[0] }, span),
             Fault::Trap => self.sim.set_trap(*Trap::all().choose(&mut self.rng).expect("there are some")),
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tensorkeel_core::{Error, NodeId, Result};
+use tensorkeel_protocol::sessions::SWEEP;
 use tensorkeel_protocol::state::{Command, KeyChange, KeyId, KeyOp, Reply, Standing};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -38,6 +39,7 @@ impl Ledger {
         let ledger = this.clone();
         this.directory.listen(move |news| ledger.hear(news));
         spawn_local(this.clone().catch_up());
+        spawn_local(this.clone().sweep());
         this
     }
 
@@ -110,6 +112,14 @@ impl Ledger {
             }
             News::Members => drop(spawn_local(self.clone().purge())),
             News::Notice(_) => {}
+        }
+    }
+
+    /// A process's last claims may commit after its death was heard of.
+    async fn sweep(self: Rc<Self>) {
+        loop {
+            sleep(SWEEP).await;
+            self.clone().purge().await;
         }
     }
 

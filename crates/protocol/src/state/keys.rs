@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::{Namespace, NodeId, ShardConfig, Slot, Version};
 
+use crate::Safeguard;
+
 /// The most holders that a listing names. A popular prompt has hundreds.
 const MAX_LISTED: usize = 4;
 
@@ -168,7 +170,9 @@ impl Keys {
         }
         let mine = Holding { node, ticket: *ticket };
         let Some(KeyClaim { version, len, ousts }) = claim else {
-            return self.unlist(*key, |holding| *holding == mine);
+            return self.unlist(*key, |holding| {
+                *holding == mine || (holding.node == node && !Safeguard::ReleasesNameTickets.is_on())
+            });
         };
         // A node has one block for a key, so an older holding of its own is one whose release is on its way.
         self.unlist(*key, |holding| {
@@ -176,7 +180,8 @@ impl Keys {
         });
         let vacant = || Record { version: *version, len: *len, holders: SmallVec::new() };
         let record = self.records.entry(*key).or_insert_with(vacant);
-        if record.version == *version && record.holders.iter().all(|holding| holding.node != node) {
+        let is_same = record.version == *version || !Safeguard::OneVersionForEachKey.is_on();
+        if is_same && record.holders.iter().all(|holding| holding.node != node) {
             record.holders.push(mine);
             *self.holdings.entry(node).or_default() += 1;
         }

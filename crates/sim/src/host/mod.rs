@@ -50,7 +50,7 @@ pub(crate) enum Input {
     EvictSpares,
     /// Open calls let go of their bytes, which only a flawed driver would allow.
     Unpin,
-    /// Ask about every copy, as a node does about those that it has not heard of for long.
+    /// Ask about every copy and look for dead holders of keys, as a node's sweeps do in time.
     Audit,
 }
 
@@ -152,7 +152,7 @@ impl Host {
             Input::Update(update) => {
                 directory.handle_update(now, update.members.clone(), &update.forgotten, &update.shards);
                 if !update.members.is_empty() || !update.forgotten.is_empty() {
-                    self.puts.members_changed();
+                    self.puts.purge();
                 }
             }
             Input::IntentFinished(records) => directory.intent_finished(now, records.as_deref()),
@@ -163,7 +163,10 @@ impl Host {
             Input::Split(shard) => directory.split(shard),
             Input::EvictSpares => sessions.evict_spares(&mut out),
             Input::Unpin => sessions.unpin(),
-            Input::Audit => sessions.recheck(|_| true),
+            Input::Audit => {
+                sessions.recheck(|_| true);
+                self.puts.purge();
+            }
         }
         self.carry_out_actions(now, &mut out);
         out

@@ -94,7 +94,7 @@ impl Puts {
         self.should_purge |= is_owner;
     }
 
-    pub(super) fn members_changed(&mut self) {
+    pub(super) fn purge(&mut self) {
         self.should_purge = true;
     }
 

@@ -3,6 +3,7 @@
 mod campaign;
 mod handovers;
 mod hedging;
+mod keys;
 mod models;
 mod safeguards;
 mod sessions;
