@@ -9,9 +9,9 @@ use tensorkeel_core::NodeKey;
 use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::sessions::Bequest;
 
-use crate::faults::Mend;
+use crate::event::{Event, Mend};
 use crate::host::Input;
-use crate::sim::{Event, index_of};
+use crate::store::index_of;
 use crate::{Call, Sim};
 
 const PAUSE: Duration = Duration::from_millis(500);

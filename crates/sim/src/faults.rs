@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeKey, SessionId};
 
+use crate::event::{Event, Mend};
 use crate::host::Input;
-use crate::sim::{Event, index_of};
+use crate::store::index_of;
 use crate::{Barrier, Flaw, Interleaving, Sim, Weather};
 
 /// What a paused process's clock does.
@@ -24,24 +25,6 @@ pub enum Crash {
     Kill,
     /// Its machine goes silent.
     PowerLoss,
-}
-
-/// The end of a fault.
-#[derive(Debug)]
-pub(crate) enum Mend {
-    Resume {
-        node: usize,
-        since: Duration,
-        clock: Clock,
-    },
-    Restart(usize),
-    Lift(Barrier),
-    Store,
-    /// A draining node tries again to hand over what it has, unless its drain ends now.
-    Drain {
-        node: usize,
-        until: Duration,
-    },
 }
 
 impl Sim {

@@ -6,7 +6,7 @@ use tensorkeel_protocol::state::ShardState;
 
 use crate::Sim;
 use crate::host::Packet;
-use crate::sim::index_of;
+use crate::store::index_of;
 
 /// A mistake that a driver or a transport could make.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use tensorkeel_protocol::state::KeyId;
 
 use crate::check::check_records;
 use crate::host::{Input, KeyCall};
-use crate::sim::index_of;
+use crate::store::index_of;
 use crate::{Sim, Violation};
 
 /// The key that falls in the same slot as `session`, so that faults which aim at one meet the other.

@@ -1,12 +1,13 @@
-//! Runs the production directory and copies in virtual time, under faults, and checks the promises throughout.
+//! Runs the production state machines in virtual time, under faults, and checks the promises throughout.
 //!
-//! One seed gives one trace. Payloads are tokens, the metadata store is a model, and the driver that turns an
-//! engine's calls into requests is a small stand-in for the node's. Memory, sockets and disks are left to the
-//! tests on real processes.
+//! One seed gives one trace. Payloads are tokens, the metadata store is a model, and a small driver stands in for
+//! the node's tasks: it carries out the steps that `tensorkeel_protocol` decides. Memory, sockets and disks are left
+//! to the tests on real processes.
 
 mod check;
 mod coverage;
 mod drain;
+mod event;
 mod explore;
 mod faults;
 mod flaw;
@@ -14,10 +15,12 @@ mod host;
 mod keys;
 mod leases;
 mod network;
+mod process;
 mod scenario;
 mod settle;
 mod sim;
 mod store;
+mod store_calls;
 mod trap;
 
 pub use check::{Promise, Violation};

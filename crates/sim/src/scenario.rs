@@ -14,8 +14,8 @@ use tensorkeel_core::SessionId;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_protocol::directory::HEDGE;
 
-use crate::faults::Mend;
-use crate::sim::{Event, index_of};
+use crate::event::{Event, Mend};
+use crate::store::index_of;
 use crate::{
     Barrier, Blow, Call, Clock, Coverage, Crash, Flaw, LEASE, Promise, Sim, Step, Trap, Victim, Violation,
     Weather, key_beside, session,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tensorkeel_core::{SessionId, ShardConfig};
 use tensorkeel_protocol::Time;
 
-use crate::sim::index_of;
+use crate::store::index_of;
 use crate::{Call, Outcome, Promise, Sim, Violation};
 
 /// A cluster without faults comes to rest within this many terms. Founding in place of another node takes fifty.

@@ -1,37 +1,33 @@
 //! A cluster in virtual time: a queue of events, and the processes, network and store that they act on.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::time::Duration;
 
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use tensorkeel_core::{Digest, Name, Namespace, NodeId, RunId, RunRef, SessionId, ShardConfig};
-use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::Role;
-use tensorkeel_protocol::directory::Settings;
 use twox_hash::XxHash3_64;
 
 use crate::check::Checks;
 use crate::coverage::Lookout;
-use crate::faults::Mend;
-use crate::host::{Effect, Host, Input, Packet, Report, Ticket};
+use crate::event::Event;
+use crate::host::{Effect, Host, Input, Packet, Ticket};
 use crate::network::Network;
-use crate::store::Store;
-use crate::{Call, Coverage, Flaw, Interleaving, Outcome, Trap, Violation};
+use crate::process::Process;
+use crate::store::{Store, index_of};
+use crate::{Call, Coverage, Flaw, Outcome, Trap, Violation};
 
 /// The term of a lease, as a node has it by default.
 pub const LEASE: Duration = Duration::from_millis(300);
-const STORE_DELAY: Duration = Duration::from_millis(3);
-const STORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A simulated cluster. Nodes are named by their indexes, which are also their places on the ring.
 pub struct Sim {
     pub(crate) now: Duration,
     pub(crate) rng: SmallRng,
     pub(crate) lease: Duration,
-    hedge: Duration,
+    pub(crate) hedge: Duration,
     pub(crate) nodes: Vec<Node>,
     pub(crate) network: Network,
     pub(crate) store: Store,
@@ -42,13 +38,13 @@ pub struct Sim {
     pub(crate) traps: Vec<(Trap, Option<usize>)>,
     pub(crate) flaw: Option<Flaw>,
     /// Of the calls that somebody waits for.
-    outcomes: BTreeMap<Ticket, Option<Outcome>>,
+    pub(crate) outcomes: BTreeMap<Ticket, Option<Outcome>>,
     pub(crate) calls_done: u64,
     pub(crate) calls_timed_out: u64,
     events: BTreeMap<(Duration, u64), Event>,
     /// Numbers events, tickets and runs.
     counter: u64,
-    trace: XxHash3_64,
+    pub(crate) trace: XxHash3_64,
     pub(crate) verbose: bool,
 }
 
@@ -60,51 +56,10 @@ pub(crate) struct Node {
     pub(crate) is_dark: bool,
 }
 
-pub(crate) struct Process {
-    pub(crate) host: Host,
-    /// The virtual time at which its clock read zero, moved on by the time for which that stood still.
-    pub(crate) clock_origin: Duration,
-    pub(crate) paused_since: Option<Duration>,
-    /// What has arrived during a pause.
-    pub(crate) inbox: VecDeque<Input>,
-    /// What it was about to do when it was paused.
-    outbox: VecDeque<Effect>,
-    tick_at: Option<Duration>,
-    hedge_at: Option<Duration>,
-    /// How many of the store's changes it has seen; `None` if its watch must begin afresh.
-    pub(crate) watched: Option<usize>,
-    watch_is_due: bool,
-}
-
-#[derive(Debug)]
-pub(crate) enum Event {
-    Packet {
-        sent: Duration,
-        from: NodeId,
-        to: NodeId,
-        packet: Packet,
-    },
-    Input(NodeId, Input),
-    Tick(NodeId),
-    Hedge(NodeId),
-    Watch(NodeId),
-    /// A call reaches the store. A caller that has timed out is not answered.
-    Store {
-        from: NodeId,
-        call: Effect,
-        is_late: bool,
-    },
-    Mend(Mend),
-}
-
 /// The session with this number.
 pub fn session(number: usize) -> SessionId {
     let name = Name::new(&format!("s{number}")).expect("it is short");
     SessionId { name, namespace: Namespace::new("sim").expect("it is short") }
-}
-
-pub(crate) fn index_of(node: NodeId) -> usize {
-    node.key.0 as usize
 }
 
 impl Sim {
@@ -257,126 +212,13 @@ impl Sim {
         self.events.insert((self.now + delay, number), event);
     }
 
-    pub(crate) fn start_process(&mut self, node: usize) {
-        let me = self.store.join(node, self.nodes[node].failure_domain);
-        let host = Host::new(Settings {
-            me,
-            lease: self.lease,
-            hedge: self.hedge,
-            initial_hosts: self.nodes.len() as u32,
-            generation: 1,
-        });
-        self.nodes[node].is_dark = false;
-        self.nodes[node].process = Some(Process {
-            host,
-            clock_origin: self.now,
-            paused_since: None,
-            inbox: VecDeque::new(),
-            outbox: VecDeque::new(),
-            tick_at: None,
-            hedge_at: None,
-            watched: None,
-            watch_is_due: false,
-        });
-        self.wake_watches();
-    }
-
-    pub(crate) fn wake_watches(&mut self) {
-        for node in 0..self.nodes.len() {
-            if let Some(process) = &mut self.nodes[node].process
-                && !std::mem::replace(&mut process.watch_is_due, true)
-            {
-                let id = process.host.id;
-                let lag =
-                    (self.network.weather.watch_lag + STORE_DELAY).mul_f64(self.rng.random::<f64>().powi(2));
-                self.schedule(STORE_DELAY + lag, Event::Watch(id));
-            }
-        }
-    }
-
-    /// Gives `input` to the node's process, if there is one, as soon as that runs.
-    pub(crate) fn input(&mut self, node: usize, input: Input) {
-        if let Some(process) = &mut self.nodes[node].process {
-            process.inbox.push_back(input);
-            self.run_process(node);
-        }
-    }
-
-    /// Lets a process work until it has nothing to do, or is struck.
-    pub(crate) fn run_process(&mut self, node: usize) {
-        while let Some(process) =
-            self.nodes[node].process.as_mut().filter(|process| process.paused_since.is_none())
-        {
-            let id = process.host.id;
-            if let Some(effect) = process.outbox.pop_front() {
-                if let Some(effect) = self.spring_traps_at(id, effect) {
-                    self.carry_out(id, effect);
-                }
-            } else if let Some(input) = process.inbox.pop_front() {
-                self.step(node, input);
-            } else {
-                return self.set_timers(id);
-            }
-        }
-    }
-
-    fn set_timers(&mut self, id: NodeId) {
-        let now = self.now;
-        let Process { host, clock_origin, tick_at, hedge_at, .. } = self.process(id).expect("it is running");
-        let delay_if_new = |timer: &mut Option<Duration>, time: Time| {
-            let due = (*clock_origin + time.0).max(now);
-            (timer.replace(due) != Some(due)).then(|| due - now)
-        };
-        let tick = delay_if_new(tick_at, host.directory.poll_timeout());
-        let hedge = host.directory.poll_hedge().and_then(|time| delay_if_new(hedge_at, time));
-        tick.into_iter().for_each(|delay| self.schedule(delay, Event::Tick(id)));
-        hedge.into_iter().for_each(|delay| self.schedule(delay, Event::Hedge(id)));
-    }
-
-    /// Makes `effect` the first thing that a paused process does when it resumes.
-    pub(crate) fn postpone(&mut self, node: NodeId, effect: Effect) {
-        if let Some(process) = self.process(node) {
-            process.outbox.push_front(effect);
-        }
-    }
-
-    pub(crate) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
-        self.nodes[index_of(id)].process.as_mut().filter(|process| process.host.id == id)
-    }
-
     pub(crate) fn note(&self, what: std::fmt::Arguments) {
         if self.verbose {
             println!("{:>10.6} {what}", self.now.as_secs_f64());
         }
     }
 
-    fn step(&mut self, node: usize, input: Input) {
-        (self.now, node, std::mem::discriminant(&input)).hash(&mut self.trace);
-        if !input.is_routine() {
-            self.note(format_args!("{node} <- {input:?}"));
-        }
-        let process = self.nodes[node].process.as_mut().expect("it is running");
-        self.lookout.before(&process.host, &input, &self.store);
-        let output = process.host.handle(Time(self.now - process.clock_origin), input);
-        let id = process.host.id;
-        process.outbox.extend(output.effects);
-        for report in output.reports {
-            if !matches!(report, Report::Exposed(..)) {
-                self.note(format_args!("{node} reports {report:?}"));
-            }
-            self.lookout.reported(id, &report, &self.store);
-            self.checks.reported(id, &report);
-            self.spring_traps_on(id, &report);
-            if let Report::Finished(ticket, outcome) = report {
-                self.calls_done += u64::from(matches!(outcome, Outcome::Done(_)));
-                self.calls_timed_out +=
-                    u64::from(matches!(outcome, Outcome::Unavailable | Outcome::Unconfirmed));
-                self.outcomes.entry(ticket).and_modify(|awaited| *awaited = Some(outcome));
-            }
-        }
-    }
-
-    fn carry_out(&mut self, from: NodeId, effect: Effect) {
+    pub(crate) fn carry_out(&mut self, from: NodeId, effect: Effect) {
         if let Effect::Send(to, packet) = effect {
             let [first, second] =
                 self.network.arrivals(self.now, index_of(from), index_of(to), &mut self.rng);
@@ -388,15 +230,8 @@ impl Sim {
                 Some(at) => self.schedule(at - self.now, event(packet, self.now)),
                 None => self.lookout.lost(to, &packet, &self.store),
             }
-        } else if self.rng.random_bool(self.network.weather.store_timeouts) {
-            self.time_out(from, &effect);
-            if self.rng.random_bool(0.5) {
-                let delay = (STORE_TIMEOUT * 5).mul_f64(self.rng.random());
-                self.schedule(delay, Event::Store { from, call: effect, is_late: true });
-            }
         } else {
-            let delay = STORE_DELAY + self.network.weather.jitter.mul_f64(self.rng.random());
-            self.schedule(delay, Event::Store { from, call: effect, is_late: false });
+            self.call_store(from, effect);
         }
     }
 
@@ -436,53 +271,6 @@ impl Sim {
         } else if !self.nodes[receiver].is_dark && self.network.is_open(receiver, sender) {
             self.schedule(self.now - sent, Event::Input(from, Input::Gone(to)));
         }
-    }
-
-    fn reaches_store(&self, node: NodeId) -> bool {
-        !self.store_is_down && !self.network.hides_store_from(index_of(node))
-    }
-
-    fn deliver_changes(&mut self, id: NodeId) {
-        if !self.reaches_store(id) && self.process(id).is_some() {
-            return self.schedule(STORE_TIMEOUT, Event::Watch(id));
-        }
-        let count = self.store.changes().len();
-        let Some(process) = self.process(id) else { return };
-        process.watch_is_due = false;
-        let updates = match process.watched.replace(count) {
-            Some(seen) => self.store.changes()[seen..].to_vec(),
-            None => vec![Arc::new(self.store.snapshot())],
-        };
-        updates.into_iter().for_each(|update| self.input(index_of(id), Input::Update(update)));
-    }
-
-    fn serve(&mut self, from: NodeId, call: Effect, is_late: bool) {
-        if !self.reaches_store(from) {
-            return if !is_late {
-                self.time_out(from, &call)
-            };
-        }
-        let mut issued = Vec::new();
-        let answer = self.store.serve(&call, |swap| issued.push(swap.clone()));
-        for swap in issued {
-            self.note(format_args!("issued {:?}", swap.new));
-            self.checks.issued(&swap);
-            self.lookout.coverage.count_if(is_late, Interleaving::SwapLandsLate);
-            self.wake_watches();
-        }
-        if !is_late {
-            let delay = STORE_DELAY + self.network.weather.jitter.mul_f64(self.rng.random());
-            self.schedule(delay, Event::Input(from, answer));
-        }
-    }
-
-    fn time_out(&mut self, from: NodeId, call: &Effect) {
-        let failure = if matches!(call, Effect::Swap(_)) {
-            Input::SwapFinished(Vec::new())
-        } else {
-            Input::IntentFinished(None)
-        };
-        self.schedule(STORE_TIMEOUT, Event::Input(from, failure));
     }
 
     fn next_number(&mut self) -> u64 {

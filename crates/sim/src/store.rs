@@ -104,3 +104,8 @@ impl Store {
         }
     }
 }
+
+/// The inverse of the choice of keys in [`Store::join`].
+pub(crate) fn index_of(node: NodeId) -> usize {
+    node.key.0 as usize
+}

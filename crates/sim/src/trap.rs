@@ -7,9 +7,9 @@ use tensorkeel_core::{NodeId, SessionId};
 use tensorkeel_protocol::directory::Message;
 use tensorkeel_protocol::state::SessionOp;
 
-use crate::faults::Mend;
+use crate::event::{Event, Mend};
 use crate::host::{Effect, Packet, Report};
-use crate::sim::{Event, index_of};
+use crate::store::index_of;
 use crate::{Clock, Crash, Interleaving, Sim};
 
 const OUTAGE: Duration = Duration::from_secs(20);

@@ -14,8 +14,7 @@ use super::table::{Id, Table, fingerprint};
 use super::{Counterexample, Deed, Model, run};
 use crate::check::Checks;
 use crate::host::{Effect, Host, Input, Packet, Report, Ticket};
-use crate::sim::index_of;
-use crate::store::Store;
+use crate::store::{Store, index_of};
 use crate::{Call, LEASE, Violation, session};
 
 const NODES: usize = 3;
