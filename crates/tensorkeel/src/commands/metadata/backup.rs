@@ -14,7 +14,7 @@ use crate::target::{CatalogTarget, listening};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct BackupArgs {
-    /// The file to write. One that is there is replaced only by a complete backup
+    /// The file to write. One that is there is replaced only by a complete backup of the same cluster
     file: PathBuf,
     #[command(flatten)]
     catalog: CatalogTarget,
@@ -39,6 +39,15 @@ pub(super) struct RestoreArgs {
 
 pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<()> {
     let backup = args.catalog.connect()?.back_up().await?;
+    // A new node founds a cluster in an etcd that was lost, and a regular backup would then destroy the last good one.
+    if let Some(old) = fs::read(&args.file).ok().and_then(|file| Backup::decode(&file).ok()) {
+        let (old, new) = (old.census.cluster, backup.census.cluster);
+        let file = args.file.display();
+        ensure!(
+            new == old || new.succeeds(old),
+            "{file} is of another cluster than etcd holds: name a new file"
+        );
+    }
     let (file, draft) = (std::path::absolute(&args.file)?, args.file.with_added_extension("new"));
     let write = || {
         let mut out = File::create(&draft)?;
