@@ -17,6 +17,7 @@ tests:
       - {series: 'tensorkeel_session_blocks_total{job="tensorkeel",instance="gpu-17",outcome="found"}', values: 0+1000x120}
       - {series: 'tensorkeel_call_errors_total{job="tensorkeel",instance="gpu-17",error="full"}', values: 0x59 0+5x60}
       - {series: 'tensorkeel_damaged_runs_total{job="tensorkeel",instance="gpu-17"}', values: 0x89 1x30}
+      - {series: 'tensorkeel_certificate_expiry_timestamp_seconds{job="tensorkeel",instance="gpu-17"}', values: 0x29 2596000x90}
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[59m])
         eval_time: 59m
@@ -34,3 +35,4 @@ tests:
           - {labels: '{alertname="TensorkeelSessionsMiss"}', value: 1}
           - {labels: '{alertname="TensorkeelMemoryPinned"}', value: 1}
           - {labels: '{alertname="TensorkeelMemoryRot"}', value: 1}
+          - {labels: '{alertname="TensorkeelCertificateExpires"}', value: 1}

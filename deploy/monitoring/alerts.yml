@@ -72,3 +72,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Blocks changed in the memory of {{ $labels.instance }}. Suspect its RAM, or an engine that writes astray."
+
+      - alert: TensorkeelCertificateExpires
+        expr: (tensorkeel_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days, and nobody will talk to it then."

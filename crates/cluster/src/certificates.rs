@@ -14,7 +14,6 @@ const LIFE: Duration = Duration::from_hours(365 * 24);
 pub(crate) struct Certificates {
     dir: PathBuf,
     authority: Authority,
-    pub(crate) operator: Credentials,
 }
 
 impl Certificates {
@@ -22,7 +21,12 @@ impl Certificates {
         let authority = Authority::open(&dir)?;
         authority.issue(Role::Etcd(&["127.0.0.1".into()]), LIFE, &dir.join("etcd"))?;
         authority.issue(Role::Operator, LIFE, &dir.join("operator"))?;
-        Ok(Self { operator: Credentials::load(&dir.join("operator"))?, authority, dir })
+        Ok(Self { authority, dir })
+    }
+
+    /// As they are now, since an operator may have replaced them.
+    pub(crate) fn operator(&self) -> Result<Credentials> {
+        Ok(Credentials::load(&self.dir.join("operator"))?)
     }
 
     pub(crate) fn dir(&self) -> &Path {

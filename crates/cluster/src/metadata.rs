@@ -84,8 +84,8 @@ impl Metadata {
     }
 
     /// An operator's credentials, if the cluster is secure.
-    pub fn credentials(&self) -> Option<&Credentials> {
-        self.certificates.as_ref().map(|certificates| &certificates.operator)
+    pub fn credentials(&self) -> Result<Option<Credentials>> {
+        self.certificates.as_ref().map(Certificates::operator).transpose()
     }
 
     /// Where a secure cluster's certificates are, laid out as by `tensorkeel certs --nodes`.
@@ -184,7 +184,7 @@ impl Metadata {
         }
         let mut others = self.endpoints();
         others.retain(|url| *url != member.client.url);
-        let quorum = Quorum::connect(&others, self.credentials())?;
+        let quorum = Quorum::connect(&others, self.credentials()?.as_ref())?;
         let initial_cluster = quorum.readmit(name, &member.peer.url, self.timeout).await?;
         member.process.disk.swap_for(Disk::Empty).await?;
         member.process.spawn(self.command(member, &initial_cluster, "existing"))?;
@@ -213,7 +213,7 @@ impl Metadata {
     }
 
     async fn wait_for(&self, member: &Member) -> Result<()> {
-        let quorum = Quorum::connect(std::slice::from_ref(&member.client.url), self.credentials())?;
+        let quorum = Quorum::connect(std::slice::from_ref(&member.client.url), self.credentials()?.as_ref())?;
         let probe = || async { quorum.check().await.map_err(|error| error.to_string()) };
         member.process.wait_until(self.timeout, probe).await
     }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::SystemTime;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Response};
@@ -21,6 +22,7 @@ use crate::sharing::Sharing;
 pub(crate) struct Admin {
     pub(crate) allow_faults: bool,
     pub(crate) url: Option<String>,
+    pub(crate) certificate_expiry: Option<SystemTime>,
     pub(crate) damaged_runs: Rc<Cell<u64>>,
     pub(crate) clock: Clock,
     pub(crate) catalog: Catalog,

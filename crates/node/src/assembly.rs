@@ -55,6 +55,7 @@ async fn serve(
     security: Option<Security>,
     credentials: Option<Credentials>,
 ) -> Result<(), NodeError> {
+    let certificate_expiry = config.certificate_expiry()?;
     let listener =
         Listener::bind(config.listen).map_err(NodeError::doing(format!("listen on {}", config.listen)))?;
     let address = config.address(listener.local_addr().map_err(NodeError::doing("listen"))?);
@@ -124,6 +125,7 @@ async fn serve(
 
     let admin = Rc::new(Admin {
         url: http.as_ref().map(|http| format!("http://{}", http.address)),
+        certificate_expiry,
         allow_faults: config.allow_faults,
         damaged_runs,
         clock,

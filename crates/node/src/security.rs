@@ -1,5 +1,7 @@
 //! Reads a node's certificates, and keeps a node without any off the network.
 
+use std::time::SystemTime;
+
 use tensorkeel_transport::{Payloads, Security};
 use tensorkeel_trust::Credentials;
 use tracing::warn;
@@ -28,6 +30,13 @@ impl Config {
     /// Fails as a node would that could not, or may not, talk to its peers with these settings.
     pub fn check_security(&self) -> Result<(), NodeError> {
         among_peers(self).map(drop)
+    }
+
+    /// When the first of the node's certificates expires, if it has any.
+    pub fn certificate_expiry(&self) -> Result<Option<SystemTime>, NodeError> {
+        let expiry = |dir| Ok(Credentials::load(dir)?.expiry());
+        let dirs = [&self.certs, &self.etcd_certs].into_iter().filter_map(Option::as_deref);
+        Ok(dirs.map(expiry).collect::<Result<Vec<_>, NodeError>>()?.into_iter().min())
     }
 
     /// How the node proves itself to etcd, if it does.

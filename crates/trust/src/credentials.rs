@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 use std::{fmt, fs};
 
 use rustls::pki_types::pem::PemObject;
@@ -15,20 +16,31 @@ pub struct Credentials {
     authorities: Vec<u8>,
     chain: Vec<u8>,
     key: Vec<u8>,
+    expiry: SystemTime,
 }
 
 impl Credentials {
-    /// Reads `dir`. A key that every user may read is refused, since it proves nothing.
+    /// Reads `dir`. A key that every user may read is refused, since it proves nothing, and so is a
+    /// certificate that has expired.
     pub fn load(dir: &Path) -> Result<Self, TrustError> {
         let path = dir.join(KEY_FILE);
         if fs::metadata(&path).map_err(at(&path))?.permissions().mode() & 0o004 != 0 {
             return Err(at(&path)("every user may read it: chmod o-r, and replace it if they could"));
         }
-        Ok(Self {
-            authorities: read::<CertificateDer>(&dir.join(AUTHORITY_FILE), "certificate")?,
-            chain: read::<CertificateDer>(&dir.join(CERTIFICATE_FILE), "certificate")?,
-            key: read::<PrivateKeyDer>(&path, "unencrypted private key")?,
-        })
+        let authorities = read::<CertificateDer>(&dir.join(AUTHORITY_FILE), "certificate")?;
+        let key = read::<PrivateKeyDer>(&path, "unencrypted private key")?;
+        let path = dir.join(CERTIFICATE_FILE);
+        let chain = read::<CertificateDer>(&path, "certificate")?;
+        let expiry = expiry_of(&chain).ok_or_else(|| at(&path)("it holds no X.509 certificate"))?;
+        if expiry <= SystemTime::now() {
+            return Err(at(&path)("it has expired: renew it with `tensorkeel certs`"));
+        }
+        Ok(Self { authorities, chain, key, expiry })
+    }
+
+    /// When the first certificate of the chain expires. From then on nobody accepts a new connection from the holder.
+    pub fn expiry(&self) -> SystemTime {
+        self.expiry
     }
 
     /// The authorities, the chain and the key, as their files have them.
@@ -64,6 +76,15 @@ fn read<T: PemObject>(path: &Path, what: &str) -> Result<Vec<u8>, TrustError> {
     Ok(pem)
 }
 
+fn expiry_of(chain: &[u8]) -> Option<SystemTime> {
+    let seconds = |der: &CertificateDer| {
+        Some(x509_parser::parse_x509_certificate(der).ok()?.1.validity().not_after.timestamp())
+    };
+    // `None` is the least, so one that cannot be read decides.
+    let earliest = parse(chain)?.iter().map(seconds).min()??;
+    Some(SystemTime::UNIX_EPOCH + Duration::from_secs(earliest.try_into().unwrap_or(0)))
+}
+
 /// At least one item. The parser's error is dropped, because it quotes the file.
 fn parse<T: PemObject>(pem: &[u8]) -> Option<Vec<T>> {
     T::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok().filter(|items| !items.is_empty())
@@ -71,14 +92,15 @@ fn parse<T: PemObject>(pem: &[u8]) -> Option<Vec<T>> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::{Authority, Role};
 
     fn issued() -> tempfile::TempDir {
         let dir = tempfile::tempdir().unwrap();
-        Authority::open(dir.path()).unwrap().issue(Role::Node, Duration::from_secs(60), dir.path()).unwrap();
+        Authority::open(dir.path())
+            .unwrap()
+            .issue(Role::Node, Duration::from_secs(3600), dir.path())
+            .unwrap();
         dir
     }
 
@@ -90,6 +112,17 @@ mod tests {
         fs::set_permissions(dir.path().join(KEY_FILE), fs::Permissions::from_mode(0o644)).unwrap();
 
         assert!(Credentials::load(dir.path()).unwrap_err().to_string().contains("chmod o-r"));
+    }
+
+    #[test]
+    fn a_certificate_tells_when_it_expires_and_is_refused_after_that() {
+        let dir = issued();
+        let left = Credentials::load(dir.path()).unwrap().expiry().duration_since(SystemTime::now()).unwrap();
+        assert!((Duration::from_secs(1800)..=Duration::from_secs(3600)).contains(&left));
+
+        Authority::open(dir.path()).unwrap().issue(Role::Node, Duration::ZERO, dir.path()).unwrap();
+
+        assert!(Credentials::load(dir.path()).unwrap_err().to_string().contains("has expired"));
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl Stage {
             catalog: Catalog::connect(
                 &cluster.metadata().endpoints(),
                 DEFAULT_PREFIX,
-                cluster.metadata().credentials(),
+                cluster.metadata().credentials()?.as_ref(),
             )?,
             cluster,
             clients,

@@ -5,6 +5,7 @@ use std::fmt::{self, Display};
 use tensorkeel_core::PROTOCOL_VERSION;
 use tensorkeel_core::inspect::{Histogram, ReplicaView};
 
+use crate::history::unix_ms;
 use crate::inspect::{Counts, Figures, Kind};
 
 pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -18,6 +19,7 @@ pub(super) fn render(figures: &Figures) -> String {
     for (name, value, help) in [
         ("ready", u64::from(status.ready), "Whether every slot has an owner, and this node's shards their groups."),
         ("draining", u64::from(figures.draining), "Whether this node is being emptied."),
+        ("certificate_expiry_timestamp_seconds", figures.certificate_expiry.map_or(0, unix_ms) / 1000, "When the certificate that this node started with expires, or 0 without one."),
         ("members", figures.members as u64, "Members of the cluster, running or not."),
         ("memory_capacity_bytes", status.capacity_bytes, "The size of the arena."),
         ("memory_used_bytes", status.used_bytes, "How much of the arena is taken. A full cache is normal."),

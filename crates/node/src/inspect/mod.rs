@@ -8,7 +8,7 @@ mod story;
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub(crate) use activity::{Activity, Counts, Kind};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,7 @@ pub(crate) struct Figures {
     /// Shards owned that have fewer backups than the cluster has hosts for.
     pub(crate) exposed_shards: usize,
     pub(crate) metadata_failures: u64,
+    pub(crate) certificate_expiry: Option<SystemTime>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,6 +111,7 @@ impl Inspector {
             shards: topology.shards().len(),
             exposed_shards: topology.shards().filter(is_exposed).count(),
             metadata_failures: self.admin.catalog.failures(),
+            certificate_expiry: self.admin.certificate_expiry,
         }
     }
 

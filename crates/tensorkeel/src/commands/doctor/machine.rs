@@ -2,6 +2,7 @@
 
 use std::fs::read_to_string;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use rustix::fs::{Access, access, statfs};
@@ -14,6 +15,7 @@ use super::Finding;
 const DESCRIPTORS_PER_PEER: u64 = 8;
 const OTHER_DESCRIPTORS: u64 = 1024;
 const SHARED_HUGE_PAGES: &str = "/sys/kernel/mm/transparent_hugepage/shmem_enabled";
+const RENEWAL_NOTICE: Duration = Duration::from_hours(30 * 24);
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
@@ -32,13 +34,15 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
 
 fn security(config: &Config) -> Finding {
     let fix = "make certificates with `tensorkeel certs DIR`, and give --certs DIR/node";
-    match (config.check_security(), &config.certs) {
+    match (config.check_security().and_then(|()| config.certificate_expiry()), &config.certs) {
         (Err(error), _) => Finding::new("security", error).fail_if(true, fix),
-        (Ok(()), Some(dir)) => Finding::new("security", format!("certificates from {}", dir.display())),
-        (Ok(()), None) => {
-            Finding::new("security", format!("no certificates, listening on {}", config.listen))
-                .warn_if(!config.listen.ip().is_loopback(), fix)
+        (Ok(Some(expiry)), Some(dir)) => {
+            let until = humantime::format_rfc3339_seconds(expiry);
+            Finding::new("security", format!("certificates from {}, valid until {until}", dir.display()))
+                .warn_if(expiry < SystemTime::now() + RENEWAL_NOTICE, "renew them, as the runbook says")
         }
+        (Ok(_), _) => Finding::new("security", format!("no certificates, listening on {}", config.listen))
+            .warn_if(!config.listen.ip().is_loopback(), fix),
     }
 }
 

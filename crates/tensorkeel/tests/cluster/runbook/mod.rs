@@ -1,9 +1,12 @@
 //! The procedures of `docs/runbook.md`, carried out with its commands. Replacing an etcd member is in `operator`.
 
+mod certificates;
+pub(crate) mod restores;
+
 use anyhow::Result;
 use serde_json::Value;
-use tensorkeel_client::{Bytes, Error, Source};
-use tensorkeel_cluster::{Disk, Members};
+use tensorkeel_client::{Bytes, Source};
+use tensorkeel_cluster::Members;
 
 use crate::command::{report, tensorkeel};
 use crate::fixture::{BLOCK_BYTES, Fixture, blocks, eventually, numbers, options};
@@ -19,11 +22,16 @@ async fn publish(cluster: &Fixture, version: &str) -> Result<()> {
     Ok(cluster.clients[0].publish(MODEL, version, source).await.map(drop)?)
 }
 
-/// Runs a command as an operator on host 1 would, who has set the two variables.
-async fn run(cluster: &Fixture, args: &[&str]) -> Result<std::process::Output> {
+/// A command of an operator on host 1, who has set the variables.
+fn operator(cluster: &Fixture, args: &[&str]) -> Result<tokio::process::Command> {
     let mut command = tensorkeel(args);
     command.env("TENSORKEEL_ETCD_ENDPOINTS", cluster.metadata().endpoints().join(","));
-    Ok(command.env("TENSORKEEL_SOCKET", cluster.socket(1)?).output().await?)
+    command.env("TENSORKEEL_SOCKET", cluster.socket(1)?);
+    Ok(command)
+}
+
+async fn run(cluster: &Fixture, args: &[&str]) -> Result<std::process::Output> {
+    Ok(operator(cluster, args)?.output().await?)
 }
 
 async fn succeed(cluster: &Fixture, args: &[&str]) -> Result<Value> {
@@ -86,44 +94,4 @@ async fn a_dead_host_is_found_by_the_doctor_and_forgotten() -> Result<()> {
     cluster.metadata().kill(Members::All).await?;
     assert_eq!(diagnosis(&cluster, "quorum").await?["verdict"], "failure");
     Ok(())
-}
-
-#[tokio::test]
-async fn a_lost_etcd_is_restored_as_a_new_generation_that_no_old_handle_can_write_to() -> Result<()> {
-    let cluster = Fixture::start(3).await?;
-    let file = cluster.dir().join("catalog.backup").display().to_string();
-    let restore = ["metadata", "restore", &file];
-    publish(&cluster, "1").await?;
-    cluster.clients[0].alias(MODEL, "latest", Some("1")).await?;
-    cluster.clients[0].switch_policy("sessions", false).await?;
-    assert_eq!(succeed(&cluster, &["metadata", "backup", &file]).await?["versions"], 1);
-    publish(&cluster, "2").await?;
-    let old = cluster.caches[0].open("agent").await?;
-    assert!(refusal(&cluster, &restore).await?.contains("--replace"));
-
-    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
-    assert!(refusal(&cluster, &restore).await?.contains("stop every node"));
-    for host in 0..3 {
-        cluster.kill(host).await?;
-    }
-    assert_eq!(diagnosis(&cluster, "cluster").await?["verdict"], "failure");
-    let first = succeed(&cluster, &restore).await?["generation"].as_u64();
-    let again = succeed(&cluster, &["metadata", "restore", &file, "--replace"]).await?["generation"].as_u64();
-    assert!(again > first && first > Some(1));
-    futures::future::try_join_all((0..3).map(|host| cluster.restart(host, Disk::Same))).await?;
-    cluster.wait_ready().await?;
-
-    until_whole_on_two_disks(&cluster, "1").await?;
-    let client = &cluster.clients[0];
-    assert_eq!(client.locate(MODEL, "latest").await?.upload.version.as_str(), "1");
-    assert!(
-        client.policies().await?.iter().any(|policy| policy.name.as_str() == "sessions" && !policy.enabled)
-    );
-    let new = cluster.caches[0].open("agent").await?;
-    assert_eq!(Some(new.handle().epoch.generation.into()), again);
-    assert!(matches!(old.append(blocks(0..1, 100)).await, Err(Error::Moved(_) | Error::Miss(_))));
-    // What was published after the backup is not in the catalog, and can be published again.
-    assert!(matches!(client.locate(MODEL, "2").await, Err(Error::Miss(_))));
-    publish(&cluster, "2").await?;
-    until_whole_on_two_disks(&cluster, "2").await
 }

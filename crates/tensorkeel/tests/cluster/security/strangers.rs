@@ -32,7 +32,7 @@ fn forge(cluster: &Fixture, dir: &Path) -> Result<Credentials> {
 /// Learns the cluster's id as only an insider could.
 async fn cluster_id(cluster: &Fixture) -> Result<ClusterId> {
     let (etcd, name) = (cluster.metadata(), Name::new("informer")?);
-    let catalog = Catalog::connect(&etcd.endpoints(), DEFAULT_PREFIX, etcd.credentials())?;
+    let catalog = Catalog::connect(&etcd.endpoints(), DEFAULT_PREFIX, etcd.credentials()?.as_ref())?;
     let address = "127.0.0.1:1".to_owned();
     let joined = catalog
         .join(&Applicant { host: name.clone(), name, address, initial_hosts: 1, remembered: None })

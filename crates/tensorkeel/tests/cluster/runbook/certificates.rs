@@ -1,0 +1,74 @@
+//! Replacing the authority, and the warning that certificates are about to expire. Renewing them is in `security`.
+
+use std::fs;
+use std::path::Path;
+
+use tensorkeel_cluster::{ClusterOptions, Disk};
+
+use super::*;
+
+const HOLDERS: [&str; 5] = ["etcd", "operator", "nodes/host-0", "nodes/host-1", "nodes/host-2"];
+
+/// Restarts every process in turn. A session takes a turn after each node, and must miss nothing.
+async fn make_a_round(cluster: &Fixture, len: &mut u32) -> Result<()> {
+    for member in 0..3 {
+        cluster.metadata().restart(Members::One(member), Disk::Same).await?;
+    }
+    for host in 0..3 {
+        cluster.terminate(host).await?;
+        cluster.restart(host, Disk::Same).await?;
+        cluster.wait_ready().await?;
+        let session = cluster.caches[host].open("agent").await?;
+        assert_eq!(numbers(&session.resolve().await?), Vec::from_iter(0..*len));
+        session.append(blocks(*len..*len + 1, BLOCK_BYTES)).await?;
+        *len += 1;
+    }
+    until_whole_on_two_disks(cluster, "1").await
+}
+
+fn replace(files: &[&str], from: &Path, to: &Path) -> Result<()> {
+    let paths = HOLDERS.iter().flat_map(|holder| files.iter().map(move |file| Path::new(holder).join(file)));
+    Ok(paths.into_iter().try_for_each(|path| fs::copy(from.join(&path), to.join(&path)).map(drop))?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_authority_is_replaced_in_three_rounds_without_a_miss() -> Result<()> {
+    let cluster = Fixture::with(ClusterOptions { secure: true, metadata_members: 3, ..options(3) }).await?;
+    let (in_use, new) = (cluster.dir().join("certs"), cluster.dir().join("new-certs"));
+    let (leaked, mut len) = (tempfile::tempdir()?, 0);
+    for file in ["tls.crt", "tls.key"] {
+        fs::copy(in_use.join("operator").join(file), leaked.path().join(file))?;
+    }
+    publish(&cluster, "1").await?;
+    succeed(&cluster, &["certs", &new.to_string_lossy(), "--nodes=host-0,host-1,host-2"]).await?;
+
+    let both = [fs::read(in_use.join("ca.crt"))?, fs::read(new.join("ca.crt"))?].concat();
+    HOLDERS.iter().try_for_each(|holder| fs::write(in_use.join(holder).join("ca.crt"), &both))?;
+    make_a_round(&cluster, &mut len).await?;
+    replace(&["tls.crt", "tls.key"], &new, &in_use)?;
+    make_a_round(&cluster, &mut len).await?;
+
+    fs::write(leaked.path().join("ca.crt"), both)?;
+    let (file, certs) = (leaked.path().join("stolen"), format!("--etcd-certs={}", leaked.path().display()));
+    let steal = ["metadata", "backup", &file.to_string_lossy(), &certs];
+    succeed(&cluster, &steal).await?;
+    replace(&["ca.crt"], &new, &in_use)?;
+    make_a_round(&cluster, &mut len).await?;
+    assert!(!run(&cluster, &steal).await?.status.success());
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_doctor_warns_a_month_before_a_certificate_expires() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (path, node) = (dir.path().to_string_lossy(), format!("--certs={}/node", dir.path().display()));
+    for (life, verdict) in [("31days", "ok"), ("29days", "warning"), ("0s", "failure")] {
+        report(tensorkeel(&["certs", &path, "--valid-for", life]).output().await?)?;
+
+        let output = tensorkeel(&["doctor", &node, "--etcd-endpoints=127.0.0.1:1"]).output().await?;
+
+        let finding = &serde_json::from_slice::<Value>(&output.stdout)?["findings"][0];
+        assert_eq!((&finding["check"], &finding["verdict"]), (&"security".into(), &verdict.into()), "{life}");
+    }
+    Ok(())
+}

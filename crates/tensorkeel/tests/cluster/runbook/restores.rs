@@ -1,0 +1,181 @@
+//! Backing up the catalog and restoring it, also when more than etcd has gone wrong.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tensorkeel_client::Error;
+use tensorkeel_cluster::{ClusterOptions, Disk};
+use tensorkeel_core::NodeKey;
+
+use super::*;
+
+async fn back_up(cluster: &Fixture) -> Result<String> {
+    let file = cluster.dir().join("catalog.backup").display().to_string();
+    succeed(cluster, &["metadata", "backup", &file]).await.map(|_| file)
+}
+
+async fn stop_nodes(cluster: &Fixture) -> Result<()> {
+    Ok(try_join_all((0..cluster.hosts()).map(|host| cluster.kill(host))).await.map(drop)?)
+}
+
+async fn start_nodes(cluster: &Fixture, hosts: impl IntoIterator<Item = (usize, Disk)>) -> Result<()> {
+    try_join_all(hosts.into_iter().map(|(host, disk)| cluster.restart(host, disk))).await?;
+    Ok(cluster.wait_ready().await?)
+}
+
+async fn holders(cluster: &Fixture, version: &str) -> Result<Vec<usize>> {
+    let keys = cluster.clients[1].locate(MODEL, version).await?.holders();
+    Ok((0..cluster.hosts())
+        .filter(|&host| keys.contains(&NodeKey::of(&cluster.clients[host].node())))
+        .collect())
+}
+
+#[tokio::test]
+async fn a_lost_etcd_is_restored_as_a_new_generation_that_no_old_handle_can_write_to() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let file = cluster.dir().join("catalog.backup").display().to_string();
+    let restore = ["metadata", "restore", &file];
+    publish(&cluster, "1").await?;
+    cluster.clients[0].alias(MODEL, "latest", Some("1")).await?;
+    cluster.clients[0].switch_policy("sessions", false).await?;
+    assert_eq!(succeed(&cluster, &["metadata", "backup", &file]).await?["versions"], 1);
+    publish(&cluster, "2").await?;
+    let old = cluster.caches[0].open("agent").await?;
+    assert!(refusal(&cluster, &restore).await?.contains("--replace"));
+
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    assert!(refusal(&cluster, &restore).await?.contains("stop every node"));
+    for host in 0..3 {
+        cluster.kill(host).await?;
+    }
+    assert_eq!(diagnosis(&cluster, "cluster").await?["verdict"], "failure");
+    let first = succeed(&cluster, &restore).await?["generation"].as_u64();
+    let again = succeed(&cluster, &["metadata", "restore", &file, "--replace"]).await?["generation"].as_u64();
+    assert!(again > first && first > Some(1));
+    futures::future::try_join_all((0..3).map(|host| cluster.restart(host, Disk::Same))).await?;
+    cluster.wait_ready().await?;
+
+    until_whole_on_two_disks(&cluster, "1").await?;
+    let client = &cluster.clients[0];
+    assert_eq!(client.locate(MODEL, "latest").await?.upload.version.as_str(), "1");
+    assert!(
+        client.policies().await?.iter().any(|policy| policy.name.as_str() == "sessions" && !policy.enabled)
+    );
+    let new = cluster.caches[0].open("agent").await?;
+    assert_eq!(Some(new.handle().epoch.generation.into()), again);
+    assert!(matches!(old.append(blocks(0..1, 100)).await, Err(Error::Moved(_) | Error::Miss(_))));
+    // What was published after the backup is not in the catalog, and can be published again.
+    assert!(matches!(client.locate(MODEL, "2").await, Err(Error::Miss(_))));
+    publish(&cluster, "2").await?;
+    until_whole_on_two_disks(&cluster, "2").await
+}
+
+#[tokio::test]
+async fn weights_are_found_on_hosts_that_the_backup_does_not_name() -> Result<()> {
+    let cluster =
+        Fixture::with(ClusterOptions { node_args: vec!["--repair-after=1s".into()], ..options(4) }).await?;
+    publish(&cluster, "1").await?;
+    let (file, before) = (back_up(&cluster).await?, holders(&cluster, "1").await?);
+    for &host in &before {
+        succeed(&cluster, &["drain", &cluster.name(host)]).await?;
+    }
+    let after = holders(&cluster, "1").await?;
+
+    stop_nodes(&cluster).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    succeed(&cluster, &["metadata", "restore", &file, "--initial-hosts=3"]).await?;
+    // Host 0 never returns, and of the others only one still has the files.
+    start_nodes(&cluster, (1..4).map(|host| (host, Disk::from(host == after[0])))).await?;
+
+    until_whole_on_two_disks(&cluster, "1").await
+}
+
+#[tokio::test]
+pub(crate) async fn an_old_snapshot_of_etcd_is_restored_and_what_it_lacks_stays_on_the_disks() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    publish(&cluster, "deleted").await?;
+    cluster.metadata().snapshot(Members::All).await?;
+    cluster.clients[0].delete_version(MODEL, "deleted").await?;
+    publish(&cluster, "2").await?;
+    let upload = cluster.clients[0].locate(MODEL, "2").await?.upload.id;
+    let unlisted = cluster.data_dir(0)?.join(format!("weights-1/{upload}-0"));
+
+    stop_nodes(&cluster).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
+    succeed(&cluster, &["metadata", "restore", &back_up(&cluster).await?, "--replace"]).await?;
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+
+    until_whole_on_two_disks(&cluster, "1").await?;
+    succeed(&cluster, &["models", "delete", MODEL, "deleted"]).await?;
+    eventually("host 0 has looked at all its files", async || Ok(cluster.status(0).await?.saved_shards == 1))
+        .await?;
+    assert!(unlisted.exists(), "files of which etcd has no record were deleted");
+    assert!(std::fs::read_to_string(cluster.dir().join("host-0.log"))?.contains(&upload.to_string()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_that_is_killed_at_any_moment_shows_nothing_and_can_be_run_again() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    for version in 0..60 {
+        let source = Source::Buffers(vec![("shard".into(), version.to_string().into())]);
+        cluster.clients[0].publish("many", &version.to_string(), source).await?;
+    }
+    publish(&cluster, "1").await?;
+    let file = back_up(&cluster).await?;
+    stop_nodes(&cluster).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+
+    for pause_ms in (0..60).step_by(3) {
+        let mut restore = operator(&cluster, &["metadata", "restore", &file, "--replace"])?;
+        let mut restore = restore.stdout(Stdio::null()).spawn()?;
+        tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        restore.kill().await?;
+        let copy = report(run(&cluster, &["metadata", "backup", &format!("{file}.copy")]).await?)?;
+        assert!(copy["versions"] == 61 || copy["error"].to_string().contains("no cluster"), "{copy}");
+    }
+    succeed(&cluster, &["metadata", "restore", &file, "--replace"]).await?;
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+
+    until_whole_on_two_disks(&cluster, "1").await
+}
+
+#[tokio::test]
+async fn a_node_that_sleeps_through_a_restore_cannot_touch_the_new_generation() -> Result<()> {
+    let cluster = Fixture::start(4).await?;
+    publish(&cluster, "1").await?;
+    let (file, old) = (back_up(&cluster).await?, cluster.caches[0].open("agent").await?);
+    cluster.pause(0)?;
+    try_join_all((1..4).map(|host| cluster.kill(host))).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    assert!(refusal(&cluster, &["metadata", "restore", &file]).await?.contains("host-0 still listens"));
+    succeed(&cluster, &["metadata", "restore", &file, "--force", "--initial-hosts=3"]).await?;
+    start_nodes(&cluster, (1..4).map(|host| (host, Disk::Same))).await?;
+    cluster.caches[1].open("agent").await?.append(blocks(0..2, 100)).await?;
+
+    cluster.resume(0).await?;
+
+    let sleeper = cluster.clients[0].with_timeout(Duration::from_secs(1));
+    assert!(old.with_timeout(Duration::from_secs(1)).append(blocks(7..8, 100)).await.is_err());
+    assert!(sleeper.delete_version(MODEL, "1").await.is_err());
+    assert_eq!(numbers(&cluster.caches[2].open("agent").await?.resolve().await?), [0, 1]);
+    until_whole_on_two_disks(&cluster, "1").await
+}
+
+#[tokio::test]
+async fn a_backup_is_not_overwritten_by_that_of_a_cluster_founded_in_an_empty_etcd() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    let file = back_up(&cluster).await?;
+    let good = std::fs::read(&file)?;
+    stop_nodes(&cluster).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    cluster.restart(0, Disk::Empty).await?;
+
+    assert!(refusal(&cluster, &["metadata", "backup", &file]).await?.contains("another cluster"));
+
+    assert!(std::fs::read(&file)? == good);
+    Ok(())
+}
