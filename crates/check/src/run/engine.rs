@@ -62,6 +62,8 @@ impl EngineProcess {
     pub(super) async fn start(binary: &Path, socket: &Path) -> Result<Self> {
         let mut command = Command::new(binary);
         command.args(["check", "--engine"]).arg(socket).kill_on_drop(true);
+        // The kernel hangs up on a group with a paused member when the shell that started it leaves.
+        command.process_group(0);
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
         BufReader::new(child.stdout.as_mut().context("it has no output")?)
