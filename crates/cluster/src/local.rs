@@ -282,7 +282,7 @@ impl LocalCluster {
             certificates.give_to_node(name, &mut command)?;
         }
         command.args(options.http.iter().filter(|_| *name == self.name(0)).map(|at| format!("--http={at}")));
-        command.args(&options.node_args);
+        command.args(&options.node_args).envs(options.node_env.iter().cloned());
         // These would be meant for this machine's production node.
         for setting in [
             "CONFIG",

@@ -24,6 +24,8 @@ pub struct ClusterOptions {
     pub http: Option<String>,
     /// More flags for every `tensorkeel node`.
     pub node_args: Vec<String>,
+    /// More variables for their environment.
+    pub node_env: Vec<(String, String)>,
     /// The `tensorkeel` binary. By default `$TENSORKEEL_BINARY`, this program, the checkout's or PATH's.
     pub binary: Option<PathBuf>,
     /// Where the cluster makes its own directory, for disks and logs. By default the temporary directory.
@@ -55,6 +57,7 @@ impl Default for ClusterOptions {
             secure: false,
             http: None,
             node_args: Vec::new(),
+            node_env: Vec::new(),
             binary: None,
             dir: None,
             keep_files: std::env::var_os("TENSORKEEL_KEEP_FILES").is_some(),

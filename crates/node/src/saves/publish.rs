@@ -15,7 +15,7 @@ use tensorkeel_catalog::Shipment;
 use tensorkeel_core::weights::publish::Offer;
 use tensorkeel_core::weights::{Blob, Manifest, Model, Parcel, ParcelId, Upload, UploadId, UploadState};
 use tensorkeel_core::{Error, Member, NodeId, PROTOCOL_VERSION, Result};
-use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Planned, plan_parcels};
+use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Planned, Safeguard, plan_parcels};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_local;
@@ -210,7 +210,7 @@ impl<'a> Publish<'a> {
 
         // The transaction notices a holder that has restarted. This notices one that has died and not yet come back.
         let silent = self.saves.silent_among(holders.keys().copied()).await;
-        if !silent.is_empty() {
+        if Safeguard::PingBeforeCommit.is_on() && !silent.is_empty() {
             silent.iter().for_each(|id| self.shun(&holders[id], Refusal::Silent("after its receipt".into())));
             return Ok(None);
         }

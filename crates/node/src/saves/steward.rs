@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use tensorkeel_catalog::{Shipment, Touched};
 use tensorkeel_core::weights::{Parcel, ParcelId, Upload, UploadId, UploadState};
 use tensorkeel_core::{Member, NodeId, Result};
-use tensorkeel_protocol::saving::{Edit, Hosts};
+use tensorkeel_protocol::saving::{Edit, Hosts, Safeguard};
 use tokio::time::{Instant, sleep_until};
 use tracing::{debug, info, warn};
 
@@ -172,12 +172,16 @@ impl Steward {
                 }
                 *followed = Followed { shipment, outdated: false, read_at: Instant::now() };
             }
-            let Some(Shipment { upload, .. }) = &followed.shipment else { continue };
-            if upload.state == UploadState::Open && followed.read_at.elapsed() >= self.upkeep.abandon_after {
+            let upload = followed.shipment.as_ref().map(|shipment| &shipment.upload);
+            if let Some(upload) = upload.filter(|upload| upload.state == UploadState::Open)
+                && followed.read_at.elapsed() >= self.upkeep.abandon_after
+            {
                 info!(%upload.model, %upload.version, "giving up an abandoned upload");
                 models.edit(&upload.model, || Edit::Abandon(upload.clone()), &[]).await?;
                 followed.outdated = true;
-            } else if upload.state == UploadState::Deleted {
+            } else if upload
+                .map_or(!Safeguard::DeleteOnlyOnTombstone.is_on(), |it| it.state == UploadState::Deleted)
+            {
                 for &parcel in held.iter().filter(|parcel| parcel.upload == id) {
                     // A shelf that is in use is found again at the next tick.
                     if let Some(shelf) = self.saves.disk().try_shelf(parcel) {

@@ -15,6 +15,7 @@ use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::ChunkHashes;
 use tensorkeel_memory::ChunkDraft;
 use tensorkeel_protocol::fanout::{Fault, Stripe, Topic};
+use tensorkeel_protocol::saving::Safeguard;
 use tensorkeel_transport::{Canceller, Service, Stream, Streams};
 use tokio::sync::oneshot;
 
@@ -190,7 +191,9 @@ impl Lane {
             Some(mut chunk) => {
                 stream.read_exact(chunk.bytes_mut(), URGENCY)?;
                 let hashes = shard.hashes.get().expect("they precede the first chunk");
-                hashes.verify(index, chunk.bytes_mut()).then_some(()).ok_or_else(|| wrong("a chunk"))?;
+                if Safeguard::VerifyRelayed.is_on() && !hashes.verify(index, chunk.bytes_mut()) {
+                    return Err(wrong("a chunk"));
+                }
                 shard.seal(chunk);
             }
             None => stream.read_exact(&mut vec![0; len], URGENCY)?,

@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tensorkeel_core::weights::Parcel;
 use tensorkeel_core::{Digest, Member, NodeId, NodeKey};
 
+use super::Safeguard;
+
 /// How many hosts keep each shard.
 pub const COPIES: usize = 2;
 
@@ -26,7 +28,11 @@ impl Hosts {
 
     /// The holders whose copies count: usable, on different hosts, and still the very processes that vouched.
     pub fn counted(&self, parcel: &Parcel) -> Vec<&Member> {
-        let vouched = |id: &NodeId| self.usable.get(&id.key).filter(|member| member.id == *id);
+        let vouched = |id: &NodeId| {
+            self.usable
+                .get(&id.key)
+                .filter(|member| member.id == *id || !Safeguard::VouchAfterRestart.is_on())
+        };
         on_different_hosts(parcel.holders.iter().filter_map(vouched))
     }
 
@@ -69,7 +75,9 @@ pub(super) fn mix(a: u64, b: u64) -> u64 {
 
 fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<&'a Member> {
     let mut hosts = BTreeSet::new();
-    members.filter(|member| hosts.insert(&member.host)).take(COPIES).collect()
+    let host_of =
+        |member: &'a Member| if Safeguard::DifferentHosts.is_on() { &member.host } else { &member.name };
+    members.filter(|member| hosts.insert(host_of(member))).take(COPIES).collect()
 }
 
 #[cfg(test)]

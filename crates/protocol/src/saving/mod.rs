@@ -6,7 +6,9 @@
 mod edit;
 mod holders;
 mod parcels;
+mod safeguard;
 
 pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
 pub use holders::{COPIES, Hosts};
 pub use parcels::{Planned, plan_parcels};
+pub use safeguard::Safeguard;

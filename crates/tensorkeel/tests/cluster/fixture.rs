@@ -95,7 +95,8 @@ impl Deref for Fixture {
 
 /// A small cluster.
 pub(crate) fn options(hosts: usize) -> ClusterOptions {
-    ClusterOptions { hosts, memory_bytes: 128 << 20, metadata_members: 1, ..Default::default() }
+    let node_env = crate::safeguards::environment();
+    ClusterOptions { hosts, memory_bytes: 128 << 20, metadata_members: 1, node_env, ..Default::default() }
 }
 
 /// The blocks with these numbers.

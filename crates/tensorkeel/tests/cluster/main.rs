@@ -15,6 +15,7 @@ mod policies;
 mod retention;
 mod rollouts;
 mod runbook;
+mod safeguards;
 mod saves;
 mod security;
 mod session_keys;

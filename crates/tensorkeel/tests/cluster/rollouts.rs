@@ -251,7 +251,7 @@ async fn two_nodes_that_swap_versions_do_not_wait_for_each_other() -> Result<()>
 }
 
 #[tokio::test]
-async fn a_replica_whose_memory_is_damaged_passes_on_no_wrong_byte() -> Result<()> {
+pub(crate) async fn a_replica_whose_memory_is_damaged_passes_on_no_wrong_byte() -> Result<()> {
     let fleet = Fleet::start(4, None).await?;
     let model = files(&[100, MIB]);
     let (_, others) = fleet.publish("1", &model).await?;

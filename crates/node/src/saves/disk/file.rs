@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use tensorkeel_core::weights::{Blob, BlobHasher, ChunkHashes};
+use tensorkeel_protocol::saving::Safeguard;
 
 /// The device is set to work after this many bytes, so that the `fsync` at the end has little left to do.
 const WRITEBACK_BYTES: usize = 8 << 20;
@@ -38,7 +39,7 @@ impl RawBlob {
     pub(super) fn read_chunk(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
         let blob = self.hashes.blob();
         self.file.read_exact_at(buffer, blob.chunk_range(index).start)?;
-        if !self.hashes.verify(index, buffer) {
+        if Safeguard::VerifyReads.is_on() && !self.hashes.verify(index, buffer) {
             return Err(damaged(&blob, &format!("chunk {index}")));
         }
         Ok(())
@@ -78,7 +79,7 @@ impl BlobWriter {
     pub(super) fn complete(&mut self) -> io::Result<bool> {
         let hashes = std::mem::take(&mut self.hasher).finish();
         let mut file = self.file()?;
-        if hashes.blob() != self.blob {
+        if Safeguard::VerifyWrites.is_on() && hashes.blob() != self.blob {
             return Ok(false);
         }
         file.write_all(hashes.as_bytes())?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tensorkeel_core::weights::{Blob, ParcelId};
+use tensorkeel_protocol::saving::Safeguard;
 
 use super::Disk;
 use super::file::{BlobWriter, RawBlob, each_chunk};
@@ -57,7 +58,7 @@ impl Shelf {
             each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |chunk| read(chunk.len())).is_ok()
         };
         let path = self.disk.path(self.parcel, &blob);
-        let mut found = is_intact(&path);
+        let mut found = if Safeguard::VerifyBeforeReceipt.is_on() { is_intact(&path) } else { path.exists() };
         for other in self.disk.parcels_with(&blob).into_iter().filter(|&other| other != self.parcel) {
             if found {
                 break;

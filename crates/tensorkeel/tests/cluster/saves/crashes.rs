@@ -68,7 +68,8 @@ async fn the_other_holder_loses_its_disk_at_every_step() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_holder_that_dies_after_its_receipt_is_replaced_before_the_acknowledgement() -> Result<()> {
+pub(crate) async fn a_holder_that_dies_after_its_receipt_is_replaced_before_the_acknowledgement() -> Result<()>
+{
     let cluster = LocalCluster::start(options(3, &[])).await?;
     let (client, files) = (cluster.connect(0).await?, Files::new(0..4));
     let kill_the_second = async { Ok(cluster.kill(files.on_disks(&cluster)[1]).await?) };

@@ -1,9 +1,9 @@
 //! Promise 1 on real processes. What is saved is judged by reading the hosts' disks, not by asking the nodes.
 
 mod catalog;
-mod crashes;
-mod publishing;
-mod upkeep;
+pub(crate) mod crashes;
+pub(crate) mod publishing;
+pub(crate) mod upkeep;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -25,12 +25,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 fn options(hosts: usize, node_args: &[&str]) -> ClusterOptions {
     ClusterOptions {
-        hosts,
         memory_bytes: 32 << 20,
-        metadata_members: 1,
         node_args: node_args.iter().map(|&arg| arg.to_owned()).collect(),
         binary: Some(BINARY.into()),
-        ..ClusterOptions::default()
+        ..crate::fixture::options(hosts)
     }
 }
 
@@ -142,7 +140,7 @@ async fn until_all_disks_are_empty(cluster: &LocalCluster) -> Result<()> {
 
 /// An error counts as "not yet", since calls may fail while nodes come back.
 async fn until(what: &str, mut holds: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + crate::safeguards::shorten(PATIENCE);
     loop {
         match holds().await {
             Ok(true) => return Ok(()),

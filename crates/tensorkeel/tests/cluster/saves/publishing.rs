@@ -37,7 +37,7 @@ async fn a_new_version_neither_sends_nor_stores_what_it_shares_and_outlives_the_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_nodes_of_one_host_are_one_copy() -> Result<()> {
+pub(crate) async fn two_nodes_of_one_host_are_one_copy() -> Result<()> {
     let host_labels = ["a", "a", "a", "b"].map(String::from).into();
     let cluster = LocalCluster::start(ClusterOptions { host_labels, ..options(4, &[]) }).await?;
     let (client, files) = (cluster.connect(0).await?, Files::new(0..2));
@@ -65,7 +65,7 @@ async fn a_lone_host_saves_nothing() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn mistakes_are_refused_and_harm_nothing() -> Result<()> {
+pub(crate) async fn mistakes_are_refused_and_harm_nothing() -> Result<()> {
     let cluster = LocalCluster::start(options(2, &[])).await?;
     let (client, files) = (cluster.connect(0).await?, Files::new(0..3));
     let first = files.publish(&client, "1").await?;

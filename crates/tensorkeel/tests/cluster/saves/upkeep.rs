@@ -25,7 +25,7 @@ fn at_least_two_copies(cluster: &LocalCluster, files: &Files) -> usize {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_holder_in_turn_loses_its_disk() -> Result<()> {
+pub(crate) async fn each_holder_in_turn_loses_its_disk() -> Result<()> {
     for order in [[0, 1], [1, 0]] {
         let (cluster, files, holders) = saved_on(3, &[]).await?;
         for turn in order {
@@ -135,7 +135,7 @@ async fn a_delete_that_arrives_late_spares_the_same_bytes_published_since() -> R
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rot_in_different_shards_of_both_copies_is_found_and_mended() -> Result<()> {
+pub(crate) async fn rot_in_different_shards_of_both_copies_is_found_and_mended() -> Result<()> {
     let (cluster, files, _) = saved_on(2, &["--scrub-interval=200ms", "--repair-after=2s"]).await?;
     let path = |host, shard: usize| paths_of(&cluster, host, &files.0[shard].1).remove(0);
 
@@ -164,7 +164,7 @@ async fn a_draining_holder_keeps_its_shards_until_another_has_them() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_load_that_meets_rot_gets_the_other_copy_or_nothing() -> Result<()> {
+pub(crate) async fn a_load_that_meets_rot_gets_the_other_copy_or_nothing() -> Result<()> {
     let (cluster, files, _) = saved_on(2, &["--scrub-interval=1day"]).await?;
     let client = cluster.connect(0).await?;
     let load = async |client: Client, shard: usize| {
