@@ -89,6 +89,11 @@ class WeightsHandle:
         return self._native.version
 
     @property
+    def digest(self) -> str:
+        """Names the opened shards and their contents. For a whole version, it is what publishing gave."""
+        return self._native.digest
+
+    @property
     def stale(self) -> bool:
         """Whether etcd could not confirm that the version exists, or that the alias names it."""
         return self._native.stale

@@ -110,3 +110,37 @@ def test_a_layer_misses_while_its_node_is_down_and_then_follows_it(lone_node: tk
         assert blocks
         assert arena
         assert 0 <= numpy.from_dlpack(blocks[0]).ctypes.data - arena.address < arena.size
+
+
+def test_what_the_node_calls_invalid_is_a_miss_too(
+    shared_cluster: tk.LocalCluster, namespace: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def of_another_release(*_: object, **__: object) -> None:
+        raise ValueError("the engine speaks protocol version 1 and the node 2")
+
+    with closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as layer:
+        assert Context(layer, namespace, KIB, "a name that a user chose" * 100).find([b"key"]) == []
+
+        with monkeypatch.context() as upgraded:
+            upgraded.setattr(tk.Client, "status", of_another_release)
+            until(lambda: layer.arena is None)
+            with closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as newcomer:
+                assert newcomer.arena is None
+
+        until(lambda: layer.arena is not None)
+
+
+def test_a_name_that_has_come_to_mean_other_weights_shares_neither_checkout_nor_cache(
+    client: tk.Client, folder: Path
+) -> None:
+    client.publish("reused", "1", folder)
+    old = checkout(client, "reused", "1")
+    (folder / "weights.bin").write_bytes(b"other")
+    # As after a restore from a backup that lacked the version.
+    with tk.LocalCluster(hosts=2, memory="16MiB") as restored:
+        client = restored.connect(0)
+        client.publish("reused", "1", folder)
+
+        assert identity.weights_at(checkout(client, "reused", "1")) != identity.weights_at(old)
+        with pytest.raises(ValueError, match="other contents"):
+            open_weights(client, old)

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tensorkeel_core::engine::{
     Opened, Request, Response, Rollout, Selection, WeightsRequest, WeightsResponse,
 };
-use tensorkeel_core::weights::{Blob, ModelName, ShardName, VersionName};
+use tensorkeel_core::weights::{Blob, Hash, Manifest, ModelName, ShardName, VersionName};
 use tensorkeel_core::{Error, Name, Result};
 
 use crate::Client;
@@ -96,6 +96,13 @@ impl Weights {
     /// The version's own name, even if an alias was asked for.
     pub fn version(&self) -> &VersionName {
         &self.pinned.opened.version
+    }
+
+    /// Names the opened shards and their contents. For a whole version, it is the hash of its manifest.
+    pub fn digest(&self) -> Hash {
+        // Only a selection of no shards is no manifest.
+        let manifest = Manifest::new(self.pinned.opened.shards.clone());
+        Blob::of(&manifest.map(|manifest| manifest.encode()).unwrap_or_default()).hash
     }
 
     /// Whether the metadata store could not confirm that the version exists, or that the alias names it.

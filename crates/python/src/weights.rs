@@ -34,6 +34,7 @@ impl Client {
             }
             Ok::<_, Error>(Weights {
                 version: weights.version().to_string(),
+                digest: weights.digest().to_string(),
                 stale: weights.stale(),
                 names: weights.names().map(String::from).collect(),
                 weights: Local::new(Mutex::new(Some(weights))),
@@ -48,6 +49,8 @@ pub(crate) struct Weights {
     weights: Local<Mutex<Option<tensorkeel_client::Weights>>>,
     #[pyo3(get)]
     version: String,
+    #[pyo3(get)]
+    digest: String,
     #[pyo3(get)]
     stale: bool,
     #[pyo3(get)]

@@ -27,10 +27,11 @@ def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
             for name in weights.shards
             if Path(name).suffix not in WEIGHT_SUFFIXES
         }
-        files[CHECKOUT_MARKER] = json.dumps({"model": model, "version": weights.version}).encode()
+        marker = {"model": model, "version": weights.version, "digest": weights.digest}
+        files[CHECKOUT_MARKER] = json.dumps(marker).encode()
         weights.wait(timeout=SHARD_TIMEOUT_S)
 
-    # Named by its contents, because another cluster may mean something else by the same version.
+    # Named by its contents, because another cluster, or a restored one, may mean something else by the same version.
     folder = cache_dir() / "models" / digest({name: data.hex() for name, data in files.items()})
     if not folder.exists():
         _write_whole(folder, files)
@@ -43,7 +44,13 @@ def open_weights(client: tk.Client, folder: StrPath) -> tk.Weights:
         marker = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())
     except FileNotFoundError:
         raise ValueError(f"{folder} is no checkout: pass what `tensorkeel-checkout MODEL` prints") from None
-    return client.weights(marker["model"], marker["version"], wait=False, timeout=SHARD_TIMEOUT_S)
+    weights = client.weights(marker["model"], marker["version"], wait=False, timeout=SHARD_TIMEOUT_S)
+    if weights.digest != marker.get("digest"):
+        weights.release()
+        raise ValueError(
+            f"{marker['model']}@{weights.version} has other contents than {folder}: check it out again"
+        )
+    return weights
 
 
 def main() -> None:

@@ -16,7 +16,7 @@ from pathlib import Path
 from tensorkeel._types import StrPath
 
 WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
-# In a checkout, this file stands for the weights. It names a version, whose contents never change.
+# In a checkout, this file stands for the weights. It names a version, and has the digest of its contents.
 CHECKOUT_MARKER = "tensorkeel.json"
 _HASHING_THREADS = 8
 

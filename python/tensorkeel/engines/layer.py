@@ -14,6 +14,8 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_S = 5.0
 _WATCH_INTERVAL_S = 0.25
 _WARNING_INTERVAL_S = 10.0
+# A ValueError is what the node calls invalid: a name or a block that is too long, or another release of ours.
+_FAILURES = (tk.Error, ValueError)
 
 logger = logging.getLogger("tensorkeel")
 
@@ -51,7 +53,7 @@ class Layer:
             return call(self._client.cache(namespace))
         except tk.Moved:
             return None  # The conversation has gone on elsewhere, which is no fault.
-        except tk.Error as error:
+        except _FAILURES as error:
             self._warn(error)
             return None
 
@@ -68,13 +70,13 @@ class Layer:
             self._client = self._client or tk.connect(self._socket)
             self._client.status(timeout=self.timeout)
             arena = self._client.arena(timeout=self.timeout)
-        except tk.Error as error:
+        except _FAILURES as error:
             self.arena = None
             self._warn(error)
         else:
             self.arena = arena
 
-    def _warn(self, error: tk.Error) -> None:
+    def _warn(self, error: Exception) -> None:
         if (now := time.monotonic()) >= self._quiet_until:
             self._quiet_until = now + _WARNING_INTERVAL_S
             logger.warning("tensorkeel: serving without the shared cache: %s", error)

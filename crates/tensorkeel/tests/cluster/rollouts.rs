@@ -163,12 +163,13 @@ async fn a_local_model_opens_for_a_new_engine_without_etcd_and_without_its_holde
     let model = files(&[MIB, 77]);
     let (holders, others) = fleet.publish("1", &model).await?;
     assert!(!fleet.load(others[0], "1", &model).await?.stale());
+    let digest = fleet.clients[0].locate("model", "1").await?.upload.manifest.hash;
 
     fleet.metadata().pause(Members::All)?;
     try_join_all(holders.iter().map(|&holder| fleet.kill(holder))).await?;
 
     let weights = fleet.connect(others[0]).await?.weights("model", "1").await?;
-    assert!(weights.stale());
+    assert!(weights.stale() && weights.digest() == digest);
     assert_holds(&weights, &model).await
 }
 
