@@ -13,12 +13,12 @@ use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::Blob;
 use tensorkeel_transport::{Stream, Streams};
 
-use super::disk::{Disk, Shelf};
+use super::disk::{Disk, ParcelLock};
 use super::order::{Asker, Keep, Refusal};
 use super::wire;
 
-/// How often a keeper that waits for a shelf looks again.
-const SHELF_WAIT: Duration = Duration::from_millis(20);
+/// How often a keeper that waits for a lock looks again.
+const LOCK_WAIT: Duration = Duration::from_millis(20);
 
 /// This node's disk and its way to the others'.
 #[derive(Clone)]
@@ -43,28 +43,28 @@ impl Keeper {
     }
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
-        let mut shelf = loop {
-            match self.disk.try_shelf(order.parcel) {
-                Some(shelf) => break shelf,
+        let mut lock = loop {
+            match self.disk.try_lock(order.parcel) {
+                Some(lock) => break lock,
                 None => asker.advanced(0).map_err(silent)?,
             }
-            thread::sleep(SHELF_WAIT);
+            thread::sleep(LOCK_WAIT);
         };
-        shelf.prepare().map_err(from_disk)?;
-        let filled = self.fill(&mut shelf, order, asker);
+        lock.prepare().map_err(from_disk)?;
+        let filled = self.fill(&mut lock, order, asker);
         // Even after a failure: what has arrived lets an interrupted publish resume.
-        let synced = shelf.sync().map_err(from_disk);
+        let synced = lock.sync().map_err(from_disk);
         filled.and(synced)
     }
 
-    fn fill(&self, shelf: &mut Shelf, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
+    fn fill(&self, lock: &mut ParcelLock, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
         let mut sources: Vec<_> = order.sources.iter().copied().filter(|&source| source != self.me).collect();
         let mut outcome = Ok(());
         for &blob in &order.blobs {
             asker.advanced(0).map_err(silent)?;
-            let kept = shelf.adopt(blob, |bytes| asker.advanced(bytes as u64)).map_err(from_disk)?
-                || self.pull(shelf, blob, &mut sources, asker)?
-                || (order.supplied && take_supply(shelf, blob, asker)?);
+            let kept = lock.adopt(blob, |bytes| asker.advanced(bytes as u64)).map_err(from_disk)?
+                || self.pull(lock, blob, &mut sources, asker)?
+                || (order.supplied && take_supply(lock, blob, asker)?);
             // One blob that is lost must not keep the others from being mended.
             if !kept {
                 outcome = Err(Refusal::Lacking(blob));
@@ -76,19 +76,19 @@ impl Keeper {
     /// Tries each source in turn, and strikes off those that are dead or silent.
     fn pull(
         &self,
-        shelf: &mut Shelf,
+        lock: &mut ParcelLock,
         blob: Blob,
         sources: &mut Vec<NodeId>,
         asker: &mut dyn Asker,
     ) -> Result<bool, Refusal> {
         for source in sources.clone() {
-            let mut writer = shelf.writer(blob);
+            let mut writer = lock.writer(blob);
             let fetched = wire::fetch(&self.streams, source, blob, |bytes| {
                 writer.write(bytes);
                 asker.advanced(bytes.len() as u64)
             });
             match fetched {
-                Ok(true) if shelf.put(writer).map_err(from_disk)? => return Ok(true),
+                Ok(true) if lock.put(writer).map_err(from_disk)? => return Ok(true),
                 Err(error) if wire::is_absent(&error) => sources.retain(|&other| other != source),
                 Ok(_) | Err(_) => {}
             }
@@ -98,14 +98,14 @@ impl Keeper {
     }
 }
 
-fn take_supply(shelf: &mut Shelf, blob: Blob, asker: &mut dyn Asker) -> Result<bool, Refusal> {
-    let mut writer = shelf.writer(blob);
+fn take_supply(lock: &mut ParcelLock, blob: Blob, asker: &mut dyn Asker) -> Result<bool, Refusal> {
+    let mut writer = lock.writer(blob);
     let mut sink = |bytes: &[u8]| {
         writer.write(bytes);
         Ok(())
     };
     asker.supply(blob, &mut sink).map_err(silent)?;
-    shelf.put(writer).map_err(from_disk)
+    lock.put(writer).map_err(from_disk)
 }
 
 fn silent(error: io::Error) -> Refusal {

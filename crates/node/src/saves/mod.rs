@@ -10,6 +10,7 @@ mod feed;
 mod keeper;
 mod models;
 mod order;
+mod partners;
 mod publish;
 mod steward;
 #[cfg(test)]

@@ -12,12 +12,13 @@ use futures::{FutureExt, StreamExt};
 use tensorkeel_catalog::{Shipment, Touched};
 use tensorkeel_core::weights::{Parcel, ParcelId, Upload, UploadId, UploadState};
 use tensorkeel_core::{Member, NodeId, Result};
-use tensorkeel_protocol::saving::{Edit, Hosts, Safeguard};
+use tensorkeel_protocol::saving::{Edit, Safeguard};
 use tokio::time::{Instant, sleep_until};
 use tracing::{debug, info, warn};
 
-use super::disk::Shelf;
+use super::disk::ParcelLock;
 use super::order::{Patient, Refusal};
+use super::partners::Partners;
 use super::{Saves, blocking};
 use crate::Upkeep;
 
@@ -42,10 +43,7 @@ pub(super) struct Steward {
     upkeep: Upkeep,
     /// The uploads of which the disk has files, as they were last read.
     uploads: BTreeMap<UploadId, Followed>,
-    /// Partners that have missed every ping since then.
-    silent_since: BTreeMap<NodeId, Instant>,
-    /// Processes that are not counted or chosen until then.
-    shunned_until: BTreeMap<NodeId, Instant>,
+    partners: Partners,
     /// Parcels whose files here must be verified and mended.
     suspect: BTreeSet<ParcelId>,
     /// Those of them for which that has failed.
@@ -73,13 +71,12 @@ enum Setback {
 
 impl Steward {
     pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep) -> Self {
-        let (uploads, silent_since, shunned_until, suspect, unmended, resting) = Default::default();
+        let (uploads, suspect, unmended, resting) = Default::default();
         Self {
             saves,
             upkeep,
             uploads,
-            silent_since,
-            shunned_until,
+            partners: Partners::new(upkeep.repair_after),
             suspect,
             unmended,
             resting,
@@ -183,9 +180,9 @@ impl Steward {
                 .map_or(!Safeguard::DeleteOnlyOnTombstone.is_on(), |it| it.state == UploadState::Deleted)
             {
                 for &parcel in held.iter().filter(|parcel| parcel.upload == id) {
-                    // A shelf that is in use is found again at the next tick.
-                    if let Some(shelf) = self.saves.disk().try_shelf(parcel) {
-                        remove(shelf).await;
+                    // A parcel that is locked is found again at the next tick.
+                    if let Some(lock) = self.saves.disk().try_lock(parcel) {
+                        remove(lock).await;
                     }
                 }
             }
@@ -207,18 +204,7 @@ impl Steward {
     async fn ping_partners(&mut self) {
         let partners = self.saved().into_iter().flat_map(|(_, parcel)| &parcel.holders).map(|id| id.key);
         let silent = self.saves.silent_among(self.saves.processes(partners)).await;
-        let now = Instant::now();
-        // A partner that answers again counts again at once, unless its disk was the trouble.
-        self.silent_since.retain(|id, _| silent.contains(id));
-        self.shunned_until.retain(|_, until| now < *until);
-        for id in silent {
-            self.silent_since.entry(id).or_insert(now);
-        }
-    }
-
-    fn hosts(&self) -> Hosts {
-        let lost = self.silent_since.iter().filter(|(_, since)| since.elapsed() >= self.upkeep.repair_after);
-        self.saves.hosts(&lost.chain(&self.shunned_until).map(|(&id, _)| id).collect())
+        self.partners.note_silent(silent);
     }
 
     /// Puts the next parcel under suspicion when its turn has come.
@@ -245,7 +231,8 @@ impl Steward {
     /// Mends or settles a few parcels. Returns whether there were any.
     async fn work(&mut self) -> bool {
         self.suspect.extend(self.saves.disk().take_damaged());
-        let (saves, me, hosts, saved) = (&*self.saves, self.saves.keeper.me, self.hosts(), self.saved());
+        let (saves, me, hosts, saved) =
+            (&*self.saves, self.saves.keeper.me, self.saves.hosts(&self.partners.given_up()), self.saved());
         let (mut tally, mut jobs) = (Tally::default(), Vec::new());
         for (upload, parcel) in saved {
             let listed = parcel.holders.iter().any(|id| id.key == me.key);
@@ -302,8 +289,7 @@ impl Steward {
             }
             Err(Setback::Refused(holder, refusal)) => {
                 warn!(?parcel, ?holder, %refusal, "a holder gave no receipt");
-                let until = Instant::now() + self.upkeep.repair_after;
-                if self.shunned_until.insert(holder, until).is_none() {
+                if self.partners.shun(holder) {
                     // Another can be tried at once.
                     return;
                 }
@@ -322,18 +308,18 @@ async fn settle(saves: &Saves, upload: &Upload, parcel: &Parcel, holders: &[Memb
         let receipt = saves.ask(holder.id, order.clone(), Patient).await;
         receipt.map_err(|refusal| Setback::Refused(holder.id, refusal))?;
     }
-    // The shelf is taken before the transaction and kept until the files are gone. The transaction voids every
+    // The lock is taken before the transaction and kept until the files are gone. The transaction voids every
     // receipt that this node gave before, and it can give none in between, so no record can come to rely on them.
     let leaving = holders.iter().all(|holder| holder.id != me);
-    let shelf =
-        if leaving { Some(saves.disk().try_shelf(parcel.id).ok_or(Setback::NotRecorded)?) } else { None };
+    let lock =
+        if leaving { Some(saves.disk().try_lock(parcel.id).ok_or(Setback::NotRecorded)?) } else { None };
     if saves.models.catalog.swap_parcel(upload, parcel, holders).await != Ok(true) {
         return Err(Setback::NotRecorded);
     }
     let names: Vec<_> = holders.iter().map(|holder| &holder.name).collect();
     info!(%upload.model, %upload.version, parcel = parcel.id.index, holders = ?names, "settled a parcel");
-    if let Some(shelf) = shelf {
-        remove(shelf).await;
+    if let Some(lock) = lock {
+        remove(lock).await;
     }
     Ok(())
 }
@@ -347,8 +333,8 @@ async fn mend(saves: &Saves, upload: &Upload, parcel: &Parcel) -> Result<(), Set
         .map_err(|refusal| Setback::Refused(me, refusal))
 }
 
-async fn remove(shelf: Shelf) {
-    if let Err(error) = blocking(|| shelf.remove()).await {
+async fn remove(lock: ParcelLock) {
+    if let Err(error) = blocking(|| lock.remove()).await {
         warn!(%error, "cannot delete weights");
     }
 }

@@ -14,18 +14,18 @@ use tokio::time::{Instant, timeout_at};
 use super::Sharing;
 use crate::fetch::{FetchError, Want};
 
-/// A parcel ends at either of these, so that a node's blocks spread over many others.
-const MAX_PARCEL_BLOCKS: usize = 1024;
-const MAX_PARCEL_BYTES: u64 = 32 << 20;
+/// A batch ends at either of these, so that a node's blocks spread over many others.
+const MAX_BATCH_BLOCKS: usize = 1024;
+const MAX_BATCH_BYTES: u64 = 32 << 20;
 
 /// Some put blocks of one namespace.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Parcel {
+pub(crate) struct PutBatch {
     namespace: Namespace,
     blocks: Vec<(KeyId, RunRef)>,
 }
 
-impl Parcel {
+impl PutBatch {
     pub(crate) fn keys(&self) -> impl ExactSizeIterator<Item = KeyId> {
         self.blocks.iter().map(|(key, _)| *key)
     }
@@ -33,25 +33,25 @@ impl Parcel {
 
 impl Sharing {
     /// The blocks that no other node is known to keep, except those that are `handed` over.
-    pub(crate) fn only_copies(&self, handed: &HashSet<KeyId>) -> Vec<Parcel> {
-        let (mut parcels, mut open) = (Vec::new(), BTreeMap::new());
+    pub(crate) fn only_copies(&self, handed: &HashSet<KeyId>) -> Vec<PutBatch> {
+        let (mut batches, mut open) = (Vec::new(), BTreeMap::new());
         for (key, namespace, run) in
             self.shelf.only_copies().into_iter().filter(|(key, ..)| !handed.contains(key))
         {
-            let empty = || (0, Parcel { namespace: namespace.clone(), blocks: Vec::new() });
-            let (bytes, parcel) = open.entry(namespace.clone()).or_insert_with(empty);
+            let empty = || (0, PutBatch { namespace: namespace.clone(), blocks: Vec::new() });
+            let (bytes, batch) = open.entry(namespace.clone()).or_insert_with(empty);
             *bytes += u64::from(run.bytes);
-            parcel.blocks.push((key, run));
-            if *bytes >= MAX_PARCEL_BYTES || parcel.blocks.len() == MAX_PARCEL_BLOCKS {
-                parcels.extend(open.remove(&namespace));
+            batch.blocks.push((key, run));
+            if *bytes >= MAX_BATCH_BYTES || batch.blocks.len() == MAX_BATCH_BLOCKS {
+                batches.extend(open.remove(&namespace));
             }
         }
-        parcels.into_iter().chain(open.into_values()).map(|(_, parcel)| parcel).collect()
+        batches.into_iter().chain(open.into_values()).map(|(_, batch)| batch).collect()
     }
 
-    /// Fetches `parcel` without evicting an only copy, and returns once the directory lists it here.
-    pub(crate) async fn keep(&self, source: NodeId, parcel: Parcel, deadline: Instant) -> Result<()> {
-        let Parcel { namespace, blocks } = parcel;
+    /// Fetches `batch` without evicting an only copy, and returns once the directory lists it here.
+    pub(crate) async fn keep(&self, source: NodeId, batch: PutBatch, deadline: Instant) -> Result<()> {
+        let PutBatch { namespace, blocks } = batch;
         let wants = blocks.iter().map(|&(_, run)| Want { run, sources: [source].into_iter().collect() });
         let arrivals = join_all(self.fetcher.fetch(&namespace, wants.collect(), Urgency::Background));
         let late = |_| Error::Unavailable("put blocks did not arrive in time".into());

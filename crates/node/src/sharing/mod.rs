@@ -26,7 +26,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use anchors::Anchors;
-pub(crate) use handoff::Parcel;
+pub(crate) use handoff::PutBatch;
 use hints::Hints;
 use ledger::Ledger;
 use message::{Answer, Question};

@@ -113,12 +113,7 @@ impl Shelf {
         let mut candidates = inner.evictable(Segment::New, Segment::New).take(MAX_OFFER_BLOCKS).peekable();
         let (_, first) = *candidates.peek()?;
         let same = candidates.filter(|(_, item)| item.namespace == first.namespace);
-        let fitting = same.take_while(|(_, item)| {
-            let has_room = bytes > 0;
-            bytes = bytes.saturating_sub(item.run.bytes().into());
-            has_room
-        });
-        let mut blocks: Vec<_> = fitting.map(|(key, item)| (key, item.run.whole())).collect();
+        let mut blocks: Vec<_> = worth(&mut bytes, same).map(|(key, item)| (key, item.run.whole())).collect();
         blocks.reverse();
         Some(Offer { namespace: first.namespace.clone(), blocks, idle: first.used.elapsed() })
     }
@@ -128,13 +123,8 @@ impl Shelf {
         let inner = self.inner.borrow();
         let stale =
             inner.evictable(Segment::New, Segment::New).take_while(|(_, item)| item.used.elapsed() > idle);
-        let victims =
-            inner.evictable(Segment::Spare, Segment::Spare).chain(stale).map_while(|(key, item)| {
-                let is_needed = bytes > 0;
-                bytes = bytes.saturating_sub(item.run.bytes().into());
-                is_needed.then_some(key)
-            });
-        let victims: Vec<_> = victims.collect();
+        let candidates = inner.evictable(Segment::Spare, Segment::Spare).chain(stale);
+        let victims = Vec::from_iter(worth(&mut bytes, candidates).map(|(key, _)| key));
         drop(inner);
         if bytes == 0 {
             victims.into_iter().for_each(|key| self.drop_key(key));
@@ -258,11 +248,7 @@ impl Evictor for Shelf {
     fn shed(&self, tier: Tier, _: Claim, namespace: &Namespace, mut bytes: u64) -> bool {
         let inner = self.inner.borrow();
         let victims = inner.evictable_in(tier).filter(|(_, item)| item.namespace == *namespace);
-        let victims = Vec::from_iter(victims.map_while(|(key, item)| {
-            let is_needed = bytes > 0;
-            bytes = bytes.saturating_sub(item.run.bytes().into());
-            is_needed.then_some(key)
-        }));
+        let victims = Vec::from_iter(worth(&mut bytes, victims).map(|(key, _)| key));
         drop(inner);
         victims.iter().for_each(|key| self.drop_key(*key));
         !victims.is_empty()
@@ -301,4 +287,12 @@ impl Claimable for Item {
     fn bytes(&self) -> u32 {
         self.run.bytes()
     }
+}
+
+/// The first of `items` that make up `bytes`, which is left at what they fall short by.
+fn worth<'a>(
+    bytes: &mut u64,
+    items: impl Iterator<Item = (KeyId, &'a Item)>,
+) -> impl Iterator<Item = (KeyId, &'a Item)> {
+    items.take_while(|(_, item)| std::mem::replace(bytes, bytes.saturating_sub(item.run.bytes().into())) > 0)
 }

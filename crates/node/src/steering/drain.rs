@@ -107,7 +107,7 @@ impl Drain {
                 .sharing
                 .only_copies(&self.handed.borrow())
                 .iter()
-                .map(|parcel| parcel.keys().len() as u64)
+                .map(|batch| batch.keys().len() as u64)
                 .sum(),
             shards: self.owned().len() as u64,
             backup_seats: directory.topology().shards().filter(backs_up).count() as u64,
@@ -215,11 +215,11 @@ impl Drain {
     }
 
     async fn hand_over_blocks(&self) -> Result<()> {
-        let parcels = self.sharing.only_copies(&self.handed.borrow());
-        for parcel in parcels {
+        let batches = self.sharing.only_copies(&self.handed.borrow());
+        for batch in batches {
             if self.is_draining() {
-                self.offer(self.heirs(), || Order::Keep(self.me, parcel.clone())).await?;
-                self.handed.borrow_mut().extend(parcel.keys());
+                self.offer(self.heirs(), || Order::Keep(self.me, batch.clone())).await?;
+                self.handed.borrow_mut().extend(batch.keys());
             }
         }
         Ok(())

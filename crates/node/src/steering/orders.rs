@@ -16,7 +16,7 @@ use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
 use crate::sessions::{Moves, Sessions};
-use crate::sharing::{Parcel, Sharing};
+use crate::sharing::{PutBatch, Sharing};
 use crate::steering::gauges::Gauges;
 
 /// A handover takes milliseconds unless the metadata store is down.
@@ -49,7 +49,7 @@ pub(crate) enum Order {
     /// Answer `Full` unless you could take so many bytes and still have room to grow.
     Afford(u64),
     /// Keep these put blocks, which this node has.
-    Keep(NodeId, Parcel),
+    Keep(NodeId, PutBatch),
     /// Answer `Miss` if you have nothing of this session.
     Vouch(SessionId),
     /// Only answer.
@@ -83,7 +83,7 @@ impl Orders {
             Order::Afford(bytes) if !self.gauges.can_afford(bytes) => {
                 Err(Error::Full("it would be crowded".into()))
             }
-            Order::Keep(source, parcel) => self.sharing.keep(source, parcel, deadline).await,
+            Order::Keep(source, batch) => self.sharing.keep(source, batch, deadline).await,
             Order::Vouch(session) if !self.sessions.holds(&session) => {
                 Err(Error::Miss(format!("nothing of {session} is here")))
             }

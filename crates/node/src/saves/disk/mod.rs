@@ -5,7 +5,7 @@
 //! verified before it leaves, and damage is reported for repair. Methods that block say so.
 
 mod file;
-mod shelf;
+mod lock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 
 use file::RawBlob;
 pub(super) use file::each_chunk;
-pub(super) use shelf::Shelf;
+pub(super) use lock::ParcelLock;
 
 /// The directory's name ends in the version of its format.
 const DIRECTORY_PREFIX: &str = "weights-";
@@ -43,7 +43,7 @@ struct Index {
 
 #[derive(Default)]
 struct Entry {
-    /// Somebody has its [`Shelf`].
+    /// Somebody has its [`ParcelLock`].
     taken: bool,
     blobs: BTreeSet<Blob>,
     last_used: Option<Instant>,
@@ -76,9 +76,7 @@ impl Disk {
             for name in names_in(&disk.dir(parcel))? {
                 match parse_blob(&name) {
                     Some(blob) => disk.index.lock().add(parcel, blob),
-                    None if name.ends_with(shelf::UNFINISHED) => {
-                        fs::remove_file(disk.dir(parcel).join(name))?
-                    }
+                    None if name.ends_with(lock::UNFINISHED) => fs::remove_file(disk.dir(parcel).join(name))?,
                     None => {}
                 }
             }
@@ -114,7 +112,7 @@ impl Disk {
         self.index.lock().blobs.len()
     }
 
-    /// Whether nobody has had the shelf of `parcel` for `period`.
+    /// Whether nobody has had the lock of `parcel` for `period`.
     pub(super) fn has_rested(&self, parcel: ParcelId, period: Duration) -> bool {
         self.index
             .lock()

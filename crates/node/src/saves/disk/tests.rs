@@ -14,24 +14,24 @@ fn contents() -> (Vec<u8>, Blob) {
     (bytes, blob)
 }
 
-fn shelf(disk: &Arc<Disk>, upload: u64) -> Shelf {
-    let shelf = disk.try_shelf(parcel(upload)).unwrap();
-    shelf.prepare().unwrap();
-    shelf
+fn lock(disk: &Arc<Disk>, upload: u64) -> ParcelLock {
+    let lock = disk.try_lock(parcel(upload)).unwrap();
+    lock.prepare().unwrap();
+    lock
 }
 
-fn put(shelf: &mut Shelf, blob: Blob, bytes: &[u8]) -> bool {
-    let mut writer = shelf.writer(blob);
+fn put(lock: &mut ParcelLock, blob: Blob, bytes: &[u8]) -> bool {
+    let mut writer = lock.writer(blob);
     writer.write(bytes);
-    shelf.put(writer).unwrap()
+    lock.put(writer).unwrap()
 }
 
 fn saved() -> (tempfile::TempDir, Arc<Disk>) {
     let (dir, (bytes, blob)) = (tempfile::tempdir().unwrap(), contents());
     let disk = Disk::load(dir.path()).unwrap();
-    let mut shelf = shelf(&disk, 1);
-    assert!(put(&mut shelf, blob, &bytes));
-    shelf.sync().unwrap();
+    let mut lock = lock(&disk, 1);
+    assert!(put(&mut lock, blob, &bytes));
+    lock.sync().unwrap();
     (dir, disk)
 }
 
@@ -44,11 +44,11 @@ fn read(disk: &Arc<Disk>, blob: Blob) -> io::Result<Vec<u8>> {
 #[test]
 fn a_crash_leaves_a_file_whole_or_nameless() {
     let ((dir, disk), (bytes, blob)) = (saved(), contents());
-    let mut shelf = shelf(&disk, 1);
-    assert!(disk.try_shelf(parcel(1)).is_none());
-    assert!(!put(&mut shelf, Blob::of(b"meant"), b"given"));
-    assert!(put(&mut shelf, Blob::of(b"late"), b"late"));
-    std::mem::forget(shelf);
+    let mut lock = lock(&disk, 1);
+    assert!(disk.try_lock(parcel(1)).is_none());
+    assert!(!put(&mut lock, Blob::of(b"meant"), b"given"));
+    assert!(put(&mut lock, Blob::of(b"late"), b"late"));
+    std::mem::forget(lock);
 
     let disk = Disk::load(dir.path()).unwrap();
 
@@ -59,13 +59,13 @@ fn a_crash_leaves_a_file_whole_or_nameless() {
 #[test]
 fn a_shared_blob_is_stored_once_and_outlives_its_first_parcel() {
     let ((_dir, disk), (bytes, blob)) = (saved(), contents());
-    assert!(shelf(&disk, 2).adopt(blob, |_| Ok(())).unwrap());
+    assert!(lock(&disk, 2).adopt(blob, |_| Ok(())).unwrap());
     assert_eq!(fs::metadata(disk.path(parcel(2), &blob)).unwrap().nlink(), 2);
 
-    shelf(&disk, 1).remove().unwrap();
+    lock(&disk, 1).remove().unwrap();
     assert_eq!((read(&disk, blob).unwrap(), disk.parcels()), (bytes, vec![parcel(2)]));
 
-    shelf(&disk, 2).remove().unwrap();
+    lock(&disk, 2).remove().unwrap();
     assert!(!disk.has(&blob) && names_in(&disk.root).unwrap().is_empty());
 }
 
@@ -82,7 +82,7 @@ fn damage_anywhere_in_a_file_is_reported_and_never_read_or_adopted() {
 
         assert_eq!(read(&disk, blob).unwrap_err().kind(), io::ErrorKind::InvalidData);
         assert_eq!(disk.take_damaged(), [parcel(1)].into());
-        assert!([1, 2].iter().all(|&upload| !shelf(&disk, upload).adopt(blob, |_| Ok(())).unwrap()));
+        assert!([1, 2].iter().all(|&upload| !lock(&disk, upload).adopt(blob, |_| Ok(())).unwrap()));
     }
 }
 

@@ -21,7 +21,7 @@ const MAX_BATCH_FILES: usize = 64;
 const MAX_BATCH_BYTES: u64 = 64 << 20;
 
 /// One parcel's directory, locked.
-pub(in crate::saves) struct Shelf {
+pub(in crate::saves) struct ParcelLock {
     disk: Arc<Disk>,
     parcel: ParcelId,
     batch: Vec<BlobWriter>,
@@ -29,25 +29,25 @@ pub(in crate::saves) struct Shelf {
 }
 
 impl Disk {
-    /// The shelf of `parcel`, unless somebody else has it. It touches no file.
-    pub(in crate::saves) fn try_shelf(self: &Arc<Self>, parcel: ParcelId) -> Option<Shelf> {
+    /// The lock of `parcel`, unless somebody else has it. It touches no file.
+    pub(in crate::saves) fn try_lock(self: &Arc<Self>, parcel: ParcelId) -> Option<ParcelLock> {
         let mut index = self.index.lock();
         if !index.parcels.contains_key(&parcel) {
             self.changed.notify_one();
         }
         let taken = std::mem::replace(&mut index.parcels.entry(parcel).or_default().taken, true);
-        (!taken).then(|| Shelf { disk: self.clone(), parcel, batch: Vec::new(), removed: false })
+        (!taken).then(|| ParcelLock { disk: self.clone(), parcel, batch: Vec::new(), removed: false })
     }
 }
 
 /// Every method blocks.
-impl Shelf {
+impl ParcelLock {
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
         fs::create_dir_all(self.disk.dir(self.parcel))
     }
 
-    /// Whether `blob` is intact on this shelf, or now is because another parcel had it. `read` is told of each chunk.
+    /// Whether `blob` is intact in this directory, or now is because another parcel had it. `read` is told of each chunk.
     pub(in crate::saves) fn adopt(
         &mut self,
         blob: Blob,
@@ -137,9 +137,9 @@ impl Shelf {
     }
 }
 
-impl Drop for Shelf {
+impl Drop for ParcelLock {
     fn drop(&mut self) {
-        // Unfinished files go before anybody else can have the shelf.
+        // Unfinished files go before anybody else can have the lock.
         self.batch.clear();
         let mut index = self.disk.index.lock();
         if self.removed {
