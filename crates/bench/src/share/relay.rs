@@ -23,8 +23,6 @@ use crate::trace::Host;
 const ATTEMPT: Duration = Duration::from_secs(5);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const ATTEMPT_AROUND: Duration = Duration::from_millis(500);
-/// How many of the following hosts take turns to pass a notice on.
-const MIDDLEMEN: usize = 4;
 const MAX_NOTICE_BYTES: u64 = 256;
 
 /// Everything that this host has heard or said.
@@ -93,9 +91,10 @@ impl Relay {
                     }
                 };
                 let around = async {
-                    for step in (1..=MIDDLEMEN).cycle() {
-                        sleep(BETWEEN_ATTEMPTS).await;
-                        let middleman = (relay.me + step) % relay.peers.len();
+                    for attempt in 1.. {
+                        // A host that is gone for good should cost the others little.
+                        sleep(BETWEEN_ATTEMPTS * attempt).await;
+                        let middleman = rand::random_range(0..relay.peers.len());
                         if let Ok(Ok(())) = timeout(ATTEMPT_AROUND, relay.hand(middleman, &text)).await {
                             break;
                         }
