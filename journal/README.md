@@ -10,7 +10,7 @@ figures come from a busy machine, and only those taken side by side can be compa
 | memory | [the allocator](arena-allocator.md), [page faults](page-faults.md), [evicting put blocks](evicting-put-blocks.md) |
 | engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md) |
 | weights | [saving](saving-weights.md), [the fan-out](fan-out.md) |
-| the network | [links and rates](links-and-rates.md), [security](security.md), [talking to etcd](metadata-store.md) |
+| the network | [links and rates](links-and-rates.md), [dead links](dead-links.md), [security](security.md), [talking to etcd](metadata-store.md) |
 | operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md) |
 | testing | [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying in shares](replaying-in-shares.md), [the simulator](simulator.md) |
 | bugs | found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md) |

@@ -20,4 +20,4 @@ model. The price is that a key which is stored again gets the same bytes.
 - Spare copies, which are made when the *machine* is idle, did not help when the *links* were the limit: 1.51 times the floor against 1.53, for 2.5 times the traffic.
 - A node whose clock had gone back a day rejoined after a restart, though incarnations are seeded from the clock.
 - Dead links between single pairs of machines stopped the set-up of 136 hosts in 400. The five that were looked at each had a dead link, by the network's
-  own account. A shard changes hands when its *backups* lose the owner, and nothing else. Sending a request by way of a backup would cover this (reasoned; not built).
+  own account. A shard changes hands when its *backups* lose the owner, and nothing else. [Detours](dead-links.md) now cover this.

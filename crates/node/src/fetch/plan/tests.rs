@@ -94,6 +94,17 @@ fn a_fetch_is_striped_over_its_holders_from_the_front() {
 }
 
 #[test]
+fn a_transfer_starts_afresh_when_the_link_to_its_source_is_reset() {
+    let mut story = Story::new();
+    let runs = story.want([0], &[A], Urgency::Turn);
+    let stranded = story.starts(&[A]);
+    story.plan.link_down(story.now, A, Down::Reset);
+    let actions = story.act(&[A]);
+    let [Action::Cancel(cancelled), Action::Start(again)] = &actions[..] else { panic!("{actions:?}") };
+    assert_eq!((*cancelled, again.runs[0].0), (stranded[0].id, runs[0]));
+}
+
+#[test]
 fn a_small_turn_starts_at_once_and_then_goes_first() {
     let mut story = Story::new();
     story.want(0..100, &[A], Urgency::Turn);
