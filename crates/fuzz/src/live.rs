@@ -8,7 +8,8 @@ use tensorkeel_catalog::Watermark;
 use tensorkeel_client::{Client, Source};
 use tensorkeel_core::weights::{Blob, Manifest, Shard};
 use tensorkeel_core::{
-    BlockInfo, ClusterId, Digest, Key, Member, Namespace, Result, RunId, RunRef, SessionId, Version,
+    BlockInfo, ClusterId, Digest, Incarnation, Key, Member, Namespace, NodeId, NodeKey, Result, RunId,
+    RunRef, SessionId, Version,
 };
 use tensorkeel_node::Settings;
 use tensorkeel_protocol::directory::ReplicaId;
@@ -17,7 +18,9 @@ use tensorkeel_transport::Channel;
 use tokio::runtime::Runtime;
 
 use crate::script::Words;
-use crate::sockets::STRANGER;
+
+/// The peer that inputs come from.
+pub(crate) const STRANGER: NodeId = NodeId { key: NodeKey(7), incarnation: Incarnation(1) };
 
 const CONTENTS: &[u8] = b"data";
 

@@ -6,15 +6,13 @@ use std::os::unix::net::UnixStream;
 use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
+use tensorkeel_core::PROTOCOL_VERSION;
 use tensorkeel_core::engine::Hello;
 use tensorkeel_core::weights::publish::socket_beside;
-use tensorkeel_core::{Incarnation, NodeId, NodeKey, PROTOCOL_VERSION};
 
-use crate::live::Cluster;
+use crate::live::{Cluster, STRANGER};
 use crate::script::{encode, steps};
 
-/// The peer that inputs come from.
-pub(crate) const STRANGER: NodeId = NodeId { key: NodeKey(7), incarnation: Incarnation(1) };
 const STRANGER_ADDRESS: &str = "127.0.0.1:7000";
 const PEER_MAGIC: [u8; 4] = *b"keel";
 const SERVICES: usize = 3;

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use tensorkeel_core::frame;
+use tensorkeel_core::{NodeId, frame};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::spawn_local;
@@ -19,7 +19,6 @@ use tokio::time::{Sleep, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
 use super::peer::Peer;
-use super::routes::Path;
 use super::{Down, Links, MAX_MESSAGE_BYTES};
 use crate::endpoint::Whereabouts;
 use crate::handshake::{self, Answer, Hello, Purpose, Serial, invalid_data};
@@ -43,6 +42,12 @@ pub(super) struct Connection {
     unfinished_frame: Vec<u8>,
     read_pause: Pause,
     write_pause: Pause,
+}
+
+/// A connection on which nothing has been said yet.
+pub(super) struct Path {
+    pub(super) socket: TcpStream,
+    pub(super) via: Option<NodeId>,
 }
 
 impl Connection {

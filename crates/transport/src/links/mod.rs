@@ -30,9 +30,9 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::{debug, error, warn};
 
-use self::connection::Connection;
+use self::connection::{Connection, Path};
 use self::peer::Peer;
-use self::routes::{Path, Routes};
+use self::routes::Routes;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Serial};
 use crate::tls::{Tls, Turns};

@@ -8,7 +8,6 @@ use std::time::Duration;
 use tensorkeel_core::NodeId;
 use tokio::net::TcpStream;
 
-use super::routes::Route;
 use crate::handshake::Serial;
 use crate::socket;
 
@@ -43,6 +42,25 @@ pub(super) struct Peer {
 struct Queue {
     bytes: Vec<u8>,
     written: usize,
+}
+
+/// What is known of the way to one peer.
+#[derive(Default)]
+pub(super) struct Route {
+    /// The helper of the connection that sends, or that last did.
+    pub(super) via: Cell<Option<NodeId>>,
+    /// The helper's pulse when the watch began.
+    pub(super) helper_pulse: Cell<u32>,
+    pub(super) stuck_sweeps: Cell<u8>,
+    pub(super) watched: Cell<bool>,
+    pub(super) searching: Cell<bool>,
+    pub(super) returning: Cell<bool>,
+}
+
+impl Route {
+    pub(super) fn via(&self) -> Option<NodeId> {
+        self.via.get()
+    }
 }
 
 impl Peer {

@@ -13,14 +13,13 @@ use std::time::Duration;
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
-use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tracing::info;
 
-use super::connection::Connection;
-use super::peer::Peer;
+use super::connection::{Connection, Path};
+use super::peer::{Peer, Route};
 use super::{Channel, Down, Links};
 use crate::endpoint::Whereabouts;
 use crate::{detour, socket};
@@ -47,25 +46,6 @@ pub(super) struct Routes {
     searches: Cell<usize>,
 }
 
-/// What is known of the way to one peer.
-#[derive(Default)]
-pub(super) struct Route {
-    /// The helper of the connection that sends, or that last did.
-    via: Cell<Option<NodeId>>,
-    /// The helper's pulse when the watch began.
-    helper_pulse: Cell<u32>,
-    stuck_sweeps: Cell<u8>,
-    watched: Cell<bool>,
-    searching: Cell<bool>,
-    returning: Cell<bool>,
-}
-
-/// A connection on which nothing has been said yet.
-pub(super) struct Path {
-    pub(super) socket: TcpStream,
-    pub(super) via: Option<NodeId>,
-}
-
 /// A paused helper's kernel goes on acknowledging, so it is asked to show that it runs.
 #[derive(Serialize, Deserialize)]
 enum Probe {
@@ -74,10 +54,6 @@ enum Probe {
 }
 
 impl Route {
-    pub(super) fn via(&self) -> Option<NodeId> {
-        self.via.get()
-    }
-
     fn is_stalled(&self) -> bool {
         self.stuck_sweeps.get() > SWEEPS_IN_STALL
     }

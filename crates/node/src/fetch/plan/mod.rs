@@ -14,10 +14,11 @@ use foldhash::HashMap;
 use tensorkeel_core::{BlockInfo, Namespace, NodeId, RunId};
 use tensorkeel_transport::{Down, Urgency};
 
+pub(super) use self::schedule::Limits;
 use self::schedule::Schedule;
-pub(super) use self::schedule::{Limits, TransferId};
 pub(super) use self::sources::TICK;
 use self::sources::{Sources, Verdict};
+pub(super) use self::wanted::TransferId;
 use self::wanted::Wanted;
 use super::Want;
 use super::wire::MAX_RUNS;

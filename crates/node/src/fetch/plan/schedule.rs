@@ -12,7 +12,7 @@ use tensorkeel_transport::Urgency;
 
 use super::Order;
 use super::sources::Sources;
-use super::wanted::Wanted;
+use super::wanted::{TransferId, Wanted};
 use crate::fetch::wire::{MAX_INLINE_BYTES, MAX_RUNS};
 
 /// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
@@ -45,10 +45,6 @@ pub(in crate::fetch) struct Limits {
     pub(super) inline_bytes: u64,
     transfer_bytes: u64,
 }
-
-/// Names a transfer. Never reused.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(in crate::fetch) struct TransferId(u64);
 
 struct Fetch {
     id: u64,

@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 use tensorkeel_core::{BlockInfo, MAX_RUN_BLOCKS, Namespace, NodeId, RunId, RunRef};
 use tensorkeel_transport::Urgency;
 
-use super::schedule::TransferId;
 use super::sources::Sources;
 
 /// How many sources a fetch that needs streams is striped over.
@@ -42,6 +41,10 @@ enum Standing {
     /// It gave the right versions, with other keys or lengths than the holders. Only bytes show who is right.
     Differs,
 }
+
+/// Names a transfer. Never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(in crate::fetch) struct TransferId(pub(super) u64);
 
 impl Wanted {
     pub(super) fn new(run: RunRef, namespace: Namespace, urgency: Urgency, inline: bool) -> Self {
