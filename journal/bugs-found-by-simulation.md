@@ -56,7 +56,19 @@ generation 2 came from no call that had been answered there.
 **Fix:** a reply from a generation below the newest known is ignored. The call still runs in both, but the first effect is lost with its shard.
 **Test:** `a_request_that_went_to_a_new_generation_is_not_answered_by_the_lost_one`, which fails without the fix.
 
+## 7. A dead process stayed listed for a key
+
+**Seen:** 1 of the first 24,000 seeds after put blocks were added (seed 2885 then), as `NoLeak`.
+**Cause:** an owner looked for dead holders only when members or shards changed. A node was killed just after it had sent a claim, and the claim arrived after its
+next life was known. The record then stayed until the next such change. It cost a miss, or a second round for a rival's put, and never a wrong block.
+**Fix:** owners also look once a minute.
+**Test:** `keys::a_claim_that_commits_after_its_sender_is_known_to_be_dead_is_removed_too`, which fails without the sweep. The node's timer itself has no test.
+A first version paused the owner instead of delaying the claim, and passed without the fix, so it was replaced.
+
 ## Noticed by reading
+
+A block can be claimed twice at once. If the later claim was accepted and the earlier one's refusal arrived last, the node dropped the block and never released it.
+No seed reached this. `a_block_that_a_late_refusal_drops_is_released` failed before the fix.
 
 An intent counted only if etcd answered within four terms (1.2 s by default), so a store that was always slower than that allowed no handover at all. The limit is now
 sixteen terms. This was reasoned, not run.

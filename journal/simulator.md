@@ -11,9 +11,26 @@ production `Directory` and `Copies` in virtual time, where a seed fixes everythi
     cargo run --release -p tensorkeel-sim -- leases
 
 **What is real and what is not.** The state machines are real. etcd is a model: calls time out and land late, watches lag and are compacted, and it goes
-down. The node's asynchronous driver is replaced by a small one with the same rules (one engine's request about a session at a time, background
-questions beside it, moves run by their target), so a mistake in `crates/node` itself is invisible here. Keys stored by `put`, planned spares, draining,
-weights and policies are not simulated by this crate.
+down. The node's tasks are replaced by a small driver, which carries out the steps that `protocol::sessions` and `protocol::claims` decide. A drain is a mark on
+a member and orders to random heirs; its last step, dropping a copy that the heir could not get whole, is left out. So are a put's questions to other holders,
+anchors, eviction beyond that of spares, planned spares, weights and policies.
+
+## One set of decisions for the node and the simulator
+
+At first the simulator had its own version of what a node asks next, written to the same rules. Reading the two side by side showed how far they had drifted:
+
+| | the node | the simulator then |
+|---|---|---|
+| a move | copies in rounds, asks a rival whether it lives and aborts it if not, only copies if the session is to stay | one round, gave way to any rival, always moved |
+| an append | waits out a freeze and aborts a slow move; turns an overlap that agrees into a truncate | neither |
+| a question about a copy | ends lifetimes; detects an overlapping request by comparing clock readings | no lifetimes; a flag |
+| calls about one session | go on while another fetches | one at a time, fetch included |
+
+Two ways to join them were weighed, and only the second was built. Running the node's own `async` code in virtual time would cover the most, but a suspended task can
+be neither cloned nor hashed, which the model check needs. So each decision became a small value in `protocol` (`Appending`, `Moving`, `Inquiry`, `Claims`) that is shown a
+reply and names the next step, and both sides drive it. An overlap is now detected by the stamp of the last reply, because clocks stand still in the models.
+
+The real logic for sessions broke no promise. That for put blocks, simulated for the first time, had the seventh bug.
 
 ## The checkers
 
@@ -27,6 +44,7 @@ weights and policies are not simulated by this crate.
 | `Linearizable` | a search finds an order of each session's requests that a separate, sequential reference explains; so each ran at most once and none was lost |
 | `Generation` | a shard starts afresh only if its owner and a backup, if it has any, are really dead |
 | `Kept` | some node holds each listed block as more than a spare, unless a holder died |
+| `FirstVersionWins`, `Findable` | hosts that are listed for a key, and were not ousted, have one version; after healing, the records name exactly the holders |
 | `Progress`, `NoLeak` | after healing, groups are whole and identical, calls succeed, and freeing everything leaves no copy, entry or staged replica |
 
 `Fenced` deliberately does not check that a quorum is sealed. That would flag every broken variant at once, and show nothing about whether its harm would be seen.
@@ -36,7 +54,7 @@ The plain search did not end on a few seeds in 100,000, which hung two campaigns
 ## Reaching the interleavings
 
 Random timing seldom hits "after one backup and before the other", so *traps* wait for a step and strike there. `campaign` prints a count for each
-of 44 traps and 25 other coincidences, and the test of 400 seeds fails if any is zero.
+of 44 traps and 34 other coincidences, and the test of 400 seeds fails if any is zero.
 
 | the design's list | here | left to tests on real processes |
 |---|---|---|
@@ -49,11 +67,11 @@ of 44 traps and 25 other coincidences, and the test of 400 seeds fails if any is
 | 8. frees | `FreeOvertakesFetch`, `MissedFree`, `FreeAfterReopen`, `AppendAfterReopen`, `DuplicateAfterTruncate` | |
 | 9. a lost reply | `RetryAcrossFailover`, `RetryAcrossMove`, `RetryAcrossSplit` | |
 | 10. moves | source, target and owner killed at each step, `TwoMovesAtOnce`, `LateReleaseAfterReturn`, `FreeDuringMove`, `EvictionDuringMove` | a full target |
-| 11, 12. shared prefixes, fan-out, saves | | all; fan-out has its own simulated fleet in `protocol` |
+| 11, 12. shared prefixes, fan-out, saves | for keys that were put: `ClaimOutlivesBlock`, `KeysAcrossSplit`, `DeadHolderPurged` | the rest; fan-out has its own simulated fleet in `protocol` |
 
 ## Proof that the checks can fail
 
-`protocol::Safeguard` names 20 rules, and `sim::Flaw` three mistakes of a driver or transport. A test turns off each, and requires that the right checker
+`protocol::Safeguard` names 25 rules, and `sim::Flaw` three mistakes of a driver or transport. A test turns off each, and requires that the right checker
 reports it; all but two are found by ordinary random seeds. The switches come with a feature that only a dev-dependency enables, which a test checks with `cargo tree`.
 
 Two of the design's broken variants look different here. *Acknowledging a move at its commit* is what this design does, and is safe because the process that holds
@@ -74,14 +92,14 @@ TCP's are, with a budget of *mishaps*: a duplicate, or a packet that overtakes (
 
 | model | mishaps | states |
 |---|---|---|
-| a takeover and an append | 2 | 405,306 |
+| a takeover and an append | 2 | 619,316 |
 | a split, an append and a truncate | 1 | 28,875 |
-| a move, an append and a free (no backups) | 1 | 76,117 |
-| a move there and back (no backups) | 1 | 39,311 |
-| two moves, an append and a free (no backups) | 0 | 452,983 |
-| two rival successors and an append | 0 | 78,908 |
-| a takeover, an append, a free and the owner's crash | 0 | 518,469 |
-| a takeover, a move and a free | 0 | 3,342,202 |
+| a move, an append and a free (no backups) | 1 | 96,931 |
+| a move there and back (no backups) | 1 | 166,609 |
+| two moves, an append and a free (no backups) | 0 | 1,150,182 |
+| two rival successors and an append | 0 | 105,067 |
+| a takeover, an append, a free and the owner's crash | 0 | 639,620 |
+| a takeover, a move and a free | 0 | 4,782,170 |
 | a takeover, a move, an append and a free | 0 | 57,642,844 |
 
 None breaks a promise. No model resolves through an old handle, so none could have found the fifth bug.
