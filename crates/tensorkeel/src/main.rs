@@ -1,5 +1,6 @@
 //! The `tensorkeel` command. Each subcommand is a module in [`commands`] with `Args` and `run`.
 
+mod code;
 mod commands;
 mod examples;
 mod output;

@@ -3,5 +3,7 @@
 pub(crate) use tensorkeel_node::Settings as Args;
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
-    Ok(tensorkeel_node::run(args.resolve()?)?)
+    let config = args.resolve()?;
+    crate::code::use_huge_pages();
+    Ok(tensorkeel_node::run(config)?)
 }
