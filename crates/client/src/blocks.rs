@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{Span, View};
+use tensorkeel_core::engine::View;
 use tensorkeel_core::{Error, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
 
 use crate::connection::Connection;
 use crate::payload::threads_for;
+
+const PINNED: &str = "the node pins only blocks that exist";
 
 /// Consecutive blocks whose bytes stay as they are until the last clone is dropped, whatever happens
 /// to their session, the client or the node.
@@ -67,7 +69,8 @@ impl Blocks {
         let Pinned { view, ends, .. } = &*self.0;
         let index = ends.partition_point(|&end| end <= position);
         let span = *view.spans.get(index)?;
-        Some(self.block(span, position - (ends[index] - span.blocks)))
+        let position = position - (ends[index] - span.blocks);
+        Some(Block(self.0.connection.mapping.block(span, position).expect(PINNED)))
     }
 
     /// The bytes of the block at `position`, without a copy. They hold the pin as a clone would.
@@ -77,8 +80,10 @@ impl Blocks {
 
     /// Every block, in order.
     pub fn iter(&self) -> impl Iterator<Item = Block<'_>> {
-        let spans = self.0.view.spans.iter();
-        spans.flat_map(move |&span| (0..span.blocks).map(move |position| self.block(span, position)))
+        self.0.view.spans.iter().flat_map(|&span| {
+            let blocks = self.0.connection.mapping.span(span).expect(PINNED);
+            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED)))
+        })
     }
 
     /// Hashes every block again, and blocks until that is done. Large views are spread over a few threads.
@@ -106,10 +111,6 @@ impl Blocks {
         damaged.map_or(Ok(()), |position| {
             Err(Error::Miss(format!("block {position} does not match its checksum")))
         })
-    }
-
-    fn block(&self, span: Span, position: u32) -> Block<'_> {
-        Block(self.0.connection.mapping.block(span, position).expect("the node pins only blocks that exist"))
     }
 }
 

@@ -25,7 +25,7 @@ mod streaming;
 
 pub use draft::Draft;
 pub use extent::{ChunkDraft, Extent};
-pub use mapping::{BlockView, Filler, Mapping};
+pub use mapping::{BlockView, Filler, Mapping, SpanView};
 pub use run::Run;
 pub use space::Full;
 pub use store::{Store, Usage};

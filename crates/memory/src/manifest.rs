@@ -79,6 +79,7 @@ impl<'a> Manifest<'a> {
     ///
     /// # Safety
     /// Its run must stay resident for as long as the result is used.
+    #[inline]
     pub(crate) unsafe fn read(index: &'a Region, offset: u64) -> Option<Self> {
         // SAFETY: a manifest is written once, before its run exists.
         let bytes = |len| unsafe { index.bytes(offset, len) };
@@ -100,6 +101,7 @@ impl<'a> Manifest<'a> {
         self.entries
     }
 
+    #[inline]
     pub(crate) fn key(self, entry: &Entry) -> Option<&'a [u8]> {
         self.keys.get(entry.key_start.into()..)?.get(..entry.key_len.into())
     }

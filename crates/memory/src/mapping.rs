@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 use tensorkeel_core::engine::Span;
 use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
 
-use crate::manifest::Manifest;
+use crate::manifest::{Entry, Manifest};
 use crate::prefault::populate;
 use crate::region::{Access, Region};
 use crate::streaming;
@@ -52,7 +52,17 @@ impl Mapping {
 
     /// The block at `position` in `span`, which the caller must keep pinned while it uses the result.
     pub fn block(&self, span: Span, position: u32) -> Result<BlockView<'_>> {
-        self.find(span, position).ok_or_else(|| Error::Invalid(format!("{span:?} has no block {position}")))
+        let block = self.span(span).and_then(|blocks| blocks.get(position));
+        block.ok_or_else(|| Error::Invalid(format!("{span:?} has no block {position}")))
+    }
+
+    /// All the blocks of `span`, for which the manifest is read only once. It must stay pinned likewise.
+    #[inline]
+    pub fn span(&self, span: Span) -> Option<SpanView<'_>> {
+        // SAFETY: the node keeps a pinned run resident.
+        let manifest = unsafe { Manifest::read(&self.index, span.manifest) }?;
+        let entries = manifest.entries().get(span.first as usize..)?.get(..span.blocks as usize)?;
+        Some(SpanView { arena: &self.arena, manifest, entries })
     }
 
     /// A whole [`crate::Extent`], which the caller must keep pinned while it uses the result.
@@ -66,16 +76,25 @@ impl Mapping {
     pub fn addresses(&self) -> Range<usize> {
         self.arena.addresses()
     }
+}
 
-    fn find(&self, span: Span, position: u32) -> Option<BlockView<'_>> {
-        let block = span.first.checked_add(position).filter(|_| position < span.blocks)?;
-        // SAFETY: the node keeps a pinned run resident.
-        let manifest = unsafe { Manifest::read(&self.index, span.manifest) }?;
-        let entry = manifest.entries().get(block as usize)?;
+/// Consecutive blocks of one run.
+#[derive(Clone, Copy)]
+pub struct SpanView<'a> {
+    arena: &'a Region,
+    manifest: Manifest<'a>,
+    entries: &'a [Entry],
+}
+
+impl<'a> SpanView<'a> {
+    /// The block at `position`, unless there is none or it would lie outside the files.
+    #[inline]
+    pub fn get(&self, position: u32) -> Option<BlockView<'a>> {
+        let entry = self.entries.get(position as usize)?;
         let place = entry.place();
         // SAFETY: nobody writes the blocks of a resident run.
         let data = unsafe { self.arena.bytes(place.offset, place.len as usize) }?;
-        Some(BlockView { key: manifest.key(entry)?, version: entry.version(), data })
+        Some(BlockView { key: self.manifest.key(entry)?, version: entry.version(), data })
     }
 }
 

@@ -87,6 +87,7 @@ impl Region {
     ///
     /// # Safety
     /// Nobody, in any process, may write the range while the result is used.
+    #[inline]
     pub(crate) unsafe fn bytes(&self, offset: u64, len: usize) -> Option<&[u8]> {
         // SAFETY: the range is mapped for as long as `self` lives, and the caller excludes writers.
         self.locate(offset, len).map(|start| unsafe { slice::from_raw_parts(start, len) })
@@ -112,6 +113,7 @@ impl Region {
         }
     }
 
+    #[inline]
     fn locate(&self, offset: u64, len: usize) -> Option<*mut u8> {
         let offset = usize::try_from(offset).ok()?;
         (offset.checked_add(len)? <= self.len).then(|| self.start.as_ptr().wrapping_add(offset))
