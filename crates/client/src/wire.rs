@@ -101,7 +101,8 @@ impl Wire {
         self.state.lock().broken.is_some()
     }
 
-    /// Sends a request now, with any that were waiting for a ride.
+    /// Sends a request, with any that were waiting for a ride: now if the node has no other to answer, and
+    /// otherwise as soon as its reply is awaited or dropped.
     pub(crate) fn call(&self, request: Request, deadline_us: u64) -> Result<Reply<'_>, Lost> {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
@@ -115,10 +116,12 @@ impl Wire {
         let end = state.sent_total + state.backlog() as u64;
         state.waiting.insert(id, Waiter { reply, end });
         state.unanswered += 1;
-        if !state.blocked {
-            self.flush(&mut state);
+        let stage = if state.unanswered == 1 { Stage::Sent } else { Stage::Queued };
+        let reply = Reply { wire: self, id, end, outcome, stage };
+        if reply.stage == Stage::Sent {
+            reply.send(&mut state);
         }
-        Ok(Reply { wire: self, id, outcome, taken: false })
+        Ok(reply)
     }
 
     /// Sends a request that has no answer: with the next call, or else within about a millisecond.
@@ -248,26 +251,58 @@ impl State {
 pub(crate) struct Reply<'a> {
     wire: &'a Wire,
     id: u64,
+    /// As [`Waiter::end`].
+    end: u64,
     outcome: oneshot::Receiver<Outcome>,
-    taken: bool,
+    stage: Stage,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Queued,
+    /// The other tasks that were ready have had their turn.
+    Yielded,
+    Sent,
+    Taken,
+}
+
+impl Reply<'_> {
+    fn send(&self, state: &mut State) {
+        if !state.blocked && state.sent_total < self.end {
+            self.wire.flush(state);
+        }
+    }
 }
 
 impl Future for Reply<'_> {
     type Output = Outcome;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        if self.stage == Stage::Queued {
+            // Callers that are ready together then share one write, and one wake-up of the node.
+            self.stage = Stage::Yielded;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if self.stage == Stage::Yielded {
+            self.stage = Stage::Sent;
+            self.send(&mut self.wire.state.lock());
+        }
         let outcome = std::task::ready!(Pin::new(&mut self.outcome).poll(context));
-        self.taken = true;
+        self.stage = Stage::Taken;
         Poll::Ready(outcome.expect("every waiter is told an outcome"))
     }
 }
 
 impl Drop for Reply<'_> {
     fn drop(&mut self) {
-        if self.taken {
+        if self.stage == Stage::Taken {
             return;
         }
-        self.wire.state.lock().waiting.remove(&self.id);
+        let mut state = self.wire.state.lock();
+        self.send(&mut state);
+        state.waiting.remove(&self.id);
+        drop(state);
         // After the close, an answer is either already here or refused to the task.
         self.outcome.close();
         if let Ok(outcome) = self.outcome.try_recv() {
