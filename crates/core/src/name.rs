@@ -1,11 +1,12 @@
 //! The names that engines choose.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use twox_hash::XxHash3_64;
 
 use crate::{Digest, Error, Result, Slot};
@@ -13,8 +14,7 @@ use crate::{Digest, Error, Result, Slot};
 const MAX_NAME_BYTES: usize = 512;
 
 /// Text of 1 to 512 bytes that is cheap to clone.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "Arc<str>")]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     text: Arc<str>,
     /// Lets a map pass over other names without reading their text, which would miss the cache each time.
@@ -24,23 +24,17 @@ pub struct Name {
 impl Name {
     /// Checks the length of `text`.
     pub fn new(text: &str) -> Result<Self> {
-        Arc::<str>::from(text).try_into()
+        match text.len() {
+            1..=MAX_NAME_BYTES => {
+                Ok(Self { text: text.into(), fingerprint: XxHash3_64::oneshot(text.as_bytes()) })
+            }
+            len => Err(Error::Invalid(format!("a name has 1 to {MAX_NAME_BYTES} bytes, not {len}"))),
+        }
     }
 
     /// The text.
     pub fn as_str(&self) -> &str {
         &self.text
-    }
-}
-
-impl TryFrom<Arc<str>> for Name {
-    type Error = Error;
-
-    fn try_from(text: Arc<str>) -> Result<Self> {
-        match text.len() {
-            1..=MAX_NAME_BYTES => Ok(Self { fingerprint: XxHash3_64::oneshot(text.as_bytes()), text }),
-            len => Err(Error::Invalid(format!("a name has 1 to {MAX_NAME_BYTES} bytes, not {len}"))),
-        }
     }
 }
 
@@ -53,6 +47,12 @@ impl Hash for Name {
 impl Serialize for Name {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.text.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_str(Text(Self::new))
     }
 }
 
@@ -69,7 +69,7 @@ impl fmt::Debug for Name {
 }
 
 /// What a key leaves out: model, weight version, dtype, layout and rank.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Namespace(pub Name);
 
 impl Namespace {
@@ -81,6 +81,21 @@ impl Namespace {
     /// The form in which the namespace enters versions and slots.
     pub fn digest(&self) -> Digest {
         Digest::of(self.0.as_str().as_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Namespace {
+    /// Nearly every message names the namespace that the last one did. Sharing its text saves an allocation, and
+    /// a cache miss at each later comparison.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        thread_local!(static LAST: RefCell<Option<Namespace>> = const { RefCell::new(None) });
+        let share = |text: &str| {
+            LAST.with_borrow_mut(|last| match last {
+                Some(last) if last.0.as_str() == text => Ok(last.clone()),
+                _ => Ok(last.insert(Self::new(text)?).clone()),
+            })
+        };
+        deserializer.deserialize_str(Text(share))
     }
 }
 
@@ -123,5 +138,33 @@ impl PartialOrd for SessionId {
 impl fmt::Display for SessionId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "session {:?} in {}", self.name, self.namespace)
+    }
+}
+
+/// Makes something of a string where it lies, without a copy in between.
+struct Text<T>(fn(&str) -> Result<T>);
+
+impl<T> de::Visitor<'_> for Text<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a name")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        self.0(text).map_err(E::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn namespaces_decode_as_themselves_whichever_came_before() {
+        let decode = |text: &str| postcard::from_bytes::<Namespace>(&postcard::to_stdvec(text).unwrap()).ok();
+        for text in ["one", "one", "other", "", "one", "on"] {
+            assert_eq!(decode(text), Namespace::new(text).ok());
+        }
     }
 }
