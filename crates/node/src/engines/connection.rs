@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response};
 use tensorkeel_core::frame::{self, FrameError};
@@ -92,7 +93,7 @@ impl<S: Service> Connection<S> {
             request => {
                 self.in_flight_bytes.update(|bytes| bytes + weight);
                 let this = self.clone();
-                spawn_local(async move {
+                let mut call = Box::pin(async move {
                     let draft = request.draft();
                     let result = this.call(request, deadline_us).await;
                     // A call uses up its draft whatever its outcome, even if nobody looked at it.
@@ -100,6 +101,10 @@ impl<S: Service> Connection<S> {
                     this.in_flight_bytes.update(|bytes| bytes - weight);
                     this.outbox.push(&Answer { id, result });
                 });
+                // A call that has nothing to wait for, as most resolves, needs no task.
+                if call.as_mut().now_or_never().is_none() {
+                    spawn_local(call);
+                }
             }
         }
     }
