@@ -101,6 +101,10 @@ impl Context {
     /// Records that `write` was acknowledged with these versions.
     pub(crate) fn acknowledge(&mut self, write: &Write, versions: &[Version]) {
         assert_eq!(write.blocks.len(), versions.len(), "each block is acknowledged with a version");
+        // Doubling would have every session of set-up move to fresh memory in its first timed turn.
+        if self.versions.capacity() < self.versions.len() + versions.len() {
+            self.versions.reserve_exact(versions.len() + (self.versions.len() + versions.len()) / 4);
+        }
         self.versions.extend_from_slice(versions);
         let (mut bytes, mut left) = (write.bytes, versions.len() as u32);
         self.owed.retain_mut(|owed| {

@@ -28,6 +28,7 @@ const INLINE_WORDS: usize = 4096;
 const INLINE_BYTES: usize = 512 << 10;
 /// What one random word costs, in bytes compared in sequence.
 const BYTES_PER_WORD: usize = 256;
+const AUDIT_BATCH: usize = 64;
 const AUDIT_NICENESS: i32 = 10;
 
 /// How much of each answer is compared after the clock.
@@ -187,16 +188,27 @@ impl Findings {
 
     fn audit(&self, answer: &Answer, expected: impl Iterator<Item = Expected>) {
         let seed: u64 = rand::random();
-        let right = (0..).zip(answer.blocks.iter().zip(expected)).filter(|(position, (block, expected))| {
-            let (got, bytes) = (block.data(), self.contents.bytes(expected.bytes));
-            let sampled = *position < answer.known;
-            let same =
-                if sampled { same_word(got, bytes, mix(seed ^ u64::from(*position))) } else { got == bytes };
-            let derived = || (!sampled).then(|| self.contents.version(expected.key, expected.bytes));
-            same && expected.version.or_else(derived).is_none_or(|version| block.version() == version)
-                && block.key() == self.contents.key(expected.key)
-        });
-        let wrong = answer.blocks.len() as usize - right.count();
+        let mut items = (0..).zip(answer.blocks.iter().zip(expected));
+        let (mut batch, mut right) = (Vec::with_capacity(AUDIT_BATCH), 0);
+        loop {
+            // Bytes are compared in a short loop of their own, in which the processor overlaps their cache misses.
+            for (position, (block, expected)) in items.by_ref().take(AUDIT_BATCH) {
+                let sampled = position < answer.known;
+                let derived = || (!sampled).then(|| self.contents.version(expected.key, expected.bytes));
+                let is_named_right = block.key() == self.contents.key(expected.key)
+                    && expected.version.or_else(derived).is_none_or(|version| block.version() == version);
+                let sample = sampled.then(|| mix(seed ^ u64::from(position)));
+                batch.push((is_named_right, block.data(), self.contents.bytes(expected.bytes), sample));
+            }
+            if batch.is_empty() {
+                break;
+            }
+            for (is_named_right, got, bytes, sample) in batch.drain(..) {
+                let same = sample.map_or_else(|| got == bytes, |random| same_word(got, bytes, random));
+                right += usize::from(is_named_right & same);
+            }
+        }
+        let wrong = answer.blocks.len() as usize - right;
         self.count(wrong.saturating_sub(answer.counted as usize));
     }
 
