@@ -123,7 +123,14 @@ impl Sessions {
     }
 
     /// A step is the `first` if it waited for nothing but the replayer.
-    fn spawn(self: &Arc<Self>, ready: Ready, first: bool) {
+    fn spawn(self: &Arc<Self>, mut ready: Ready, mut first: bool) {
+        // Lending makes no call. If each waited for a thread, a popular prompt's forks would queue without bound.
+        while let Action::Lend(blocks, to) = ready.1.action {
+            let mut source = ready.0;
+            drop(to.send(source.lend(&self.stage, blocks)));
+            let Some((source, step)) = self.lanes[source.index.0].next(source) else { return };
+            (ready, first) = (Ready(source, step), false);
+        }
         self.stage.threads.spawn(ready.host(), self.clone().work(ready, first));
     }
 
@@ -139,7 +146,7 @@ impl Sessions {
             Action::Turn(turn, origin) => {
                 Box::pin(conversation.turn(&self.stage, turn, origin, timing)).await
             }
-            Action::Lend(blocks, to) => drop(to.send(conversation.lend(&self.stage, blocks))),
+            Action::Lend(..) => unreachable!("lending takes no task"),
             Action::Free => Box::pin(conversation.free(&self.stage, timing)).await,
             Action::Move(to) => conversation.start_move(&self.stage, to, timing, self.moves.lend()),
         }
