@@ -300,7 +300,11 @@ impl LocalCluster {
         let mut imposed = host.partition.lock().await;
         *imposed = Some(Partition::default());
         host.joined.store(false, Ordering::Relaxed);
-        host.process.spawn(command)
+        host.process.spawn(command)?;
+        if std::thread::available_parallelism().is_ok_and(|cores| options.hosts > cores.get()) {
+            host.process.never_preempt();
+        }
+        Ok(())
     }
 
     fn host(&self, index: usize) -> Result<Arc<Host>> {

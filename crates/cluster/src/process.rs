@@ -56,6 +56,14 @@ impl Process {
         Ok(())
     }
 
+    /// Has it wait for a core when it is woken, for nodes that outnumber the cores. Otherwise a message often puts
+    /// its sender off the core just before that would have gone to sleep. A refusal costs only speed.
+    pub(crate) fn never_preempt(&self) {
+        // SAFETY: all zeros are valid parameters, and they outlive the call.
+        let set = |pid| unsafe { libc::sched_setscheduler(pid, libc::SCHED_BATCH, &std::mem::zeroed()) };
+        self.with_life(|life| set(life.child.id() as libc::pid_t)).ok();
+    }
+
     pub(crate) fn pid(&self) -> Result<u32> {
         self.with_life(|life| life.child.id())
     }
