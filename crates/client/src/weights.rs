@@ -11,6 +11,7 @@ use tensorkeel_core::engine::{
 };
 use tensorkeel_core::weights::{Blob, Hash, Manifest, ModelName, ShardName, VersionName};
 use tensorkeel_core::{Error, Name, Result};
+use tensorkeel_memory::Joined;
 
 use crate::Client;
 use crate::connection::{Connection, Effect, answered};
@@ -30,7 +31,7 @@ struct Pinned {
     connection: Arc<Connection>,
     opened: Opened,
     /// For each shard, where it lies, once it is known to have arrived.
-    offsets: Vec<OnceLock<u64>>,
+    places: Vec<OnceLock<Joined>>,
 }
 
 /// One whole, verified file of a model. It dereferences to its bytes.
@@ -58,8 +59,8 @@ impl Client {
         let connection = self.connection(deadline).await?;
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let opened = answered!(response, Response::Weights(WeightsResponse::Opened(opened)) => opened)?;
-        let offsets = vec![OnceLock::new(); opened.shards.len()];
-        let pinned = Arc::new(Pinned { connection, opened, offsets });
+        let places = opened.shards.iter().map(|_| OnceLock::new()).collect();
+        let pinned = Arc::new(Pinned { connection, opened, places });
         Ok(Weights { pinned, tensors: Arc::default(), timeout: deadline.timeout })
     }
 
@@ -138,21 +139,22 @@ impl Weights {
     }
 
     fn len(&self) -> usize {
-        self.pinned.offsets.len()
+        self.pinned.places.len()
     }
 
     async fn arrival(&self, positions: Range<usize>, deadline: Deadline) -> Result<()> {
-        let Pinned { connection, opened, offsets } = &*self.pinned;
-        let awaited: Vec<usize> = positions.filter(|&at| offsets[at].get().is_none()).collect();
+        let Pinned { connection, opened, places } = &*self.pinned;
+        let awaited: Vec<usize> = positions.filter(|&at| places[at].get().is_none()).collect();
         if awaited.is_empty() {
             return Ok(());
         }
         let request = WeightsRequest::Await(awaited.iter().map(|&at| opened.shards[at].blob).collect());
         let response = connection.call(Request::Weights(request), Effect::Reads, deadline).await?;
-        let found = answered!(response, Response::Weights(WeightsResponse::Offsets(found)) => found)?;
+        let found = answered!(response, Response::Weights(WeightsResponse::Places(found)) => found)?;
         assert_eq!(found.len(), awaited.len(), "the node answers for every shard");
-        for (at, offset) in awaited.into_iter().zip(found) {
-            offsets[at].get_or_init(|| offset);
+        for (at, pieces) in awaited.into_iter().zip(found) {
+            let joined = connection.mapping.join(&pieces)?;
+            places[at].get_or_init(|| joined);
         }
         Ok(())
     }
@@ -189,9 +191,10 @@ impl Deref for Shard {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        let Pinned { connection, opened, offsets } = &*self.pinned;
-        let offset = *offsets[self.position].get().expect("a shard is made only once it has arrived");
-        connection.mapping.extent(offset, opened.shards[self.position].blob.len).expect("it is in the arena")
+        let Pinned { connection, places, .. } = &*self.pinned;
+        connection
+            .mapping
+            .extent(places[self.position].get().expect("a shard is made only once it has arrived"))
     }
 }
 

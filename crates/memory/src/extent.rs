@@ -1,4 +1,4 @@
-//! One range of any size that can be read in parts while other parts are still being written.
+//! Bytes of any length that can be read in parts while other parts are still being written.
 //!
 //! Each chunk is empty, drafted by one writer, or sealed. So many threads can fill an extent while others
 //! relay its sealed chunks, and nobody sees a byte that has not been vouched for. Only rot undoes a seal.
@@ -7,18 +7,20 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 
+use tensorkeel_core::engine::Piece;
+
 use crate::store::Shared;
 
 const EMPTY: u8 = 0;
 const DRAFTED: u8 = 1;
 const SEALED: u8 = 2;
 
-/// Consecutive bytes of the arena. Dropping it frees them.
+/// Some pieces of the arena, each of whole chunks. Dropping it frees them.
 pub struct Extent {
     shared: Arc<Shared>,
-    offset: u64,
-    footprint: u64,
-    len: u64,
+    pieces: Vec<Piece>,
+    /// For each piece, how many bytes come before it.
+    starts: Vec<u64>,
     chunk_bytes: usize,
     states: Box<[AtomicU8]>,
     unsealed: AtomicUsize,
@@ -32,34 +34,28 @@ pub struct ChunkDraft<'a> {
 }
 
 impl Extent {
-    pub(crate) fn new(
-        shared: Arc<Shared>,
-        offset: u64,
-        footprint: u64,
-        len: u64,
-        chunk_bytes: usize,
-    ) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, pieces: Vec<Piece>, chunk_bytes: usize) -> Self {
+        let mut len = 0;
+        let starts = pieces.iter().map(|piece| {
+            len += piece.len;
+            len - piece.len
+        });
+        let starts = starts.collect();
         let chunks = len.div_ceil(chunk_bytes as u64).max(1) as usize;
         let states = (0..chunks).map(|_| AtomicU8::new(EMPTY)).collect();
-        Self { shared, offset, footprint, len, chunk_bytes, states, unsealed: AtomicUsize::new(chunks) }
+        Self { shared, pieces, starts, chunk_bytes, states, unsealed: AtomicUsize::new(chunks) }
     }
 
-    /// Where it starts, for [`crate::Mapping::extent`], once every chunk is sealed.
-    pub fn offset(&self) -> Option<u64> {
-        (self.unsealed.load(Ordering::Acquire) == 0).then_some(self.offset)
-    }
-
-    /// All its bytes, once every chunk is sealed.
-    pub fn bytes(&self) -> Option<&[u8]> {
-        // SAFETY: sealed chunks are not written, unless they have changed already.
-        unsafe { self.shared.arena.bytes(self.offset()?, self.len as usize) }
+    /// Where it lies, for [`crate::Mapping::join`], once every chunk is sealed.
+    pub fn pieces(&self) -> Option<&[Piece]> {
+        (self.unsealed.load(Ordering::Acquire) == 0).then_some(&self.pieces)
     }
 
     /// The chunk `index`, if there is one and it is sealed. An empty extent has one chunk.
     pub fn chunk(&self, index: usize) -> Option<&[u8]> {
         (self.states.get(index)?.load(Ordering::Acquire) == SEALED).then_some(())?;
         let (offset, len) = self.range(index);
-        // SAFETY: as in `bytes`.
+        // SAFETY: a sealed chunk is not written, unless it has changed already.
         unsafe { self.shared.arena.bytes(offset, len) }
     }
 
@@ -83,19 +79,21 @@ impl Extent {
 
     fn range(&self, index: usize) -> (u64, usize) {
         let start = (index * self.chunk_bytes) as u64;
-        (self.offset + start, self.chunk_bytes.min((self.len - start) as usize))
+        let place = self.starts.partition_point(|&before| before <= start) - 1;
+        let (piece, within) = (self.pieces[place], start - self.starts[place]);
+        (piece.offset + within, self.chunk_bytes.min((piece.len - within) as usize))
     }
 }
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.shared.state.lock().space.arena.give_back(self.offset, self.footprint);
+        self.shared.state.lock().space.vacate_extent(&self.pieces);
     }
 }
 
 impl fmt::Debug for Extent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Extent({} bytes at {})", self.len, self.offset)
+        write!(f, "Extent({:?})", self.pieces)
     }
 }
 
@@ -124,7 +122,13 @@ impl Drop for ChunkDraft<'_> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Mapping, Store};
+    use crate::{Extent, Mapping, Store};
+
+    fn as_an_engine_sees_it(store: &Store, extent: &Extent) -> Vec<u8> {
+        let [arena, index] = store.descriptors();
+        let mapping = Mapping::new(arena, index).unwrap();
+        mapping.extent(&mapping.join(extent.pieces().unwrap()).unwrap()).to_vec()
+    }
 
     #[test]
     fn only_sealed_chunks_can_be_read_and_only_empty_ones_written() {
@@ -138,14 +142,35 @@ mod tests {
         first.bytes_mut().copy_from_slice(b"tens");
         last.bytes_mut().copy_from_slice(b"or");
         assert!(!last.seal());
-        assert_eq!((extent.chunk(1), extent.bytes(), extent.offset()), (Some(&b"or"[..]), None, None));
+        assert_eq!((extent.chunk(1), extent.pieces()), (Some(&b"or"[..]), None));
         assert!(first.seal() && extent.draft(0).is_none());
 
-        let [arena, index] = store.descriptors();
-        assert_eq!(
-            Mapping::new(arena, index).unwrap().extent(extent.offset().unwrap(), 6).unwrap(),
-            b"tensor"
-        );
+        assert_eq!(as_an_engine_sees_it(&store, &extent), b"tensor");
+    }
+
+    #[test]
+    fn an_extent_that_fits_no_hole_lies_in_several_and_is_read_as_one() {
+        const CHUNK: usize = 128 << 10;
+        let store = Store::new(16 << 20).unwrap();
+        let mut blocks = Vec::from_iter(std::iter::from_fn(|| store.reserve(&[500_001]).ok()));
+        let mut is_kept = [true, false].into_iter().cycle();
+        blocks.retain(|_| is_kept.next().unwrap());
+        blocks.iter_mut().for_each(|block| block.block_mut(0).fill(7));
+        let (used_bytes, bytes) =
+            (store.usage().used_bytes, Vec::from_iter((0..3_000_003).map(|at| (at % 251) as u8)));
+        assert!(store.reserve_extent(store.usage().capacity_bytes - used_bytes, CHUNK).is_err());
+
+        let extent = store.reserve_extent(bytes.len() as u64, CHUNK).unwrap();
+        for (index, chunk) in bytes.chunks(CHUNK).enumerate() {
+            let mut draft = extent.draft(index).unwrap();
+            draft.bytes_mut().copy_from_slice(chunk);
+            draft.seal();
+        }
+
+        assert!(extent.pieces().unwrap().len() > 5 && as_an_engine_sees_it(&store, &extent) == bytes);
+        assert!(blocks.iter_mut().all(|block| block.block_mut(0).iter().all(|&byte| byte == 7)));
+        drop(extent);
+        assert_eq!(store.usage().used_bytes, used_bytes);
     }
 
     #[test]

@@ -52,11 +52,32 @@ impl Extents {
                 _ => 0,
             },
         };
-        self.remove(hole, hole_len);
-        self.insert(hole, skipped);
-        self.insert(hole + skipped + len, slack - skipped);
-        self.free_bytes -= len;
-        Some(hole + skipped)
+        Some(self.carve(hole, skipped, len))
+    }
+
+    /// Allocates `len` bytes from the largest holes, none of them under `least`, as (start, length).
+    ///
+    /// Every piece starts on a multiple of `align`, and all but the last are multiples of `unit` long.
+    pub(crate) fn take_pieces(
+        &mut self,
+        mut len: u64,
+        least: u64,
+        align: u64,
+        unit: u64,
+    ) -> Option<Vec<(u64, u64)>> {
+        let mut plan = Vec::new();
+        for &(hole_len, hole) in self.by_len.range((least.max(align + unit), 0)..).rev() {
+            let skipped = hole.next_multiple_of(align) - hole;
+            let room = hole_len - skipped;
+            if len <= room {
+                plan.push((hole, skipped, len));
+                let carve = |(hole, skipped, len)| (self.carve(hole, skipped, len), len);
+                return Some(plan.into_iter().map(carve).collect());
+            }
+            plan.push((hole, skipped, room - room % unit));
+            len -= room - room % unit;
+        }
+        None
     }
 
     /// Frees a range. Panics if any of it is free already.
@@ -75,6 +96,16 @@ impl Extents {
         }
         self.insert(start, end - start);
         self.free_bytes += len;
+    }
+
+    /// Takes `len` bytes from `hole`, after its first `skipped`. Returns where they start.
+    fn carve(&mut self, hole: u64, skipped: u64, len: u64) -> u64 {
+        let hole_len = self.by_start[&hole];
+        self.remove(hole, hole_len);
+        self.insert(hole, skipped);
+        self.insert(hole + skipped + len, hole_len - skipped - len);
+        self.free_bytes -= len;
+        hole + skipped
     }
 
     fn insert(&mut self, start: u64, len: u64) {

@@ -7,7 +7,7 @@
 //! Memory is guards: a [`Draft`] is reserved and writable, a [`Run`] is sealed and shared, and dropping
 //! the last reference frees it. Engines read through a [`Mapping`] and write through a [`Filler`].
 //!
-//! Weights live in [`Extent`]s: single ranges of any size, whose chunks are drafted and sealed one by one.
+//! Weights live in [`Extent`]s: bytes of any length, whose chunks are drafted and sealed one by one.
 //!
 //! This crate knows nothing of sessions, and never decides what to evict.
 
@@ -25,7 +25,7 @@ mod streaming;
 
 pub use draft::Draft;
 pub use extent::{ChunkDraft, Extent};
-pub use mapping::{BlockView, Filler, Mapping, SpanView};
+pub use mapping::{BlockView, Filler, Joined, Mapping, SpanView};
 pub use run::Run;
 pub use space::Full;
 pub use store::{Store, Usage};

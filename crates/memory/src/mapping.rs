@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 
-use tensorkeel_core::engine::Span;
+use tensorkeel_core::engine::{Piece, Span};
 use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
 
 use crate::manifest::{Entry, Manifest};
@@ -39,6 +39,16 @@ pub struct BlockView<'a> {
     pub data: &'a [u8],
 }
 
+/// Where a whole extent is in this process.
+#[derive(Debug)]
+pub struct Joined(Layout);
+
+#[derive(Debug)]
+enum Layout {
+    InPlace(Piece),
+    Stitched(Region),
+}
+
 impl Mapping {
     /// Maps the files of [`crate::Store::descriptors`], which may be closed afterwards.
     pub fn new(arena: impl AsFd, index: impl AsFd) -> io::Result<Self> {
@@ -65,11 +75,28 @@ impl Mapping {
         Some(SpanView { arena: &self.arena, manifest, entries })
     }
 
-    /// A whole [`crate::Extent`], which the caller must keep pinned while it uses the result.
-    pub fn extent(&self, offset: u64, len: u64) -> Result<&[u8]> {
+    /// Makes the pieces of an [`crate::Extent`] consecutive in this process, without a copy.
+    pub fn join(&self, pieces: &[Piece]) -> Result<Joined> {
+        let joined = match *pieces {
+            [piece] => self.arena.check(piece).map(|_| Joined(Layout::InPlace(piece))),
+            _ => self.arena.stitch(pieces).map(|region| Joined(Layout::Stitched(region))),
+        };
+        joined.map_err(|error| match error.kind() {
+            io::ErrorKind::OutOfMemory => {
+                Error::Full(format!("cannot map weights; raise vm.max_map_count: {error}"))
+            }
+            _ => Error::Invalid(format!("cannot map weights: {error}")),
+        })
+    }
+
+    /// The bytes of an extent that this mapping has joined, which the caller must keep pinned while it uses them.
+    pub fn extent<'a>(&'a self, Joined(layout): &'a Joined) -> &'a [u8] {
+        let (region, offset, len) = match layout {
+            Layout::InPlace(piece) => (&self.arena, piece.offset, piece.len as usize),
+            Layout::Stitched(region) => (region, 0, region.len()),
+        };
         // SAFETY: the node pins only extents whose chunks are all sealed, and nobody writes those.
-        let bytes = usize::try_from(len).ok().and_then(|len| unsafe { self.arena.bytes(offset, len) });
-        bytes.ok_or_else(|| Error::Invalid(format!("{len} bytes at {offset} exceed the arena")))
+        unsafe { region.bytes(offset, len) }.expect("it was checked when it was joined")
     }
 
     /// Where the arena is mapped in this process.

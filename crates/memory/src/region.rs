@@ -7,12 +7,13 @@ use std::ptr::{self, NonNull};
 use std::{io, slice};
 
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::{self, MapFlags, ProtFlags};
+use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags};
+use tensorkeel_core::engine::Piece;
 
 /// The size of a huge page. A mapping can use them only if its address is a multiple of this.
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// A shared mapping of a whole memory file that cannot shrink.
+/// A shared mapping of a memory file that cannot shrink, or of pieces of one.
 #[derive(Debug)]
 pub(crate) struct Region {
     start: NonNull<u8>,
@@ -58,19 +59,51 @@ impl Region {
             Access::Read => ProtFlags::READ,
             Access::Write => ProtFlags::READ | ProtFlags::WRITE,
         };
+        let region = Self::reserve(len)?;
+        // SAFETY: the file replaces only a part of the range that was just reserved.
+        unsafe {
+            mm::mmap(
+                region.start.as_ptr().cast(),
+                len,
+                protection,
+                MapFlags::SHARED | MapFlags::FIXED,
+                file,
+                0,
+            )
+        }?;
+        // A core dump would hold every conversation, and take minutes in which the process seems paused.
+        region.advise(0, len, Advice::LeaveOutOfDumps)?;
+        Ok(region)
+    }
+
+    /// Maps `pieces` once more, side by side and with the same access. All but the last must be whole pages.
+    pub(crate) fn stitch(&self, pieces: &[Piece]) -> io::Result<Self> {
+        let sources = pieces.iter().map(|&piece| self.check(piece)).collect::<io::Result<Vec<_>>>()?;
+        let (region, mut offset) = (Self::reserve(pieces.iter().map(|piece| piece.len as usize).sum())?, 0);
+        for (source, piece) in sources.into_iter().zip(pieces) {
+            let (target, len) = (region.start.as_ptr().wrapping_add(offset), piece.len as usize);
+            // SAFETY: with an old size of zero the source stays as it is, and the target is in the reserved range.
+            unsafe { mm::mremap_fixed(source.cast(), 0, len, MremapFlags::MAYMOVE, target.cast()) }?;
+            offset += len;
+        }
+        Ok(region)
+    }
+
+    /// Where `piece` starts, unless it reaches beyond the file.
+    pub(crate) fn check(&self, piece: Piece) -> io::Result<*mut u8> {
+        let start = usize::try_from(piece.len).ok().and_then(|len| self.locate(piece.offset, len));
+        start.ok_or_else(|| io::Error::other(format!("{piece:?} exceeds the arena")))
+    }
+
+    /// Addresses that start on a huge page, and that the caller must map something to.
+    fn reserve(len: usize) -> io::Result<Self> {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
-        // SAFETY: the kernel picks an unused range. The file replaces only a part of that range, which has
-        // a huge page to spare for the alignment.
+        // SAFETY: the kernel picks an unused range, which has a huge page to spare for the alignment.
         unsafe {
             let reserved =
                 mm::mmap_anonymous(ptr::null_mut(), len + HUGE_PAGE_BYTES, ProtFlags::empty(), flags)?;
             let reserved = NonNull::new(reserved.cast::<u8>()).expect("nothing is mapped at zero");
-            let start = reserved.add(reserved.align_offset(HUGE_PAGE_BYTES));
-            let region = Self { start, len, reserved };
-            mm::mmap(start.as_ptr().cast(), len, protection, MapFlags::SHARED | MapFlags::FIXED, file, 0)?;
-            // A core dump would hold every conversation, and take minutes in which the process seems paused.
-            region.advise(0, len, Advice::LeaveOutOfDumps)?;
-            Ok(region)
+            Ok(Self { start: reserved.add(reserved.align_offset(HUGE_PAGE_BYTES)), len, reserved })
         }
     }
 
@@ -122,7 +155,7 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        // SAFETY: this is the range that `map` reserved, and every slice of it borrowed `self`.
+        // SAFETY: this is the range that was reserved, and every slice of it borrowed `self`.
         let unmapped = unsafe { mm::munmap(self.reserved.as_ptr().cast(), self.len + HUGE_PAGE_BYTES) };
         unmapped.expect("the range was mapped");
     }

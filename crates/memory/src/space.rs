@@ -1,12 +1,18 @@
 //! Decides where blocks lie in the arena and manifests in the index. It touches neither.
 
 use tensorkeel_core::Error;
+use tensorkeel_core::engine::Piece;
 
 use crate::extents::{Extents, PAGE_BYTES, Placement};
 use crate::manifest::{Manifest, Place};
 
 /// Every block starts on a cache line, and occupies whole ones.
 pub(crate) const GRANULE_BYTES: u64 = 64;
+/// An engine maps the pieces of an extent side by side, so they are whole pages on any machine.
+const LARGEST_PAGE_BYTES: u64 = 64 << 10;
+/// Each piece takes one of a process's mappings, of which Linux allows about this many. So none is taken from a
+/// hole that is smaller than this part of the arena.
+const MAX_PIECES: u64 = 1 << 16;
 
 /// The free space of a store.
 #[derive(Debug)]
@@ -68,12 +74,31 @@ impl Space {
         Ok(places)
     }
 
-    /// Places one range of any size. Returns where it starts, and how much it occupies.
-    pub(crate) fn place_extent(&mut self, len: u64) -> Result<(u64, u64), Full> {
-        let wanted_bytes = len.max(1).checked_next_multiple_of(GRANULE_BYTES).unwrap_or(u64::MAX);
+    /// Places `len` bytes in one piece if a hole allows it, and otherwise in whole chunks over several.
+    ///
+    /// In a full cache, a hole for a whole shard appears only once nearly everything has been evicted.
+    pub(crate) fn place_extent(
+        &mut self,
+        len: u64,
+        chunk_bytes: u64,
+        capacity_bytes: u64,
+    ) -> Result<Vec<Piece>, Full> {
+        let wanted_bytes = extent_footprint(len);
         let full = Full::Arena { wanted_bytes, free_bytes: self.arena.free_bytes() };
         // Only the low bits matter for the placement.
-        Ok((self.arena.take(wanted_bytes, placement(len as u32)).ok_or(full)?, wanted_bytes))
+        if let Some(offset) = self.arena.take(wanted_bytes, placement(len as u32)) {
+            return Ok(vec![Piece { offset, len }]);
+        }
+        let (least, unit) = (capacity_bytes / MAX_PIECES, chunk_bytes.next_multiple_of(LARGEST_PAGE_BYTES));
+        assert!(unit.is_multiple_of(chunk_bytes), "no chunk may lie in two pieces");
+        let pieces = self.arena.take_pieces(wanted_bytes, least, LARGEST_PAGE_BYTES, unit).ok_or(full)?;
+        let mut pieces = Vec::from_iter(pieces.into_iter().map(|(offset, len)| Piece { offset, len }));
+        pieces.last_mut().expect("something was wanted").len -= wanted_bytes - len;
+        Ok(pieces)
+    }
+
+    pub(crate) fn vacate_extent(&mut self, pieces: &[Piece]) {
+        pieces.iter().for_each(|piece| self.arena.give_back(piece.offset, extent_footprint(piece.len)));
     }
 
     /// Frees blocks, a stretch of neighbours at a time.
@@ -91,6 +116,10 @@ impl Space {
 
 fn footprint(len: u32) -> u64 {
     u64::from(len.max(1)).next_multiple_of(GRANULE_BYTES)
+}
+
+fn extent_footprint(len: u64) -> u64 {
+    len.max(1).checked_next_multiple_of(GRANULE_BYTES).unwrap_or(u64::MAX)
 }
 
 /// Whole pages and odd sizes grow from opposite ends, so the odd ones do not spoil the others' alignment.

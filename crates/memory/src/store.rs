@@ -84,10 +84,11 @@ impl Store {
         Ok(Draft::new(self.0.clone(), places))
     }
 
-    /// Sets aside `len` consecutive bytes, to be filled in chunks of `chunk_bytes`.
+    /// Sets aside `len` bytes, to be filled in chunks of `chunk_bytes`, which is a power of two.
     pub fn reserve_extent(&self, len: u64, chunk_bytes: usize) -> Result<Extent, Full> {
-        let (offset, footprint) = self.0.state.lock().space.place_extent(len)?;
-        Ok(Extent::new(self.0.clone(), offset, footprint, len, chunk_bytes))
+        let pieces =
+            self.0.state.lock().space.place_extent(len, chunk_bytes as u64, self.0.arena.len() as u64)?;
+        Ok(Extent::new(self.0.clone(), pieces, chunk_bytes))
     }
 
     /// The run with this id, if it is resident and not known to be damaged.

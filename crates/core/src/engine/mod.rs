@@ -26,7 +26,7 @@ pub use operator::{NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Re
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use session::{Append, Fork, Handle, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket};
-pub use weights::{LoadProgress, Opened, Rollout, Selection, WeightsRequest, WeightsResponse};
+pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};
 use crate::{BlockInfo, Name, NodeId, Result, SessionId, Version};

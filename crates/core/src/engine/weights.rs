@@ -11,7 +11,7 @@ use crate::{Error, Name};
 pub enum WeightsRequest {
     /// Pins room for some shards and starts to load them. Answered by [`WeightsResponse::Opened`].
     Open(Selection),
-    /// Waits for shards that the caller has pinned. Answered by [`WeightsResponse::Offsets`].
+    /// Waits for shards that the caller has pinned. Answered by [`WeightsResponse::Places`].
     Await(Vec<Blob>),
     /// Has nodes keep some shards in memory, also across their restarts. Repeating it changes nothing.
     /// Answered by [`WeightsResponse::Rollout`].
@@ -37,7 +37,7 @@ pub enum WeightsResponse {
     /// The shards are pinned, and some may still be arriving.
     Opened(Opened),
     /// Where each shard lies in the arena, whole and verified.
-    Offsets(Vec<u64>),
+    Places(Vec<Vec<Piece>>),
     /// How each node stands.
     Rollout(Rollout),
 }
@@ -78,4 +78,13 @@ impl LoadProgress {
     pub fn is_complete(&self) -> bool {
         self.loaded_bytes == self.total_bytes
     }
+}
+
+/// Consecutive bytes of the arena. A shard is one piece, unless the arena had no hole of its size.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// Where they start.
+    pub offset: u64,
+    /// How many there are.
+    pub len: u64,
 }

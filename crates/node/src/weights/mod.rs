@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::{LoadProgress, Opened, Selection, WeightsRequest, WeightsResponse};
+use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Located, Manifest, Shard, ShardName, VersionName};
 use tensorkeel_core::{Digest, Error, Member, NodeId, NodeKey, Result};
@@ -146,7 +146,7 @@ impl Weights {
                 let bytes = shards.iter().map(|shard| shard.blob.len).sum();
                 WeightsResponse::Opened(Opened { pin: engine.pin(opening, bytes)?, version, stale, shards })
             }
-            WeightsRequest::Await(blobs) => WeightsResponse::Offsets(self.arrival(&blobs, deadline).await?),
+            WeightsRequest::Await(blobs) => WeightsResponse::Places(self.arrival(&blobs, deadline).await?),
             WeightsRequest::Declare(selection, nodes) => WeightsResponse::Rollout(
                 rollout::give(self, Order::Declare, selection, nodes, deadline).await?,
             ),
@@ -162,8 +162,7 @@ impl Weights {
         let manifest_load =
             self.spread(b"manifest", &located, || vec![blob]).load(&located, (0..1).into())?;
         self.arrival(&[blob], deadline).await?;
-        let manifest =
-            Manifest::decode(manifest_load.residents()[0].extent.bytes().expect("it has arrived"))?;
+        let manifest = Manifest::decode(&manifest_load.residents()[0].to_vec())?;
 
         let wanted = select(&manifest, selection.shards.as_deref())?;
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();
@@ -174,21 +173,21 @@ impl Weights {
     }
 
     /// Waits until `blobs`, which the caller has held, are whole. Returns their places in the arena.
-    async fn arrival(&self, blobs: &[Blob], deadline: Instant) -> Result<Vec<u64>> {
-        let mut offsets = vec![0; blobs.len()];
+    async fn arrival(&self, blobs: &[Blob], deadline: Instant) -> Result<Vec<Vec<Piece>>> {
+        let mut places = vec![Vec::new(); blobs.len()];
         // From the last, so that this thread is woken once and not for every shard.
-        for (blob, offset) in blobs.iter().zip(&mut offsets).rev() {
+        for (blob, place) in blobs.iter().zip(&mut places).rev() {
             let resident = self.shelf.get(blob).filter(|resident| resident.is_held());
             let resident =
                 resident.ok_or_else(|| Error::Invalid("a shard is awaited but not open".into()))?;
-            *offset = timeout_at(deadline, resident.completion()).await.map_err(|_| {
+            *place = timeout_at(deadline, resident.completion()).await.map_err(|_| {
                 let loaded: u64 =
                     blobs.iter().filter_map(|blob| Some(self.shelf.get(blob)?.loaded_bytes())).sum();
                 let total: u64 = blobs.iter().map(|blob| blob.len).sum();
                 Error::Unavailable(format!("only {loaded} of {total} bytes of weights arrived in time"))
             })?;
         }
-        Ok(offsets)
+        Ok(places)
     }
 
     fn spread(

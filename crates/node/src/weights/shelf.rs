@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Condvar, Mutex};
 use smallvec::SmallVec;
+use tensorkeel_core::engine::Piece;
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ChunkHashes};
 use tensorkeel_core::{Error, Result};
 use tensorkeel_memory::{ChunkDraft, Extent};
@@ -161,7 +162,7 @@ impl Resident {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.extent.offset().is_some()
+        self.extent.pieces().is_some()
     }
 
     /// Whether somebody wants it, and so is loading what it lacks.
@@ -172,6 +173,11 @@ impl Resident {
     /// Whether this node is loading what it lacks as a replica of `topic`.
     pub(super) fn is_held_for(&self, topic: Topic) -> bool {
         self.holds.lock().contains(&topic)
+    }
+
+    /// A copy of the chunks that are here.
+    pub(super) fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter((0..self.blob.chunks()).filter_map(|index| self.extent.chunk(index))).concat()
     }
 
     pub(super) fn loaded_bytes(&self) -> u64 {
@@ -216,12 +222,12 @@ impl Resident {
         );
     }
 
-    /// Waits until it is whole, and gives its place in the arena.
-    pub(super) async fn completion(&self) -> u64 {
+    /// Waits until it is whole, and gives its places in the arena.
+    pub(super) async fn completion(&self) -> Vec<Piece> {
         loop {
             let completed = self.completed.notified();
-            match self.extent.offset() {
-                Some(offset) => return offset,
+            match self.extent.pieces() {
+                Some(pieces) => return pieces.to_vec(),
                 None => completed.await,
             }
         }

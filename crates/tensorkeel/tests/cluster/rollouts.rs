@@ -13,7 +13,7 @@ use tensorkeel_client::{Bytes, Error, Key, Source, Weights};
 use tensorkeel_cluster::{ClusterOptions, Members};
 
 use crate::command::{report, tensorkeel};
-use crate::fixture::{Fixture, eventually, options};
+use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 
 const MIB: usize = 1 << 20;
 
@@ -155,6 +155,26 @@ async fn weights_evict_cache_and_idle_weights_but_nothing_pinned() -> Result<()>
     drop(shard);
     fleet.load(0, "2", &second).await?;
     fleet.load(0, "1", &first).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_shard_finds_room_in_a_full_cache_between_pinned_blocks_and_evicts_no_more_than_it_needs()
+-> Result<()> {
+    let fleet =
+        Fleet(Fixture::without_spares(ClusterOptions { memory_bytes: 64 * MIB as u64, ..options(2) }).await?);
+    let model = files(&[12 * MIB + 5]);
+    fleet.publish("1", &model).await?;
+    let sessions = try_join_all(["pinned", "a", "b", "c"].map(|name| fleet.caches[0].open(name))).await?;
+    for (turn, session) in (0..64).zip(sessions.iter().cycle()) {
+        session.append(blocks(turn..turn + 1, MIB)).await?;
+    }
+    let pinned = sessions[0].resolve().await?;
+
+    fleet.load(0, "1", &model).await?;
+
+    assert!(fleet.status(0).await?.evicted_bytes <= 14 * MIB as u64);
+    assert_eq!(numbers(&pinned), Vec::from_iter((0..64).step_by(4)));
+    Ok(())
 }
 
 #[tokio::test]
