@@ -31,7 +31,7 @@ def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
         files[CHECKOUT_MARKER] = json.dumps(marker).encode()
         weights.wait(timeout=SHARD_TIMEOUT_S)
 
-    # Named by its contents, because another cluster, or a restored one, may mean something else by the same version.
+    # Named by its contents, because another or a restored cluster may mean something else by a version.
     folder = cache_dir() / "models" / digest({name: data.hex() for name, data in files.items()})
     if not folder.exists():
         _write_whole(folder, files)

@@ -1,9 +1,12 @@
 //! Backing up the catalog and restoring it, also when more than etcd has gone wrong.
 
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::process::Stdio;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use socket2::{Domain, Socket, Type};
 use tensorkeel_client::Error;
 use tensorkeel_cluster::{ClusterOptions, Disk};
 use tensorkeel_core::NodeKey;
@@ -15,8 +18,18 @@ async fn back_up(cluster: &Fixture) -> Result<String> {
     succeed(cluster, &["metadata", "backup", &file]).await.map(|_| file)
 }
 
-async fn stop_nodes(cluster: &Fixture) -> Result<()> {
-    Ok(try_join_all((0..cluster.hosts()).map(|host| cluster.kill(host))).await.map(drop)?)
+/// Kills `hosts`, and keeps their ports from other tests' processes, which a restore would take for running nodes.
+async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result<Vec<Socket>> {
+    let (members, mut ports) = (cluster.clients[1].map().await?.members, Vec::new());
+    for host in hosts {
+        let member = members.iter().find(|member| member.name.as_str() == cluster.name(host)).unwrap();
+        let port = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        port.set_reuse_address(true)?;
+        cluster.kill(host).await?;
+        port.bind(&member.address.parse::<SocketAddr>()?.into())?;
+        ports.push(port);
+    }
+    Ok(ports)
 }
 
 async fn start_nodes(cluster: &Fixture, hosts: impl IntoIterator<Item = (usize, Disk)>) -> Result<()> {
@@ -46,9 +59,7 @@ async fn a_lost_etcd_is_restored_as_a_new_generation_that_no_old_handle_can_writ
 
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
     assert!(refusal(&cluster, &restore).await?.contains("stop every node"));
-    for host in 0..3 {
-        cluster.kill(host).await?;
-    }
+    let _ports = stop_nodes(&cluster, 0..3).await?;
     assert_eq!(diagnosis(&cluster, "cluster").await?["verdict"], "failure");
     let first = succeed(&cluster, &restore).await?["generation"].as_u64();
     let again = succeed(&cluster, &["metadata", "restore", &file, "--replace"]).await?["generation"].as_u64();
@@ -82,7 +93,7 @@ async fn weights_are_found_on_hosts_that_the_backup_does_not_name() -> Result<()
     }
     let after = holders(&cluster, "1").await?;
 
-    stop_nodes(&cluster).await?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
     succeed(&cluster, &["metadata", "restore", &file, "--initial-hosts=3"]).await?;
     // Host 0 never returns, and of the others only one still has the files.
@@ -102,7 +113,7 @@ pub(crate) async fn an_old_snapshot_of_etcd_is_restored_and_what_it_lacks_stays_
     let upload = cluster.clients[0].locate(MODEL, "2").await?.upload.id;
     let unlisted = cluster.data_dir(0)?.join(format!("weights-1/{upload}-0"));
 
-    stop_nodes(&cluster).await?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
     succeed(&cluster, &["metadata", "restore", &back_up(&cluster).await?, "--replace"]).await?;
     start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
@@ -125,7 +136,7 @@ async fn a_restore_that_is_killed_at_any_moment_shows_nothing_and_can_be_run_aga
     }
     publish(&cluster, "1").await?;
     let file = back_up(&cluster).await?;
-    stop_nodes(&cluster).await?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
 
     for pause_ms in (0..60).step_by(3) {
@@ -148,7 +159,7 @@ async fn a_node_that_sleeps_through_a_restore_cannot_touch_the_new_generation() 
     publish(&cluster, "1").await?;
     let (file, old) = (back_up(&cluster).await?, cluster.caches[0].open("agent").await?);
     cluster.pause(0)?;
-    try_join_all((1..4).map(|host| cluster.kill(host))).await?;
+    let _ports = stop_nodes(&cluster, 1..4).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
     assert!(refusal(&cluster, &["metadata", "restore", &file]).await?.contains("host-0 still listens"));
     succeed(&cluster, &["metadata", "restore", &file, "--force", "--initial-hosts=3"]).await?;
@@ -170,7 +181,7 @@ async fn a_backup_is_not_overwritten_by_that_of_a_cluster_founded_in_an_empty_et
     publish(&cluster, "1").await?;
     let file = back_up(&cluster).await?;
     let good = std::fs::read(&file)?;
-    stop_nodes(&cluster).await?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
     cluster.restart(0, Disk::Empty).await?;
 
