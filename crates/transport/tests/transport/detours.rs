@@ -1,14 +1,20 @@
-use socket2::{SockFilter, SockRef};
+use std::os::fd::AsRawFd;
+
 use tensorkeel_core::engine::Partition;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::streams::{call, exchange, serve_bytes};
 use super::*;
 
-/// Makes the kernel drop every packet for `socket`, as a dead link does.
-fn drop_packets(socket: &impl std::os::fd::AsFd) {
-    const RETURN_CONSTANT: u16 = 6;
-    SockRef::from(socket).attach_filter(&[SockFilter::new(RETURN_CONSTANT, 0, 0, 0)]).unwrap();
+/// Makes the kernel drop every packet for `socket`, as a dead link does, by demanding a time to live that
+/// none has. A socket filter would do the same, but some kernels allow that only to root.
+fn drop_packets(socket: &impl AsRawFd) {
+    let least: libc::c_int = 255;
+    let (value, len) = ((&raw const least).cast(), size_of_val(&least) as libc::socklen_t);
+    // SAFETY: the option is an int, which outlives the call.
+    let result =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_MINTTL, value, len) };
+    assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
 }
 
 /// `a` and `b`, a third that both talk to, and the port that each of the two takes for the other's.
