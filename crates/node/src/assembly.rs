@@ -144,7 +144,14 @@ async fn serve(
     if let Some(http) = &http {
         http.attach(inspector.clone());
     }
-    let turns = Turns { sessions, moves, spares, sharing: sharing.clone(), gauges: steering.gauges.clone() };
+    let turns = Turns {
+        sessions,
+        moves,
+        spares,
+        sharing: sharing.clone(),
+        gauges: steering.gauges.clone(),
+        relief: steering.relief.clone(),
+    };
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name },
         Rc::new(Router {

@@ -32,6 +32,10 @@ impl Service for Router {
         self.inspector.activity.end(call, &result);
         result
     }
+
+    async fn make_way(&self, bytes: u64, deadline: Instant) {
+        self.steering.relief.make_way(bytes, deadline).await;
+    }
 }
 
 impl Router {

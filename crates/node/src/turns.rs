@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::engines::Engine;
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::sharing::Sharing;
-use crate::steering::Gauges;
+use crate::steering::{Gauges, Relief};
 
 pub(crate) struct Turns {
     pub(crate) sessions: Rc<Sessions>,
@@ -21,6 +21,7 @@ pub(crate) struct Turns {
     pub(crate) spares: Rc<Spares>,
     pub(crate) sharing: Rc<Sharing>,
     pub(crate) gauges: Rc<Gauges>,
+    pub(crate) relief: Rc<Relief>,
 }
 
 impl Turns {
@@ -57,9 +58,11 @@ impl Turns {
 
     async fn open(&self, session: SessionId, deadline: Instant) -> Result<Handle> {
         let was_here = self.sessions.role(&session) == Some(Role::Home);
-        let handle = self.sessions.open(&session, deadline).await?;
+        let handle =
+            self.sessions.open(&session, |bytes| self.relief.make_way(bytes, deadline), deadline).await?;
         if !was_here && handle.epoch != handle.incarnation {
             self.gauges.pull();
+            self.gauges.housed(&session);
             self.sessions.note_pull(session);
         }
         Ok(handle)
@@ -70,6 +73,7 @@ impl Turns {
         let session = append.session.clone();
         let handle = self.sessions.append(engine, append, deadline).await?;
         self.gauges.turn(&session);
+        self.relief.grew(bytes);
         self.spares.appended(&session, bytes);
         // The only follower that the engine waits for: its next request may go to any host, with these keys.
         self.sharing.make_findable(&session).await;

@@ -79,8 +79,10 @@ pub async fn run(options: Options) -> Result<Record> {
     if keep_files {
         eprintln!("Logs are in {}", stage.cluster.dir().display());
     }
-    // Its moves would be in no record. They take the same path as the moves that the clients ask for.
-    stage.clients[0].switch_policy("sessions", false).await?;
+    // Their moves would be in no record. They take the same path as the moves that the clients ask for.
+    for policy in ["sessions", "memory"] {
+        stage.clients[0].switch_policy(policy, false).await?;
+    }
     let watcher = tokio::spawn(tokens::watch(stage.clone()));
 
     let mut seeds = SmallRng::seed_from_u64(options.seed);

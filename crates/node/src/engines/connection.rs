@@ -126,6 +126,7 @@ impl<S: Service> Connection<S> {
         session: Option<&SessionId>,
         deadline: Instant,
     ) -> Result<Response> {
+        self.service.make_way(lens.iter().copied().map(u64::from).sum(), deadline).await;
         let deadline = deadline.min(Instant::now() + FULL_GRACE);
         loop {
             match self.engine.reserve(lens, session) {

@@ -14,7 +14,11 @@ impl Evictor for Holdings {
         let copies = self.copies.borrow();
         let runs =
             self.candidates(&copies, tier, claim).filter_map(|id| copies.get(id)).flat_map(SessionCopy::runs);
-        let mut sizes = runs.filter(|held| held.bytes.is_some()).map(|held| u64::from(held.run.bytes));
+        // A prompt that many copies list is freed only once.
+        let mut sizes = runs.filter_map(|held| match held.bytes.as_ref()? {
+            Bytes::Here(run) => Some(u64::from(held.run.bytes).div_ceil(run.holders() as u64)),
+            Bytes::Coming(_) => Some(held.run.bytes.into()),
+        });
         let mut bytes = 0;
         while bytes < enough
             && let Some(size) = sizes.next()
@@ -90,6 +94,6 @@ impl Holdings {
     }
 }
 
-fn ends_in_shared_run(copy: &SessionCopy<Bytes>) -> bool {
+pub(super) fn ends_in_shared_run(copy: &SessionCopy<Bytes>) -> bool {
     matches!(copy.runs().last().map(|held| &held.bytes), Some(Some(Bytes::Here(run))) if run.is_shared())
 }

@@ -146,6 +146,15 @@ impl Holdings {
         self.earmarks.replace(spares.into_iter().enumerate().filter_map(runs).collect());
     }
 
+    /// The runs that are awaited for the sessions in use.
+    pub(super) fn incoming_bytes(&self) -> u64 {
+        let (users, copies) = (self.users.borrow(), self.copies.borrow());
+        let runs = users.keys().filter_map(|session| copies.get(session)).flat_map(SessionCopy::runs);
+        let awaited =
+            runs.filter(|held| matches!(&held.bytes, Some(Bytes::Coming(it)) if it.peek().is_none()));
+        awaited.map(|held| u64::from(held.run.bytes)).sum()
+    }
+
     pub(super) fn is_in_use(&self, session: &SessionId) -> bool {
         self.users.borrow().contains_key(session) || self.turnstile.is_busy(session)
     }

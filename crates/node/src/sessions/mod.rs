@@ -90,9 +90,24 @@ impl Sessions {
         self.holdings.with_copy(session, SessionCopy::listed_bytes).unwrap_or(0)
     }
 
-    pub(crate) async fn open(self: &Rc<Self>, session: &SessionId, deadline: Instant) -> Result<Handle> {
+    /// How much is on its way here for turns and moves. A fetch reserves memory only as it goes.
+    pub(crate) fn incoming_bytes(&self) -> u64 {
+        self.holdings.incoming_bytes()
+    }
+
+    /// `make_way` is told how many bytes are absent, and is waited for before they are fetched.
+    pub(crate) async fn open<F: Future<Output = ()>>(
+        self: &Rc<Self>,
+        session: &SessionId,
+        make_way: impl FnOnce(u64) -> F,
+        deadline: Instant,
+    ) -> Result<Handle> {
         let pass = self.enter(session, deadline).await?;
         let (reply, _pass) = self.commit(pass, SessionOp::Open, Vec::new(), deadline).await?;
+        let absent = self.holdings.with_copy(session, |copy| {
+            copy.runs().iter().filter(|held| held.bytes.is_none()).map(|held| u64::from(held.run.bytes)).sum()
+        });
+        make_way(absent.unwrap_or(0)).await;
         self.opened(session, &reply)
     }
 

@@ -12,6 +12,7 @@ use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
+use super::eviction::ends_in_shared_run;
 use super::holdings::Bytes;
 
 /// How much later than its lifetime says a session may be freed.
@@ -71,13 +72,29 @@ impl Sessions {
         bequest.unwrap_or(Bequest { from: self.me, enough: u32::MAX })
     }
 
-    /// The new home of `session` has all that this node has. It says so itself only if that is the whole, and the
-    /// copy then stays as a spare.
-    pub(crate) async fn relinquish(&self, session: &SessionId) {
+    /// The first `count` sessions at home here that eviction would take, and whose memory that would free. None
+    /// is of the busier half, which a turn would soon take back.
+    pub(crate) fn idlest_homes(&self, count: usize) -> Vec<SessionId> {
+        let copies = self.holdings.copies.borrow();
+        let is_worth_it = |id: &&SessionId| {
+            !self.holdings.is_in_use(id) && copies.get(id).is_some_and(|copy| !ends_in_shared_run(copy))
+        };
+        let homes = || copies.least_recently_used(Role::Home);
+        homes().take(homes().count().div_ceil(2)).filter(is_worth_it).take(count).cloned().collect()
+    }
+
+    /// Waits a moment for word that the new home of `session` has all of it.
+    pub(crate) async fn await_release(&self, session: &SessionId) {
         let deadline = Instant::now() + SETTLEMENT_PATIENCE;
         while self.role(session).is_some_and(|role| role != Role::Spare) && Instant::now() < deadline {
             sleep(SETTLEMENT_POLL).await;
         }
+    }
+
+    /// The new home of `session` has all that this node has. It says so itself only if that is the whole, and the
+    /// copy then stays as a spare.
+    pub(crate) async fn relinquish(&self, session: &SessionId) {
+        self.await_release(session).await;
         if self.role(session) == Some(Role::Needed) {
             self.holdings.copies.borrow_mut().remove(session);
             self.holdings.changed(session);

@@ -12,10 +12,9 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use rand::seq::SliceRandom;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Remains;
-use tensorkeel_core::{Error, Member, NodeId, Result, SessionId, ShardConfig};
+use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::state::KeyId;
 use tokio::sync::Notify;
@@ -27,6 +26,7 @@ use crate::saves::Saves;
 use crate::sessions::Sessions;
 use crate::sharing::Sharing;
 use crate::steering::orders::{Order, Orders};
+use crate::steering::survey::Survey;
 
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -47,6 +47,7 @@ pub(crate) struct Drain {
     sharing: Rc<Sharing>,
     saves: Rc<Saves>,
     orders: Rc<Orders>,
+    survey: Rc<Survey>,
     stopping: Cell<bool>,
     changed: Notify,
     /// Who has not answered in this pass.
@@ -64,6 +65,7 @@ impl Drain {
         sharing: Rc<Sharing>,
         saves: Rc<Saves>,
         orders: Rc<Orders>,
+        survey: Rc<Survey>,
     ) -> Rc<Self> {
         let (stopping, changed, silent, handed, obstacle) = Default::default();
         let this = Rc::new(Self {
@@ -73,6 +75,7 @@ impl Drain {
             sharing,
             saves,
             orders,
+            survey,
             stopping,
             changed,
             silent,
@@ -91,7 +94,7 @@ impl Drain {
 
     /// Fails if an engine's next session or block should go to another node.
     pub(crate) fn admit(&self) -> Result<()> {
-        if self.is_draining() && !self.heirs().is_empty() {
+        if self.is_draining() && !self.survey.heirs().is_empty() {
             return Err(Error::Unavailable("this node is being drained: use another".into()));
         }
         Ok(())
@@ -131,7 +134,7 @@ impl Drain {
         };
         let emptied = async {
             let (mut least, mut since) = (u64::MAX, Instant::now());
-            while least > 0 && since.elapsed() < STOP_PATIENCE && !self.heirs().is_empty() {
+            while least > 0 && since.elapsed() < STOP_PATIENCE && !self.survey.heirs().is_empty() {
                 sleep(PAUSE).await;
                 let left = self.remains().in_memory();
                 if left < least {
@@ -173,7 +176,7 @@ impl Drain {
             *owned.entry(config.owner).or_default() += slots(config);
         }
         let handovers = self.owned().into_iter().map(|config| {
-            let mut heirs = self.heirs();
+            let mut heirs = self.survey.heirs();
             heirs.sort_by_key(|heir| owned.get(heir).copied());
             // A dead member owns the least of all, so it may come first. The next are then tried.
             heirs.first().inspect(|heir| *owned.entry(**heir).or_default() += slots(&config));
@@ -201,24 +204,32 @@ impl Drain {
             let holder = session.holders.iter().find(|holder| holder.node == *node);
             (*node == session.home, holder.map(|holder| holder.blocks))
         };
-        let mut heirs = self.heirs();
+        let mut heirs = self.survey.heirs();
         heirs.sort_by_key(|heir| std::cmp::Reverse(held(heir)));
-        // A node that the session only just fits into would have to evict at its next turns.
-        if session.home == self.me
-            && let Ok(roomy) = self.offer(heirs.clone(), || Order::Afford(self.sessions.bytes(&id))).await
-        {
-            heirs.sort_by_key(|heir| *heir != roomy);
+        if session.home == self.me {
+            self.prefer_room(&mut heirs, self.sessions.bytes(&id)).await;
         }
         self.offer(heirs, || Order::Inherit(id.clone(), self.sessions.bequest(&id))).await?;
         self.sessions.relinquish(&id).await;
         Ok(())
     }
 
+    /// Puts first the earliest heir that has ample room for `bytes`, or else the roomiest.
+    async fn prefer_room(&self, heirs: &mut [NodeId], bytes: u64) {
+        let rooms = self.survey.ask(heirs).await;
+        let Some(&(roomiest, most)) = rooms.first() else { return };
+        // Its sessions would soon have to leave again if it had much less left than another has.
+        let is_ample =
+            |heir: &&NodeId| rooms.iter().any(|(node, room)| node == *heir && *room >= bytes + most / 2);
+        let best = *heirs.iter().find(is_ample).unwrap_or(&roomiest);
+        heirs.sort_by_key(|heir| *heir != best);
+    }
+
     async fn hand_over_blocks(&self) -> Result<()> {
         let batches = self.sharing.only_copies(&self.handed.borrow());
         for batch in batches {
             if self.is_draining() {
-                self.offer(self.heirs(), || Order::Keep(self.me, batch.clone())).await?;
+                self.offer(self.survey.heirs(), || Order::Keep(self.me, batch.clone())).await?;
                 self.handed.borrow_mut().extend(batch.keys());
             }
         }
@@ -241,15 +252,6 @@ impl Drain {
             }
         }
         outcome
-    }
-
-    /// The nodes that stay, in a random order.
-    fn heirs(&self) -> Vec<NodeId> {
-        let stays = |member: &&Member| !member.draining && member.id.key != self.me.key;
-        let mut heirs: Vec<_> =
-            self.directory.machine().topology().members().filter(stays).map(|member| member.id).collect();
-        heirs.shuffle(&mut rand::rng());
-        heirs
     }
 
     fn owned(&self) -> Vec<ShardConfig> {

@@ -1,6 +1,6 @@
 //! Feeds this node's [`Meter`] from its parts.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tensorkeel_core::SessionId;
@@ -20,6 +20,8 @@ const ROOM_DIVISOR: u64 = 4;
 /// Measures this node's load.
 pub(crate) struct Gauges {
     pub(crate) meter: RefCell<Meter>,
+    /// What sessions have taken of the memory since its room was last counted.
+    pub(crate) uncounted_bytes: Cell<u64>,
     pub(crate) clock: Clock,
     pub(crate) directory: Rc<Directory>,
     pub(crate) sessions: Rc<Sessions>,
@@ -32,11 +34,17 @@ impl Gauges {
         self.meter.borrow_mut().turn(self.clock.now(), session);
     }
 
+    /// `session` has made its home here, so its copy is no spare any more.
+    pub(crate) fn housed(&self, session: &SessionId) {
+        self.uncounted_bytes.update(|bytes| bytes + self.sessions.bytes(session));
+    }
+
     pub(crate) fn pull(&self) {
         self.meter.borrow_mut().pull();
     }
 
     pub(crate) fn received(&self, session: SessionId, turns_per_s: f64) {
+        self.housed(&session);
         self.meter.borrow_mut().received(self.clock.now(), session, turns_per_s);
     }
 
@@ -54,11 +62,6 @@ impl Gauges {
             whereabouts,
             |session| self.sessions.bytes(session),
         )
-    }
-
-    pub(crate) fn can_afford(&self, bytes: u64) -> bool {
-        let headroom = self.room.store().usage().capacity_bytes / ROOM_DIVISOR;
-        self.room.could_make(bytes.saturating_add(headroom), Urgency::Background.into())
     }
 
     pub(crate) fn room_bytes(&self) -> u64 {

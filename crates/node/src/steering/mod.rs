@@ -7,9 +7,11 @@ mod operator;
 mod orders;
 mod orphans;
 mod policies;
+mod relief;
 mod rules;
+mod survey;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -24,7 +26,9 @@ use self::orders::Orders;
 use self::orphans::Orphans;
 pub(crate) use self::policies::Policies;
 use self::policies::WEIGHTS;
+pub(crate) use self::relief::Relief;
 pub(crate) use self::rules::Rulebook;
+use self::survey::Survey;
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
@@ -42,6 +46,7 @@ pub(crate) struct Steering {
     pub(crate) policies: Rc<Policies>,
     pub(crate) operator: Rc<Operator>,
     pub(crate) drain: Rc<Drain>,
+    pub(crate) relief: Rc<Relief>,
 }
 
 /// The parts that are steered.
@@ -64,6 +69,7 @@ impl Steering {
         let rules = Rc::new(Rulebook::new(catalog.clone(), room.clone()));
         let gauges = Rc::new(Gauges {
             meter: RefCell::default(),
+            uncounted_bytes: Cell::new(0),
             clock,
             directory: directory.clone(),
             sessions: sessions.clone(),
@@ -81,6 +87,8 @@ impl Steering {
             calls: Calls::new(links.clone(), Channel::Orders),
         }
         .start();
+        let survey = Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone());
+        let relief = Relief::start(room.clone(), orders.clone(), survey.clone(), rules.clone());
         let drain = Drain::start(
             me,
             directory.clone(),
@@ -88,6 +96,7 @@ impl Steering {
             sharing.clone(),
             saves.clone(),
             orders.clone(),
+            survey,
         );
         let operator = Operator {
             calls: Calls::new(links.clone(), Channel::Operator),
@@ -116,6 +125,6 @@ impl Steering {
             allowed.until_allowed(WEIGHTS).await;
             restore.await;
         });
-        Self { rules, gauges, policies, operator, drain }
+        Self { rules, gauges, policies, operator, drain, relief }
     }
 }

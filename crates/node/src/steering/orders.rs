@@ -44,10 +44,8 @@ pub(crate) enum Order {
     Split(ShardConfig, u32),
     /// Become the home of this session, which has so many turns a second.
     Receive(SessionId, f64),
-    /// Become the home of this session, in place of a node that is leaving.
+    /// Become the home of this session, in place of a node that is leaving or nearly full.
     Inherit(SessionId, Bequest),
-    /// Answer `Full` unless you could take so many bytes and still have room to grow.
-    Afford(u64),
     /// Keep these put blocks, which this node has.
     Keep(NodeId, PutBatch),
     /// Answer `Miss` if you have nothing of this session.
@@ -79,15 +77,16 @@ impl Orders {
                 self.gauges.received(session, turns_per_s);
                 Ok(())
             }
-            Order::Inherit(session, bequest) => self.moves.move_here(session, Some(bequest), deadline).await,
-            Order::Afford(bytes) if !self.gauges.can_afford(bytes) => {
-                Err(Error::Full("it would be crowded".into()))
+            Order::Inherit(session, bequest) => {
+                self.moves.move_here(session.clone(), Some(bequest), deadline).await?;
+                self.gauges.housed(&session);
+                Ok(())
             }
             Order::Keep(source, batch) => self.sharing.keep(source, batch, deadline).await,
             Order::Vouch(session) if !self.sessions.holds(&session) => {
                 Err(Error::Miss(format!("nothing of {session} is here")))
             }
-            Order::Afford(_) | Order::Vouch(_) | Order::Answer => Ok(()),
+            Order::Vouch(_) | Order::Answer => Ok(()),
         }
     }
 

@@ -30,7 +30,18 @@ impl Fixture {
 
     /// A cluster whose nodes hold only what the test has asked them for, so that it can count bytes and misses.
     pub(crate) async fn without_spares(options: ClusterOptions) -> Result<Self> {
-        Self::with(ClusterOptions { node_args: vec!["--spare-copies=never".into()], ..options }).await
+        let cluster =
+            Self::with(ClusterOptions { node_args: vec!["--spare-copies=never".into()], ..options }).await?;
+        cluster.switch_relief(false).await?;
+        Ok(cluster)
+    }
+
+    /// Whether a full host may move sessions away. Every host knows when this returns.
+    pub(crate) async fn switch_relief(&self, on: bool) -> Result<()> {
+        for client in &self.clients {
+            client.switch_policy("memory", on).await?;
+        }
+        Ok(())
     }
 
     /// The default configuration as it behaves on an idle machine, however busy this one is.

@@ -12,6 +12,7 @@ mod local_clusters;
 mod moves;
 mod operator;
 mod policies;
+mod relief;
 mod retention;
 mod rollouts;
 mod runbook;

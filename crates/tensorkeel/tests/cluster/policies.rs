@@ -124,7 +124,7 @@ async fn a_policy_stays_off_when_the_coordinator_changes() -> Result<()> {
         listed["policies"].as_array().unwrap().iter().map(|each| json!([each["name"], each["enabled"]]));
     assert_eq!(
         json!(Vec::from_iter(states)),
-        json!([["sessions", true], ["shards", false], ["weights", true]])
+        json!([["memory", true], ["sessions", true], ["shards", false], ["weights", true]])
     );
 
     // The returned host coordinates again. It has had rounds enough once it has measured every node.

@@ -94,6 +94,8 @@ pub enum Channel {
     Operator,
     /// The links' own questions to their helpers.
     Probe,
+    /// How much room a node has for others' sessions.
+    Survey,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::steering::orders::{Order, Orders};
+use crate::steering::relief::{MEMORY, MEMORY_PURPOSE};
 use crate::steering::rules::Rulebook;
 
 /// The policy that each node runs for itself, since it needs to know nothing of the others.
@@ -176,7 +177,7 @@ impl Coordinator {
         let others = log.iter().map(|decision| &decision.policy).chain(&rules.disabled);
         let mut purposes: BTreeMap<_, _> = others.map(|name| (name.clone(), "an operator's own")).collect();
         purposes.extend(DEFAULTS.map(|policy| (name(policy.name()), policy.purpose())));
-        purposes.insert(name(WEIGHTS), WEIGHTS_PURPOSE);
+        purposes.extend([(name(WEIGHTS), WEIGHTS_PURPOSE), (name(MEMORY), MEMORY_PURPOSE)]);
         let info = |(name, purpose): (Name, &str)| PolicyInfo {
             enabled: !rules.disabled.contains(&name),
             name,

@@ -1,0 +1,67 @@
+//! A nearly full host among hosts that have room.
+
+use anyhow::Result;
+use tensorkeel_cluster::ClusterOptions;
+
+use crate::fixture::{Fixture, blocks, eventually, numbers, options};
+
+const MIB: usize = 1 << 20;
+
+/// Three hosts of 32 MiB. Each of the first `full` has `idle-HOST-0` to `idle-HOST-6`, of 4 MiB each.
+async fn crowded(full: u32) -> Result<Fixture> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
+    for (host, number) in (0..full).flat_map(|host| (0..7).map(move |number| (host, number))) {
+        let (name, first) = (format!("idle-{host}-{number}"), 100 * host + 4 * number);
+        cluster.caches[host as usize].open(&name).await?.append(blocks(first..first + 4, MIB)).await?;
+    }
+    cluster.switch_relief(true).await?;
+    Ok(cluster)
+}
+
+async fn has_left(cluster: &Fixture, name: &str) -> Result<bool> {
+    Ok(cluster.caches[0].home(name).await?.as_str() != "host-0")
+}
+
+#[tokio::test]
+async fn the_idlest_session_leaves_before_the_others_growth_would_evict_it() -> Result<()> {
+    let cluster = crowded(1).await?;
+    let busy = cluster.caches[0].open("busy").await?;
+    busy.append(blocks(50..53, MIB)).await?;
+
+    eventually("it has left, and its copy is a spare", async || {
+        Ok(has_left(&cluster, "idle-0-0").await? && cluster.status(0).await?.spare_sessions > 0)
+    })
+    .await?;
+    busy.append(blocks(53..56, MIB)).await?;
+
+    assert_eq!(numbers(&cluster.caches[1].read("idle-0-0").await?), [0, 1, 2, 3]);
+    assert!(!has_left(&cluster, "idle-0-6").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_sessions_make_way_for_a_large_one_that_is_opened_on_their_host() -> Result<()> {
+    let cluster = crowded(1).await?;
+    cluster.caches[1].open("large").await?.append(blocks(50..56, MIB)).await?;
+
+    let large = cluster.caches[0].open("large").await?.resolve().await?;
+
+    assert_eq!(numbers(&large), Vec::from_iter(50..56));
+    assert!(has_left(&cluster, "idle-0-0").await?);
+    assert_eq!(numbers(&cluster.caches[2].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_moves_when_every_host_is_full() -> Result<()> {
+    let cluster = crowded(3).await?;
+
+    let busy = cluster.caches[0].open("busy").await?;
+    for number in 50..58 {
+        busy.append(blocks(number..number + 1, MIB)).await?;
+    }
+
+    assert_eq!(cluster.status(0).await?.home_sessions, 8);
+    assert_eq!(cluster.caches[0].open("idle-0-0").await?.resolve().await?.missed(), 4);
+    Ok(())
+}
