@@ -79,6 +79,8 @@ struct Pace {
 struct Counter {
     token: Token,
     requests: u64,
+    /// How many of them came between the last two reports.
+    latest: Option<u64>,
     per_s: Option<f64>,
 }
 
@@ -160,11 +162,16 @@ impl Meter {
         let before = std::mem::take(&mut self.shards);
         for OwnedShard { replica, last, requests, hottest_share, .. } in owned {
             let (shard, token) = (replica.shard, replica.token);
-            let per_s = before.get(&(shard, last)).map(|counter| {
-                let counted = if counter.token == token { counter.requests } else { 0 };
-                smooth(counter.per_s, requests.saturating_sub(counted), span)
+            let earlier = before.get(&(shard, last));
+            let latest = earlier.map(|counter| {
+                requests.saturating_sub(if counter.token == token { counter.requests } else { 0 })
             });
-            self.shards.insert((shard, last), Counter { token, requests, per_s });
+            // Only load that lasts is counted. After each change of a group all holders ask about their copies
+            // at once, and a split for that would be for ever.
+            let per_s = earlier.zip(latest).map(|(counter, latest)| {
+                smooth(counter.per_s, latest.min(counter.latest.unwrap_or(latest)), span)
+            });
+            self.shards.insert((shard, last), Counter { token, requests, latest, per_s });
             report.shards.push(ShardLoad { shard, last, requests_per_s: per_s, hottest_share });
         }
         before.keys().eq(self.shards.keys()) && before.values().all(|counter| counter.per_s.is_some())

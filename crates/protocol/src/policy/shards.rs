@@ -21,6 +21,8 @@ const POOR: f64 = 0.55;
 const RICH: f64 = 2.3;
 /// Shards never merge, so load alone makes no more than this many for each node.
 const MAX_SHARDS_PER_NODE: usize = 32;
+/// Nor is one split for fewer requests a second than this, which the aftermath of a failover can come to.
+const MIN_SPLIT_RATE: f64 = 100.0;
 const MAX_PROPOSALS: usize = 64;
 
 /// The default policy for shards.
@@ -109,7 +111,10 @@ impl<'a> Plan<'a> {
                 return;
             } else if afterwards <= comfortable {
                 self.give(shard, from, to, reason);
-            } else if may_split && shard.hottest_share < 0.5 && rate(shard) > mean * PART {
+            } else if may_split
+                && shard.hottest_share < 0.5
+                && rate(shard) > (mean * PART).max(MIN_SPLIT_RATE)
+            {
                 // Its parts will go once they have been measured, so the owner's other shards may stay.
                 self.requests[from] -= rate(shard);
                 self.split(shard, rate(shard) / mean, reason);

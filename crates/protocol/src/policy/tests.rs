@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tensorkeel_core::policy::{Action, NodeLoad, SessionLoad, ShardLoad};
-use tensorkeel_core::{Name, Namespace, SessionId, ShardId, Slot};
+use tensorkeel_core::{ConfigId, Name, Namespace, SessionId, ShardId, Slot, Token};
 
 use super::*;
 use crate::Time;
+use crate::directory::{OwnedShard, ReplicaId};
 
 fn node(number: usize) -> NodeLoad {
     NodeLoad {
@@ -159,6 +160,13 @@ fn a_shard_with_half_of_all_requests_is_split_and_spread() {
 }
 
 #[test]
+fn a_quiet_cluster_splits_no_shard_however_uneven_it_is() {
+    let mut load = founded(64, |i| if i % 64 == 0 { 45.0 } else { 5.0 });
+    settle(&SpreadShards, &mut load);
+    assert_eq!(load.nodes.iter().map(|node| node.shards.len()).sum::<usize>(), 4 * 64);
+}
+
+#[test]
 fn one_hot_name_is_neither_split_nor_chased_around() {
     let mut load = founded(8, |i| if i == 0 { 5000.0 } else { 100.0 });
     load.nodes[0].shards[0].hottest_share = 0.95;
@@ -217,4 +225,30 @@ fn a_meter_finds_each_pace_and_notices_a_move_that_was_undone() {
 
     assert!((9.0..11.0).contains(&last.sessions[0].turns_per_s), "{last:?}");
     assert_eq!((last.sessions.len(), last.undone_moves, last.resting), (1, 1, false));
+}
+
+#[test]
+fn a_meter_sees_load_that_lasts_and_not_a_burst() {
+    let highest_rate = |requests_each_second: [u64; 6]| {
+        let token = Token { generation: 1, epoch: 1, config: ConfigId(1) };
+        let (replica, mut meter, mut requests) =
+            (ReplicaId { shard: ShardId(Slot(0)), token }, Meter::default(), 0);
+        let rates = (1..).zip(requests_each_second).filter_map(|(second, more)| {
+            requests += more;
+            let shard = OwnedShard {
+                replica,
+                last: Slot(9),
+                requests,
+                hottest_share: 0.0,
+                entries: 0,
+                log_entries: 0,
+            };
+            let now = Time(Duration::from_secs(second));
+            meter.report(now, [shard].into_iter(), 0, |_| Whereabouts::Gone, |_| 0).shards[0].requests_per_s
+        });
+        rates.fold(0.0, f64::max)
+    };
+
+    assert_eq!(highest_rate([8, 8, 300, 8, 8, 8]), 8.0);
+    assert!(highest_rate([8, 8, 300, 300, 300, 300]) > 200.0);
 }
