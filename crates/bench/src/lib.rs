@@ -7,6 +7,7 @@
 mod contents;
 mod context;
 mod faults;
+mod groups;
 mod meter;
 mod order;
 mod pace;
@@ -36,6 +37,7 @@ use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use tensorkeel_cluster::{ClusterError, ClusterOptions, LocalCluster};
 
+pub use groups::Groups;
 pub use record::{Errors, Phases};
 pub use report::{Report, Waits};
 pub use share::{Part, Share};

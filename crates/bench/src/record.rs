@@ -55,6 +55,8 @@ pub(crate) struct TurnRecord {
     /// When it was due, in seconds.
     pub(crate) t: f64,
     pub(crate) session: Option<u64>,
+    /// The session that it forks.
+    pub(crate) source: Option<u64>,
     /// Where it was last sent.
     pub(crate) host: Host,
     pub(crate) wait_ms: f32,
@@ -62,6 +64,8 @@ pub(crate) struct TurnRecord {
     pub(crate) phases: Phases,
     /// How late the replayer was in starting it. It is part of `queue_ms`.
     pub(crate) lag_ms: f32,
+    /// The longest that one of its calls took, whether it succeeded or failed.
+    pub(crate) longest_call_ms: f32,
     /// Blocks that it asked for.
     pub(crate) asked: u32,
     /// Those that should have been there. For a turn, all.
@@ -236,15 +240,17 @@ impl Stopwatch {
     pub(crate) fn start(timing: Timing) -> Self {
         let t = timing.t.unwrap_or_default().as_secs_f64();
         let record = TurnRecord { t, lag_ms: ms(timing.lag), ..TurnRecord::default() };
-        let mut watch = Self { record, due: timing.due, mark: timing.due };
-        watch.lap(|phases| &mut phases.queue_ms);
+        let mut watch = Self { record, due: timing.due, mark: Instant::now() };
+        watch.record.phases.queue_ms = ms(watch.mark - watch.due);
         watch
     }
 
     /// Charges the time since the last lap to a phase.
     pub(crate) fn lap(&mut self, phase: impl FnOnce(&mut Phases) -> &mut f32) {
         let now = Instant::now();
-        *phase(&mut self.record.phases) += ms(now - std::mem::replace(&mut self.mark, now));
+        let took_ms = ms(now - std::mem::replace(&mut self.mark, now));
+        *phase(&mut self.record.phases) += took_ms;
+        self.record.longest_call_ms = self.record.longest_call_ms.max(took_ms);
     }
 
     /// The turn succeeded at the last lap.

@@ -8,6 +8,7 @@ use tensorkeel_cluster::LocalCluster;
 use tokio::runtime::Handle;
 
 use crate::faults::Faults;
+use crate::groups::{GroupWatch, slot_of};
 use crate::meter::{Meter, Usage};
 use crate::order::Loans;
 use crate::pace::pace;
@@ -113,7 +114,11 @@ impl Replay {
             self.unfinished.at_most(0).await;
             (origin.elapsed(), meter.totals(stage, cluster).await)
         };
-        let (half, (elapsed, end)) = tokio::join!(half, events);
+        let (mut groups, has_faults) = (GroupWatch::default(), GroupWatch::is_called_for(stage));
+        let (half, (elapsed, end)) = tokio::select! {
+            readings = async { tokio::join!(half, events) } => readings,
+            () = groups.follow(stage, origin), if has_faults => unreachable!("it never ends"),
+        };
         let usage =
             Usage::new([start, half, end], (0..cluster.hosts()).filter_map(|host| cluster.pid(host).ok()));
         self.sessions.finish_moves().await;
@@ -129,6 +134,7 @@ impl Replay {
             wrong_blocks: stage.checker.wrong_blocks(),
             errors: stage.recorder.take_errors(),
             incidents: self.faults.incidents(),
+            groups: has_faults.then(|| groups.judge(&turns, |session| slot_of(stage, session))),
             rollouts: self.models.rollouts(&turns),
             half_time,
             elapsed,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::groups::Groups;
 use crate::meter::Usage;
 use crate::record::{Counts, Errors, Phases, TurnRecord};
 use crate::sample::{Sample, tail_len, to_microsecond};
@@ -61,6 +62,8 @@ pub struct Report {
     pub errors: BTreeMap<String, Errors>,
     /// Nodes that crashed by themselves or did not come back, with the ends of their logs.
     pub incidents: Vec<String>,
+    /// How the directory's groups came through, if hosts met faults.
+    pub groups: Option<Groups>,
     /// One entry for each `load`.
     pub rollouts: Vec<Rollout>,
 }
@@ -115,6 +118,7 @@ pub(crate) struct Observed<'a> {
     pub(crate) wrong_blocks: u64,
     pub(crate) usage: Usage,
     pub(crate) incidents: Vec<String>,
+    pub(crate) groups: Option<Groups>,
     pub(crate) rollouts: Vec<Rollout>,
     pub(crate) errors: BTreeMap<String, Errors>,
 }
@@ -147,6 +151,7 @@ impl Report {
             failed_frees: counts.failed_frees.load(Relaxed),
             errors: observed.errors,
             incidents: observed.incidents,
+            groups: observed.groups,
             rollouts: observed.rollouts,
         }
     }

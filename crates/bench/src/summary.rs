@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{HumanBytes, HumanCount};
 
-use crate::{Report, Rollout, Verify};
+use crate::{Groups, Report, Rollout, Verify};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -14,6 +14,7 @@ impl Display for Report {
         self.waits_rows(f)?;
         self.answers_rows(f)?;
         self.cost_rows(f)?;
+        self.groups.iter().try_for_each(|groups| group_rows(f, groups))?;
         self.rollouts.iter().try_for_each(|rollout| rollout_rows(f, rollout))?;
         for (kind, errors) in &self.errors {
             row(f, kind, format_args!("{} calls, first: {}", HumanCount(errors.count), errors.first))?;
@@ -75,6 +76,25 @@ impl Report {
             format_args!("{cores:.2} cores; its latest 1% began {lag} ms late, at most {most}"),
         )
     }
+}
+
+fn group_rows(f: &mut Formatter<'_>, groups: &Groups) -> fmt::Result {
+    let Groups { regroup_max_s, stranded_shards, stranded_turns, recovery_max_s, unmended_shards, .. } =
+        groups;
+    let [wait, call] = [groups.sealable_bystander_max_ms, groups.stranded_call_max_ms].map(Figure);
+    row(f, "groups", format_args!("{stranded_shards} stranded, {unmended_shards} not whole at the end"))?;
+    row(
+        f,
+        "  sealable",
+        format_args!("whole within {regroup_max_s:.1} s; bystanders waited at most {wait} ms"),
+    )?;
+    row(
+        f,
+        "  stranded",
+        format_args!(
+            "whole {recovery_max_s:.1} s after their hosts; {stranded_turns} turns, whose calls ended within {call} ms"
+        ),
+    )
 }
 
 fn rollout_rows(f: &mut Formatter<'_>, rollout: &Rollout) -> fmt::Result {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_catalog::{Catalog, Update};
-use tensorkeel_core::{Error, Result, ShardConfig, ShardId, Slot, Swap};
+use tensorkeel_core::{Error, NodeId, Result, ShardConfig, ShardId, Slot, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
 use tensorkeel_protocol::state::{Command, Notice, Reply, RequestId};
@@ -21,8 +21,9 @@ use crate::history::{History, Note};
 
 /// A shard that has not answered for this long has lost more than one member, or etcd as well. Callers
 /// are better off recomputing than waiting for that.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
-/// How long a further request waits for such a shard to recover, before it is refused unsent.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a further request waits for such a shard to recover, before it is refused unsent. No request waits
+/// longer for a shard whose owner and a backup both refuse connections.
 const STALLED_PATIENCE: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
 
@@ -37,6 +38,8 @@ pub(crate) struct Directory {
     catalog: Catalog,
     waiting: RefCell<HashMap<RequestId, OnReply>>,
     listeners: RefCell<Vec<Listener>>,
+    /// Who has lately refused a connection, and when. An open request keeps trying its whole group.
+    refusals: RefCell<HashMap<NodeId, Instant>>,
     history: History,
     noted_takeovers: Cell<u64>,
     /// Whether a hedge is pending, and word that this has changed.
@@ -63,6 +66,7 @@ impl Directory {
             catalog,
             waiting: RefCell::default(),
             listeners: RefCell::default(),
+            refusals: RefCell::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             is_hedging: Cell::new(false),
@@ -75,7 +79,11 @@ impl Directory {
         let directory = this.clone();
         this.links.on_down(move |peer, down| match down {
             Down::Reset => directory.drive(|machine, _| machine.handle_reset(peer)),
-            Down::Refused => directory.drive(|machine, now| machine.handle_gone(now, peer)),
+            Down::Refused => {
+                directory.refusals.borrow_mut().retain(|_, at| at.elapsed() < STALLED_PATIENCE);
+                directory.refusals.borrow_mut().insert(peer, Instant::now());
+                directory.drive(|machine, now| machine.handle_gone(now, peer));
+            }
         });
         spawn_local(this.clone().keep_time());
         spawn_local(this.clone().hedge());
@@ -122,7 +130,7 @@ impl Directory {
         let id = self.machine.borrow_mut().submit(self.clock.now(), slot, command);
         self.waiting.borrow_mut().insert(id, Box::new(|reply| drop(sender.send(on_reply(reply)))));
         self.carry_out();
-        if let Ok(Ok(outcome)) = timeout_at(deadline.min(Instant::now() + PATIENCE), receiver).await {
+        if let Some(Ok(outcome)) = self.wait_on(slot, deadline, receiver).await {
             return Ok(outcome);
         }
         let doubt = self.machine.borrow_mut().give_up(id);
@@ -132,6 +140,24 @@ impl Directory {
         let on_reply = self.waiting.borrow_mut().remove(&id);
         drop(on_reply);
         Err(Error::Unavailable(self.trouble_at(slot)))
+    }
+
+    /// Waits for something that depends on the shard of `slot`, for as long as that is likely to answer.
+    pub(crate) async fn wait_on<T>(
+        &self,
+        slot: Slot,
+        deadline: Instant,
+        mut outcome: impl Future<Output = T> + Unpin,
+    ) -> Option<T> {
+        let now = Instant::now();
+        let (deadline, mut until) = (deadline.min(now + PATIENCE), now + STALLED_PATIENCE);
+        loop {
+            match timeout_at(until.min(deadline), &mut outcome).await {
+                Ok(outcome) => return Some(outcome),
+                Err(_) if until >= deadline || self.is_stranded(slot) => return None,
+                Err(_) => until += STALLED_POLL,
+            }
+        }
     }
 
     /// Gives the state machine an input, and carries out what follows.
@@ -231,13 +257,33 @@ impl Directory {
         Ok(())
     }
 
-    fn trouble_at(&self, slot: Slot) -> String {
+    /// Whether the shard of `slot` can be neither sealed nor begun anew until a host returns.
+    fn is_stranded(&self, slot: Slot) -> bool {
+        let (machine, refusals) = (self.machine(), self.refusals.borrow());
+        let Some(config) = machine.topology().shard_at(slot) else { return false };
+        let is_dead = |node| machine.topology().is_proved_dead(node);
+        let is_gone =
+            |node| is_dead(node) || refusals.get(&node).is_some_and(|at| at.elapsed() < STALLED_PATIENCE);
+        let has_lost_two = |is_lost: &dyn Fn(NodeId) -> bool| {
+            is_lost(config.owner) && config.backups.iter().copied().any(is_lost)
+        };
+        has_lost_two(&is_gone) && !has_lost_two(&is_dead)
+    }
+
+    /// Why the shard of `slot` keeps its callers waiting, for a person.
+    pub(crate) fn trouble_at(&self, slot: Slot) -> String {
         let machine = self.machine();
         let Some(config) = machine.topology().shard_at(slot) else {
             return "the directory has no shards yet, because its initial hosts have not all joined".into();
         };
         let members = config.members().filter_map(|node| machine.topology().member(node.key));
         let names: Vec<_> = members.map(|member| member.name.as_str()).collect();
-        format!("no answer from shard {}, which is kept by {}", config.shard, names.join(", "))
+        let outlook = match self.is_stranded(slot) {
+            true => {
+                ": its owner and a backup are down, and it is unavailable until they are back or forgotten"
+            }
+            false => "",
+        };
+        format!("no answer from shard {}, which is kept by {}{outlook}", config.shard, names.join(", "))
     }
 }

@@ -88,7 +88,9 @@ impl Conversation {
     ) -> (TurnRecord, Result<()>) {
         let mut watch = Stopwatch::start(timing);
         let (asked, session) = (self.context.len(), Some(stage.session_number(self.index)));
-        watch.record = TurnRecord { session, asked, expected: asked, appended: append, ..watch.record };
+        let source = origin.map(|origin| stage.session_number(origin.source));
+        watch.record =
+            TurnRecord { session, source, asked, expected: asked, appended: append, ..watch.record };
         self.context.extend(append, &stage.contents);
         let deadline = timing.deadline();
         let mut taking = Taking {

@@ -73,6 +73,7 @@ impl Report {
                 .map(|host| format!("host {host} left no part"))
                 .chain(counts.incidents())
                 .collect(),
+            groups: None,
             rollouts: rollouts(&parts, &turns),
             turns: &turns,
             counts: &counts,

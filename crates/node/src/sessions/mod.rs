@@ -39,7 +39,7 @@ use turnstile::Pass;
 use upkeep::Doubts;
 
 use crate::clock::Clock;
-use crate::directory::{Directory, PATIENCE};
+use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::fetch::Fetcher;
 use crate::room::Room;
@@ -210,11 +210,15 @@ impl Sessions {
     }
 
     async fn enter(&self, session: &SessionId, deadline: Instant) -> Result<Pass> {
-        match self.holdings.turnstile.try_enter(session) {
-            Some(pass) => Ok(pass),
-            // The one ahead may be an unconfirmed write, which keeps its pass for as long as its shard is down.
-            None => self.holdings.turnstile.wait(session, deadline.min(Instant::now() + PATIENCE)).await,
+        if let Some(pass) = self.holdings.turnstile.try_enter(session) {
+            return Ok(pass);
         }
+        // The one ahead may be an unconfirmed write, which keeps its pass for as long as its shard is down.
+        let (slot, turn) = (session.slot(), self.holdings.turnstile.queue(session));
+        self.directory.wait_on(slot, deadline, turn).await.and_then(Result::ok).ok_or_else(|| {
+            let trouble = self.directory.trouble_at(slot);
+            Error::Unavailable(format!("an earlier request about {session} is still open: {trouble}"))
+        })
     }
 
     /// Commits `op` and applies the reply to the local copy. `runs` are the bytes that it brings. They and the

@@ -9,9 +9,8 @@ use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use tensorkeel_core::{Error, Result, SessionId};
+use tensorkeel_core::SessionId;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
 
 /// The sessions that have a request under way, each with those that wait.
 #[derive(Clone, Default)]
@@ -25,16 +24,13 @@ pub(crate) struct Pass {
 
 impl Turnstile {
     /// Queues behind whoever made [`Self::try_enter`] fail.
-    pub(super) async fn wait(&self, session: &SessionId, deadline: Instant) -> Result<Pass> {
+    pub(super) fn queue(&self, session: &SessionId) -> oneshot::Receiver<Pass> {
         let (sender, receiver) = oneshot::channel();
         self.0.borrow_mut().entry(session.clone()).and_modify(|queue| {
             while queue.pop_front_if(|waiting| waiting.is_closed()).is_some() {}
             queue.push_back(sender);
         });
-        let pass = timeout_at(deadline, receiver).await.ok().and_then(Result::ok);
-        pass.ok_or_else(|| {
-            Error::Unavailable(format!("an earlier request about {session} is still unanswered"))
-        })
+        receiver
     }
 
     pub(super) fn try_enter(&self, session: &SessionId) -> Option<Pass> {
