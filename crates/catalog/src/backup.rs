@@ -14,7 +14,7 @@ use tensorkeel_core::weights::{Model, ModelName, Parcel, Upload, UploadState};
 use tensorkeel_core::{ClusterId, Digest, Member};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::{decode, encode};
+use crate::keys::{decode, decode_member, encode};
 use crate::members::{FORMAT, Founding, RESTORING};
 use crate::{Catalog, CatalogError, Result};
 
@@ -159,7 +159,7 @@ impl Catalog {
             return Ok(None);
         }
         let Founding { id: cluster, initial_hosts, .. } = Founding::read(record)?;
-        let members = under(records, self.keys.members()).map(decode).collect::<Result<_>>()?;
+        let members = under(records, self.keys.members()).map(decode_member).collect::<Result<_>>()?;
         Ok(Some(Census { cluster, initial_hosts, members }))
     }
 

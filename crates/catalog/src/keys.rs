@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::{ModelName, ParcelId, UploadId};
-use tensorkeel_core::{NodeKey, ShardId};
+use tensorkeel_core::{Member, Name, NodeKey, ShardId};
 
 use crate::etcd::kv::KeyValue;
 use crate::{CatalogError, Result};
@@ -138,4 +138,15 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &KeyValue) -> Result<T> {
     postcard::from_bytes(&record.value).map_err(|error| {
         CatalogError::Invalid(format!("etcd's record {} is damaged: {error}", record.key.escape_ascii()))
     })
+}
+
+/// A rack follows the rest only if there is one, so records from before there were racks still compare as equal.
+pub(crate) fn encode_member(member: &Member) -> Bytes {
+    if member.rack.is_some() { encode(&(member, &member.rack)) } else { encode(member) }
+}
+
+pub(crate) fn decode_member(record: &KeyValue) -> Result<Member> {
+    let no_rack = encode(&None::<Name>);
+    let padded = KeyValue { value: [&record.value[..], &no_rack].concat().into(), ..record.clone() };
+    decode(&padded).map(|(member, rack)| Member { rack, ..member })
 }

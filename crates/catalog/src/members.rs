@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::{decode, encode};
+use crate::keys::{decode, decode_member, encode, encode_member};
 use crate::{Catalog, CatalogError, Reply, Result, Watermark};
 
 /// Raised whenever a key or a record changes its meaning.
@@ -23,6 +23,8 @@ pub struct Applicant {
     pub name: Name,
     /// Its failure domain.
     pub host: Name,
+    /// Its rack or zone.
+    pub rack: Option<Name>,
     /// Where peers connect.
     pub address: String,
     /// Recorded if this node is the first of its cluster, and otherwise ignored.
@@ -80,6 +82,7 @@ impl Catalog {
                 address: applicant.address.clone(),
                 draining: previous.is_some_and(|member| member.draining && !member.stopping),
                 stopping: false,
+                rack: applicant.rack.clone(),
             })
         });
         let member = member.await?.expect("joining writes a record");
@@ -153,7 +156,7 @@ impl Catalog {
             let before = member_in(record.as_ref(), name)?;
             let after = change(before.as_ref());
             let writes = match &after {
-                Some(member) => vec![Op::put(key.clone(), encode(member))],
+                Some(member) => vec![Op::put(key.clone(), encode_member(member))],
                 None => vec![Op::delete(key.clone()), Op::delete(self.keys.intent(NodeKey::of(name)))],
             };
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
@@ -169,7 +172,7 @@ impl Catalog {
 }
 
 fn member_in(record: Option<&KeyValue>, name: &Name) -> Result<Option<Member>> {
-    match record.map(decode::<Member>).transpose()? {
+    match record.map(decode_member).transpose()? {
         Some(other) if other.name != *name => Err(CatalogError::Invalid(format!(
             "the name {name} hashes to the same key as the member {}; choose another",
             other.name
@@ -207,9 +210,20 @@ mod tests {
             address: "a:1".into(),
             draining: false,
             stopping: false,
+            rack: None,
         };
         let record = KeyValue { value: encode(&member), ..KeyValue::default() };
 
         assert!(matches!(member_in(Some(&record), &ours), Err(CatalogError::Invalid(_))));
+    }
+
+    #[test]
+    fn a_record_from_before_there_were_racks_has_none() {
+        let id = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+        let value = encode(&(id, "name", "host", "a:1", true, true));
+
+        let member = decode_member(&KeyValue { value: value.clone(), ..KeyValue::default() }).unwrap();
+
+        assert_eq!((encode_member(&member), member.rack), (value, None));
     }
 }

@@ -9,7 +9,7 @@ use tensorkeel_core::{Member, NodeKey, ShardConfig, ShardId};
 
 use crate::etcd::kv::{KeyValue, Op};
 use crate::etcd::{Changes, Watched};
-use crate::keys::{MapKey, decode};
+use crate::keys::{MapKey, decode, decode_member};
 use crate::{Catalog, CatalogError, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -143,7 +143,7 @@ impl Batch {
                 self.members.insert(key, None);
                 Ok(())
             }
-            Some(MapKey::Member(key)) => decode(record).map(|member| {
+            Some(MapKey::Member(key)) => decode_member(record).map(|member| {
                 self.members.insert(key, Some(member));
             }),
             Some(MapKey::Shard) if !deleted => decode(record).map(|config: ShardConfig| {

@@ -12,7 +12,7 @@ use tensorkeel_core::weights::{Model, ModelName, Parcel, Upload, UploadId, Uploa
 
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::etcd::{Changes, Watched};
-use crate::keys::{decode, encode};
+use crate::keys::{decode, encode, encode_member};
 use crate::{Catalog, Result};
 
 /// How many members one transaction compares. etcd allows 128 comparisons, nested ones included.
@@ -147,6 +147,6 @@ impl Catalog {
     }
 
     fn unchanged(&self, members: &[Member]) -> impl Iterator<Item = Compare> {
-        members.iter().map(|member| Compare::value(self.keys.member(member.id.key), encode(member)))
+        members.iter().map(|member| Compare::value(self.keys.member(member.id.key), encode_member(member)))
     }
 }

@@ -268,11 +268,14 @@ impl LocalCluster {
 
     async fn spawn(&self, host: &Host) -> Result<()> {
         let (name, options) = (&host.process.name, &self.options);
-        let label = options.host_labels.iter().enumerate().find(|&(index, _)| self.name(index) == *name);
-        let label = label.map_or(name, |(_, label)| label);
+        let own = |labels: &[String]| {
+            (0..).zip(labels).find(|&(index, _)| self.name(index) == *name).map(|(_, label)| label.clone())
+        };
+        let label = &own(&options.host_labels).unwrap_or_else(|| name.clone());
         let mut command = Command::new(&self.binary);
         command.args(["node", "--name", name, "--host", label, "--listen=127.0.0.1:0", "--allow-faults"]);
         command.arg("--socket").arg(&host.socket).arg("--data-dir").arg(&host.process.disk.path);
+        command.args(own(&options.racks).map(|rack| format!("--rack={rack}")));
         command.arg(format!("--memory={}", options.memory_bytes));
         command.arg(format!("--initial-hosts={}", options.failure_domains()));
         command.arg(format!("--etcd-endpoints={}", self.metadata.endpoints().join(",")));
@@ -287,6 +290,7 @@ impl LocalCluster {
         for setting in [
             "CONFIG",
             "ADVERTISE",
+            "RACK",
             "ETCD_PREFIX",
             "LINK_RATE",
             "HTTP",

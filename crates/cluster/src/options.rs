@@ -10,6 +10,8 @@ pub struct ClusterOptions {
     pub hosts: usize,
     /// The failure domains of the first nodes, for those that should share one.
     pub host_labels: Vec<String>,
+    /// The racks of the first nodes.
+    pub racks: Vec<String>,
     /// The size of each node's arena.
     pub memory_bytes: u64,
     /// The limit on each node's traffic with its peers.
@@ -50,6 +52,7 @@ impl Default for ClusterOptions {
         Self {
             hosts: 3,
             host_labels: Vec::new(),
+            racks: Vec::new(),
             memory_bytes: 256 << 20,
             link_bytes_per_s: None,
             metadata_members: 3,

@@ -22,6 +22,9 @@ pub struct Member {
     pub draining: bool,
     /// It drains only because its process is about to end. It keeps its disk, and its next life does not drain.
     pub stopping: bool,
+    /// The hosts that may fail together with its own. Only the metadata store's record has it, and no message or backup.
+    #[serde(skip)]
+    pub rack: Option<Name>,
 }
 
 /// One process. A restarted node has forgotten everything, so it is somebody else.

@@ -97,6 +97,7 @@ impl Fleet {
                 address: String::new(),
                 draining: false,
                 stopping: false,
+                rack: None,
             }
         };
         let node = |index| {

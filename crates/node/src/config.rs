@@ -25,6 +25,8 @@ pub struct Config {
     pub name: Name,
     /// The failure domain.
     pub host: Name,
+    /// The hosts that may fail together.
+    pub rack: Option<Name>,
     /// Where to listen for peers.
     pub listen: SocketAddr,
     /// Where peers connect, if not there. See [`Config::address`].
@@ -130,6 +132,9 @@ pub struct Settings {
     /// The failure domain: nodes that share it count as one copy [default: the machine's name]
     #[arg(long, env = "TENSORKEEL_HOST")]
     pub host: Option<String>,
+    /// The rack or zone: a shard of the directory gets its backups outside its owner's [default: none]
+    #[arg(long, env = "TENSORKEEL_RACK")]
+    pub rack: Option<String>,
     /// Where to listen for peers [default: 0.0.0.0:7420]
     #[arg(long, env = "TENSORKEEL_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<String>,
@@ -263,6 +268,7 @@ impl Settings {
         Ok(Config {
             http: http.map(|listen| HttpConfig { listen, public }),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
+            rack: setting!(rack, "1 to 512 bytes of text", |text| Name::new(text).ok()),
             listen: setting!(listen, "an IP address and port, such as 0.0.0.0:7420", |text| text
                 .parse()
                 .ok())

@@ -33,8 +33,8 @@ pub(crate) fn lock(data_dir: &Path) -> Result<File, NodeError> {
 pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) -> Result<Joined, NodeError> {
     let remembered =
         Watermark::load(&config.data_dir).map_err(NodeError::doing("read the data directory"))?;
-    let (name, host) = (config.name.clone(), config.host.clone());
-    let applicant = Applicant { name, host, address, initial_hosts: config.initial_hosts, remembered };
+    let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
+    let applicant = Applicant { name, host, rack, address, initial_hosts: config.initial_hosts, remembered };
     loop {
         match catalog.join(&applicant).await {
             Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for the metadata store"),

@@ -24,7 +24,8 @@ impl Store {
         let id = NodeId { key, incarnation: Incarnation(*lives) };
         let name = |text: String| Name::new(&text).expect("it is short");
         let (name, host) = (name(format!("node-{index}")), name(format!("host-{host}")));
-        let member = Member { id, name, host, address: String::new(), draining: false, stopping: false };
+        let member =
+            Member { id, name, host, address: String::new(), draining: false, stopping: false, rack: None };
         self.members.insert(key, member.clone());
         self.changes.push(Arc::new(Update { members: vec![member], ..Update::default() }));
         id

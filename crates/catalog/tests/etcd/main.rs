@@ -29,7 +29,14 @@ fn connect(endpoints: &[String]) -> Catalog {
 
 fn applicant(name: &str) -> Applicant {
     let name = Name::new(name).unwrap();
-    Applicant { host: name.clone(), name, address: "127.0.0.1:1".into(), initial_hosts: 3, remembered: None }
+    Applicant {
+        host: name.clone(),
+        name,
+        address: "127.0.0.1:1".into(),
+        initial_hosts: 3,
+        remembered: None,
+        rack: None,
+    }
 }
 
 fn node(number: u64) -> NodeId {

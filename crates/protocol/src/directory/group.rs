@@ -2,11 +2,14 @@
 //!
 //! All of an owner's shards therefore share one group, and a node exchanges heartbeats with about four
 //! peers however large the cluster is.
+//!
+//! Nodes in other racks come first. A shard can be sealed through its owner or through both backups, so it then
+//! outlasts the loss of any one rack, even if there are only two.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tensorkeel_core::{Name, NodeId};
+use tensorkeel_core::{Member, Name, NodeId};
 
 use super::Topology;
 use super::lease::{Health, Leases};
@@ -15,6 +18,8 @@ use crate::Time;
 const BACKUPS: usize = 2;
 /// A node that is cut off from everybody should not end up probing everybody.
 const MAX_PROBED: usize = 16;
+/// Other racks are sought only among so many successors, which bounds how many owners a small rack backs up.
+const RACK_HORIZON: usize = 16;
 
 /// The backups that this node would choose now.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -41,11 +46,11 @@ impl Group {
         };
         let Some(myself) = topology.member(me.key) else { return Self { decided: false, ..group } };
         let mut hosts: SmallVec<[&Name; BACKUPS + 1]> = SmallVec::from_slice(&[&myself.host]);
-        for candidate in topology.successors(me.key).filter(|member| !member.draining) {
+        for candidate in candidates(myself, topology) {
             if hosts.len() > BACKUPS || group.probed.len() == MAX_PROBED {
                 break;
             }
-            if hosts.contains(&&candidate.host) {
+            if hosts.contains(&&candidate.host) || group.probed.contains(&candidate.id) {
                 continue;
             }
             group.probed.push(candidate.id);
@@ -65,4 +70,11 @@ impl Group {
         }
         group
     }
+}
+
+/// The nearest in other racks, and then the whole ring. Probes are left for the latter, in case those racks are dead.
+fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item = &'a Member> {
+    let ring = || topology.successors(me.id.key).filter(|member| !member.draining);
+    let nearby = ring().take(if me.rack.is_some() { RACK_HORIZON } else { 0 });
+    nearby.filter(|member| member.rack != me.rack).take(MAX_PROBED / 2).chain(ring())
 }

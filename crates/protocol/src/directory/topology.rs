@@ -129,6 +129,7 @@ mod tests {
             address: String::new(),
             draining: false,
             stopping: false,
+            rack: None,
         }
     }
 

@@ -96,6 +96,7 @@ mod tests {
             address: String::new(),
             draining: false,
             stopping: false,
+            rack: None,
         };
         (0..).zip(hosts.chars()).map(member).collect()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::Error;
+use tensorkeel_client::{Error, Source};
 use tensorkeel_cluster::{ClusterOptions, Disk, Members};
 use tokio::time::sleep;
 
@@ -201,4 +201,53 @@ async fn a_cluster_that_lost_all_its_memory_reports_misses_and_starts_afresh() -
     assert_eq!(old.resolve().await?.missed(), 4);
     assert_eq!(numbers(&cluster.caches[2].read("agent").await?), [10, 11, 12, 13]);
     Ok(())
+}
+
+#[tokio::test]
+async fn losing_a_whole_rack_of_two_strands_no_shard() -> Result<()> {
+    // Without racks, any three of five hosts include an owner and one of its backups.
+    let racks = ["a", "a", "b", "b", "b"].map(String::from).into();
+    let cluster = Fixture::with(ClusterOptions { racks, ..options(5) }).await?;
+    let mut names = Vec::new();
+    for owner in 0..5 {
+        let name = cluster.name_owned_by(owner, "agent").await?;
+        cluster.caches[0].open(&name).await?.append(blocks(0..2, 64)).await?;
+        names.push(name);
+    }
+    // Saving compares the holders' records, racks included.
+    cluster.clients[0]
+        .publish("smol", "1", Source::Buffers(vec![("shard".into(), vec![7; 64].into())]))
+        .await?;
+
+    // Paused first, so that no group is mended between one death and the next.
+    (2..5).try_for_each(|host| cluster.pause(host))?;
+    for host in 2..5 {
+        cluster.kill(host).await?;
+    }
+
+    for name in names {
+        assert_eq!(numbers(&cluster.caches[1].read(&name).await?), [0, 1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shard_that_lost_its_owner_and_a_backup_says_so_and_serves_once_they_are_back() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let name = cluster.name_owned_by(0, "agent").await?;
+    let session = cluster.caches[2].open(&name).await?.with_timeout(Duration::from_secs(3600));
+    (0..2).try_for_each(|host| cluster.pause(host))?;
+    for host in 0..2 {
+        cluster.kill(host).await?;
+    }
+
+    for _ in 0..2 {
+        let error = session.append(blocks(0..1, 64)).await.unwrap_err().to_string();
+        assert!(error.contains("host-0") && error.contains("its owner and a backup are down"), "{error}");
+    }
+
+    for host in 0..2 {
+        cluster.restart(host, false).await?;
+    }
+    eventually("it serves", async || Ok(cluster.caches[2].open(&name).await.is_ok())).await
 }

@@ -35,7 +35,14 @@ async fn a_node_is_forgotten_only_once_its_port_is_closed() -> Result<()> {
     let (name, address) = (Name::new("gpu-17")?, port.local_addr()?.to_string());
     let host = name.clone();
     catalog
-        .join(&Applicant { name: name.clone(), host, address, initial_hosts: 1, remembered: None })
+        .join(&Applicant {
+            name: name.clone(),
+            host,
+            address,
+            initial_hosts: 1,
+            remembered: None,
+            rack: None,
+        })
         .await?;
     let forget = ["forget", "gpu-17", "--etcd-endpoints", &etcd.endpoints()[0]];
 

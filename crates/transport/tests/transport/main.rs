@@ -101,7 +101,15 @@ impl Node {
 fn member(name: &str, address: impl ToString) -> Member {
     let name = Name::new(name).unwrap();
     let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
-    Member { id, host: name.clone(), name, address: address.to_string(), draining: false, stopping: false }
+    Member {
+        id,
+        host: name.clone(),
+        name,
+        address: address.to_string(),
+        draining: false,
+        stopping: false,
+        rack: None,
+    }
 }
 
 fn issue(authority: &Path, role: Role) -> Credentials {

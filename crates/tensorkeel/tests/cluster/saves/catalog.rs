@@ -17,8 +17,14 @@ async fn start() -> Result<(Metadata, Catalog)> {
 
 async fn join(catalog: &Catalog, node: usize) -> Result<Member> {
     let name = Name::new(&format!("node-{node}"))?;
-    let applicant =
-        Applicant { host: name.clone(), name, address: "a:1".into(), initial_hosts: 1, remembered: None };
+    let applicant = Applicant {
+        host: name.clone(),
+        name,
+        address: "a:1".into(),
+        initial_hosts: 1,
+        remembered: None,
+        rack: None,
+    };
     Ok(catalog.join(&applicant).await?.member)
 }
 

@@ -35,7 +35,14 @@ async fn cluster_id(cluster: &Fixture) -> Result<ClusterId> {
     let catalog = Catalog::connect(&etcd.endpoints(), DEFAULT_PREFIX, etcd.credentials()?.as_ref())?;
     let address = "127.0.0.1:1".to_owned();
     let joined = catalog
-        .join(&Applicant { host: name.clone(), name, address, initial_hosts: 1, remembered: None })
+        .join(&Applicant {
+            host: name.clone(),
+            name,
+            address,
+            initial_hosts: 1,
+            remembered: None,
+            rack: None,
+        })
         .await?;
     catalog.forget(&joined.member).await?;
     Ok(joined.cluster)
@@ -51,7 +58,15 @@ async fn only_a_member_can(cluster: &Fixture, attack: impl AsyncFn(Transport) ->
         let (listener, name) = (Listener::bind("127.0.0.1:0")?.secured(security), Name::new("stranger")?);
         let me = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
         let address = listener.local_addr()?.to_string();
-        let me = Member { id: me, host: name.clone(), name, address, draining: false, stopping: false };
+        let me = Member {
+            id: me,
+            host: name.clone(),
+            name,
+            address,
+            draining: false,
+            stopping: false,
+            rack: None,
+        };
         let attempt = async {
             let transport = listener.start(&me, id, None)?;
             cluster.clients[0]
