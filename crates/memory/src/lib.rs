@@ -29,3 +29,4 @@ pub use mapping::{BlockView, Filler, Joined, Mapping, SpanView};
 pub use run::Run;
 pub use space::Full;
 pub use store::{Store, Usage};
+pub use streaming::copy_and_hash;

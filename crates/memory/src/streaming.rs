@@ -1,7 +1,27 @@
 //! Copies that bypass the cache.
 //!
-//! An ordinary store first reads the line that it overwrites. Nobody reads a large block soon after it is
-//! appended, so that read is a third of the copy's memory traffic, wasted.
+//! An ordinary store first reads the line that it overwrites, which is a third of a copy's memory traffic.
+//! Nothing is gained by it where a large block is written, since no cache keeps that until it is read.
+
+use tensorkeel_core::VersionHasher;
+
+/// Hashing and storing alternate in steps this short, so that the stores drain while the next step is hashed.
+const STEP_BYTES: usize = 4 << 10;
+
+/// Copies `from`, which should be in this core's cache, to `to` of the same length, and adds it to `hasher`.
+pub fn copy_and_hash(to: &mut [u8], from: &[u8], hasher: &mut VersionHasher) {
+    assert_eq!(to.len(), from.len());
+    // The fence would cost more than it saves.
+    if from.len() < 4 * STEP_BYTES {
+        hasher.update(from);
+        return to.copy_from_slice(from);
+    }
+    for (to, from) in to.chunks_mut(STEP_BYTES).zip(from.chunks(STEP_BYTES)) {
+        hasher.update(from);
+        copy(to, from);
+    }
+    finish();
+}
 
 /// Copies `from` to `to`, which have the same length. Call [`finish`] before another thread may look.
 #[cfg(target_arch = "x86_64")]

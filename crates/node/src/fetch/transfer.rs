@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use tensorkeel_core::{BlockInfo, Namespace, NodeId, RunId, Version, VersionHasher};
-use tensorkeel_memory::{Draft, Run};
+use tensorkeel_memory::{Draft, Run, copy_and_hash};
 use tensorkeel_transport::{Canceller, Service, Streams, Urgency};
 use tracing::debug;
 
@@ -13,8 +13,10 @@ use super::plan::Failure;
 use super::wire::{Lengths, Pull, Receipt};
 use crate::room::Room;
 
-/// The most that is read before it is hashed, so that it is still in this core's cache.
-const PIECE_BYTES: usize = 256 << 10;
+/// Bytes are received into a buffer that stays in this core's cache, and go from there past the cache into the
+/// arena. That is one copy more than receiving in place, and a third less traffic to memory.
+#[repr(align(64))]
+struct Buffer([u8; 256 << 10]);
 
 /// A run's description, which matches its id, and the room for its bytes.
 pub(super) struct Cargo {
@@ -60,13 +62,19 @@ pub(super) fn run(
         if lengths.len() != load.len() || !lengths.iter().zip(&load).all(expected) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the source announced wrong lengths"));
         }
+        let mut buffer = Buffer([0; _]);
+        let mut read = |mut gap: &mut [u8]| {
+            while !gap.is_empty() {
+                let count = stream.read(gap, urgency)?;
+                remote.moved.store(true, Ordering::Relaxed);
+                gap = &mut gap[count..];
+            }
+            Ok(())
+        };
         for (cargo, len) in load.into_iter().zip(lengths) {
-            let read = |buffers: &mut dyn Iterator<Item = &mut [u8]>| {
-                stream
-                    .read_vectored(buffers, urgency)
-                    .inspect(|_| remote.moved.store(true, Ordering::Relaxed))
-            };
-            outcomes.push((cargo.id, if len == 0 { Outcome::Lacking } else { cargo.fill(read)? }));
+            let id = cargo.id;
+            outcomes
+                .push((id, if len == 0 { Outcome::Lacking } else { cargo.fill(&mut buffer, &mut read)? }));
         }
         stream.send(&Receipt, Urgency::Turn)?;
         streams.release(stream);
@@ -108,34 +116,27 @@ impl Cargo {
         self.seal_if(intact)
     }
 
-    /// Takes the bytes from `read`, which fills some of the buffers that it is given.
+    /// Takes the bytes from `read`, which fills the part of `buffer` that it is given.
     fn fill(
         mut self,
-        mut read: impl FnMut(&mut dyn Iterator<Item = &mut [u8]>) -> io::Result<usize>,
+        Buffer(buffer): &mut Buffer,
+        mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<Outcome> {
-        // What each block still lacks. The blocks before `next` are complete.
-        let mut gaps: Vec<&mut [u8]> = self.draft.blocks_mut().collect();
-        let (mut next, mut hasher, mut intact) = (0, VersionHasher::default(), true);
-        while next < gaps.len() {
-            let mut room = PIECE_BYTES;
-            let mut count = read(&mut gaps[next..].iter_mut().map_while(|gap| {
-                let len = (room > 0).then_some(gap.len().min(room))?;
-                room -= len;
-                Some(&mut gap[..len])
-            }))?;
-            while count > 0 {
-                let gap = std::mem::take(&mut gaps[next]);
-                let (filled, rest) = gap.split_at_mut(count.min(gap.len()));
-                hasher.update(filled);
-                count -= filled.len();
-                if rest.is_empty() {
-                    let BlockInfo { key, version, .. } = &self.blocks[next];
-                    intact &= std::mem::take(&mut hasher).finish(&self.namespace, key.as_bytes()) == *version;
-                    next += 1;
-                } else {
-                    gaps[next] = rest;
+        let (mut unread, mut buffered, mut intact) = (self.bytes(), 0..0, true);
+        for (mut gap, BlockInfo { key, version, .. }) in self.draft.blocks_mut().zip(&*self.blocks) {
+            let mut hasher = VersionHasher::default();
+            while !gap.is_empty() {
+                if buffered.is_empty() {
+                    buffered = 0..unread.min(buffer.len());
+                    read(&mut buffer[buffered.clone()])?;
+                    unread -= buffered.len();
                 }
+                let len = gap.len().min(buffered.len());
+                let (place, rest) = gap.split_at_mut(len);
+                copy_and_hash(place, &buffer[buffered.start..][..len], &mut hasher);
+                (gap, buffered.start) = (rest, buffered.start + len);
             }
+            intact &= hasher.finish(&self.namespace, key.as_bytes()) == *version;
         }
         Ok(self.seal_if(intact))
     }

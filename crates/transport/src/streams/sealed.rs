@@ -1,6 +1,6 @@
 //! TLS on a blocking socket: a stream's greeting and, if they are encrypted, its payloads.
 
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::BorrowedFd;
 
@@ -52,8 +52,8 @@ impl Sealed {
         self.tls.first_frame(&std::mem::take(&mut self.clear))
     }
 
-    /// As [`Read::read_vectored`].
-    pub(super) fn read(&mut self, mut socket: &TcpStream, buffers: &mut [IoSliceMut]) -> io::Result<usize> {
+    /// As [`Read::read`].
+    pub(super) fn read(&mut self, mut socket: &TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
         while self.taken == self.clear.len() {
             self.batch.resize(BATCH_BYTES, 0);
             let count = socket.read(&mut self.batch)?;
@@ -64,7 +64,7 @@ impl Sealed {
             self.taken = 0;
             self.tls.open(&mut self.batch[..count], &mut self.clear)?;
         }
-        (&self.clear[self.taken..]).read_vectored(buffers).inspect(|count| self.taken += count)
+        (&self.clear[self.taken..]).read(buffer).inspect(|count| self.taken += count)
     }
 
     /// As [`Write::write_vectored`].

@@ -1,7 +1,7 @@
 //! One blocking connection, subject to the link's rate and to the injected partition.
 
 use std::cell::RefCell;
-use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -168,28 +168,13 @@ impl Stream {
 
     /// Reads at least one byte. The end of the stream is `UnexpectedEof`.
     pub fn read(&mut self, buffer: &mut [u8], urgency: Urgency) -> io::Result<usize> {
-        self.read_vectored([buffer], urgency)
-    }
-
-    /// Reads at least one byte, into one buffer after another.
-    pub fn read_vectored<'a>(
-        &mut self,
-        buffers: impl IntoIterator<Item = &'a mut [u8]>,
-        urgency: Urgency,
-    ) -> io::Result<usize> {
         if self.stage != Stage::Greeted {
             self.take_answer(urgency)?;
         }
-        let mut room = self.endpoint.inbound.piece_bytes();
-        let piece = buffers.into_iter().map_while(|buffer| {
-            let len = (room > 0).then_some(buffer.len().min(room))?;
-            room -= len;
-            Some(IoSliceMut::new(&mut buffer[..len]))
-        });
-        let mut piece: SmallVec<[_; 4]> = piece.collect();
+        let len = buffer.len().min(self.endpoint.inbound.piece_bytes());
         let outcome = self.transfer(|mut socket| match self.cipher() {
-            Some(cipher) => cipher.borrow_mut().read(socket, &mut piece),
-            None => socket.read_vectored(&mut piece),
+            Some(cipher) => cipher.borrow_mut().read(socket, &mut buffer[..len]),
+            None => socket.read(&mut buffer[..len]),
         });
         self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         let count = outcome?;
