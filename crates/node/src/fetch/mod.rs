@@ -8,9 +8,10 @@
 //! cost time but never give a wrong byte. A run is fetched once however many want it. Every want ends:
 //! with the run, or as missing once each source has failed it or has been silent for half a second.
 //!
-//! `plan` decides, `transfer` moves bytes, `serve` is the other end, and this module joins them.
+//! `plan` decides, `transfer` moves bytes on a thread of the `crew`, `serve` is the other end, and this module joins them.
 
 mod arrival;
+mod crew;
 mod plan;
 mod serve;
 #[cfg(test)]
@@ -29,12 +30,14 @@ use smallvec::SmallVec;
 use tensorkeel_core::{Namespace, NodeId, RunId, RunRef};
 use tensorkeel_memory::Run;
 use tensorkeel_transport::{Channel, Links, Service, Streams, Transport, Urgency};
+use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::sleep;
 use tracing::warn;
 
 use self::arrival::Promise;
 pub use self::arrival::{Arrival, FetchError};
+use self::crew::Crew;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
 use self::transfer::{Cargo, Outcome, Remote};
 use self::wire::{Description, Message};
@@ -46,6 +49,7 @@ pub struct Fetcher {
     links: Rc<Links>,
     streams: Streams,
     room: Rc<Room>,
+    crew: Crew,
     plan: RefCell<Plan>,
     promises: RefCell<HashMap<RunId, Promise>>,
     transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
@@ -72,6 +76,7 @@ impl Fetcher {
         let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
+            crew: Crew::new(limits.lanes, links.id().key.0 as usize),
             links,
             streams,
             room,
@@ -194,7 +199,7 @@ impl Fetcher {
     }
 
     /// Reserves only now, so that the first bytes wait for no more eviction than they need.
-    fn start(&self, Order { id, source, urgency, runs }: Order) {
+    fn start(&self, Order { id, source, urgency, is_wide, runs }: Order) {
         let mut load = Vec::with_capacity(runs.len());
         for (run, namespace, blocks) in runs {
             match Cargo::reserve(&self.room, run, namespace, blocks, urgency) {
@@ -208,7 +213,11 @@ impl Fetcher {
         let (remote, streams, this) = (Arc::new(Remote::default()), self.streams.clone(), self.rc());
         self.transfers.borrow_mut().insert(id, remote.clone());
         let guard = remote.cancel_on_drop();
-        let moving = spawn_blocking(move || transfer::run(&streams, source, load, urgency, &remote));
+        let (done, moving) = oneshot::channel();
+        let job = Box::new(move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote))));
+        if let Err(job) = if is_wide { self.crew.run(job) } else { Err(job as _) } {
+            spawn_blocking(job);
+        }
         spawn_local(async move {
             let (outcomes, failure) = moving.await.unwrap_or((Vec::new(), Some(Failure::Broken)));
             drop(guard);

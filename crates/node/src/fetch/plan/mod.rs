@@ -54,6 +54,8 @@ pub(super) struct Order {
     pub(super) id: TransferId,
     pub(super) source: NodeId,
     pub(super) urgency: Urgency,
+    /// Its fetch is large enough to keep every lane busy for a while.
+    pub(super) is_wide: bool,
     pub(super) runs: Vec<(RunId, Namespace, Arc<[BlockInfo]>)>,
 }
 

@@ -17,7 +17,7 @@ use crate::fetch::wire::{MAX_INLINE_BYTES, MAX_RUNS};
 
 /// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
 const MAX_TRANSFERS: usize = 64;
-const MAX_LANES: usize = 16;
+const MAX_LANES: usize = 32;
 const BACKGROUND_LANES: usize = 2;
 /// What one lane can be trusted to carry on a busy machine.
 const LANE_BYTES_PER_S: u64 = 600_000_000;
@@ -25,6 +25,7 @@ const MIN_CAPPED_LANES: usize = 3;
 /// A transfer takes runs until it has a size in this range: large while much is left, then small.
 const MIN_TRANSFER_BYTES: u64 = 1 << 20;
 const MAX_TRANSFER_BYTES: u64 = 8 << 20;
+const WIDE_BYTES: u64 = 128 << 20;
 
 /// The fetches in progress, and their transfers.
 pub(super) struct Schedule {
@@ -40,10 +41,12 @@ pub(super) struct Schedule {
 /// What suits a node's cores and link.
 #[derive(Debug, Clone, Copy)]
 pub(in crate::fetch) struct Limits {
-    pub(super) lanes: usize,
+    pub(in crate::fetch) lanes: usize,
     /// A fetch up to this size takes its bytes over the control link.
     pub(super) inline_bytes: u64,
     transfer_bytes: u64,
+    /// A turn's fetch of at least this size is wide.
+    wide_bytes: u64,
 }
 
 struct Fetch {
@@ -51,6 +54,7 @@ struct Fetch {
     urgency: Urgency,
     /// The value of `fair_bytes` at which it would finish.
     finish: u64,
+    is_wide: bool,
     unstarted_bytes: u64,
     runs: VecDeque<RunId>,
 }
@@ -64,9 +68,14 @@ struct Transfer {
 
 impl Limits {
     pub(in crate::fetch) fn new(cores: usize, link_bytes_per_s: Option<u64>) -> Self {
-        let lanes = (cores / 2).clamp(2, MAX_LANES);
+        let lanes = (cores * 3 / 4).clamp(2, MAX_LANES);
         let Some(rate) = link_bytes_per_s else {
-            return Self { lanes, inline_bytes: MAX_INLINE_BYTES, transfer_bytes: MAX_TRANSFER_BYTES };
+            return Self {
+                lanes,
+                inline_bytes: MAX_INLINE_BYTES,
+                transfer_bytes: MAX_TRANSFER_BYTES,
+                wide_bytes: WIDE_BYTES,
+            };
         };
         Self {
             // Lanes beyond those that fill the link would only dilute the share of a small turn.
@@ -74,6 +83,8 @@ impl Limits {
             // Other control messages wait behind a reply, so it may take a millisecond of the link.
             inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
             transfer_bytes: MIN_TRANSFER_BYTES,
+            // The link is the limit, and not the processors.
+            wide_bytes: u64::MAX,
         }
     }
 }
@@ -91,8 +102,12 @@ impl Schedule {
         // Nobody waits for the background, so it is simply first come, first served.
         let finish = if urgency == Urgency::Turn { self.fair_bytes + bytes } else { 0 };
         let place = self.fetches.partition_point(|fetch| (fetch.urgency, fetch.finish) <= (urgency, finish));
+        let is_wide = urgency == Urgency::Turn && bytes >= self.limits.wide_bytes;
         self.last_id += 1;
-        self.fetches.insert(place, Fetch { id: self.last_id, urgency, finish, unstarted_bytes: bytes, runs });
+        self.fetches.insert(
+            place,
+            Fetch { id: self.last_id, urgency, finish, is_wide, unstarted_bytes: bytes, runs },
+        );
     }
 
     pub(super) fn source_of(&self, id: TransferId) -> Option<NodeId> {
@@ -130,7 +145,11 @@ impl Schedule {
         let live = || self.transfers.values().filter(|transfer| !sources.is_suspect(transfer.source));
         let busy = |urgency| live().filter(|transfer| transfer.urgency == urgency).count();
         match fetch.urgency {
-            Urgency::Turn => busy(Urgency::Turn) < self.limits.lanes || live().all(|it| it.fetch != fetch.id),
+            Urgency::Turn => {
+                busy(Urgency::Turn)
+                    < self.limits.lanes + if fetch.is_wide { self.limits.lanes / 3 } else { 0 }
+                    || live().all(|it| it.fetch != fetch.id)
+            }
             Urgency::Background if busy(Urgency::Turn) > 0 => busy(Urgency::Background) == 0,
             Urgency::Background => busy(Urgency::Background) < BACKGROUND_LANES,
         }
@@ -148,8 +167,13 @@ impl Schedule {
         let fetch = &mut self.fetches[index];
         let share = fetch.unstarted_bytes / (4 * self.limits.lanes as u64);
         let target = share.clamp(MIN_TRANSFER_BYTES, self.limits.transfer_bytes);
-        let mut order =
-            Order { id: TransferId(self.last_id), source, urgency: fetch.urgency, runs: Vec::new() };
+        let mut order = Order {
+            id: TransferId(self.last_id),
+            source,
+            urgency: fetch.urgency,
+            is_wide: fetch.is_wide,
+            runs: Vec::new(),
+        };
         let mut bytes = 0;
         for run in &fetch.runs {
             let Some(wanted) = runs.get_mut(run).filter(|wanted| fetch.may_start(wanted)) else { continue };
