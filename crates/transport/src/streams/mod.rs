@@ -6,6 +6,7 @@
 mod sealed;
 mod server;
 mod stream;
+mod workers;
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,6 +24,7 @@ use tracing::{debug, warn};
 use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};
+use self::workers::Workers;
 use crate::detour;
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::socket::{self, CONNECT_TIMEOUT};
@@ -41,6 +43,7 @@ struct Shared {
     /// Oldest first.
     pool: Mutex<VecDeque<(Instant, Stream)>>,
     handlers: RwLock<HashMap<Service, Handler>>,
+    workers: Workers,
     threads: Arc<Semaphore>,
     /// What each caller may still take of those threads.
     shares: Mutex<HashMap<NodeKey, Weak<Semaphore>>>,
@@ -64,6 +67,7 @@ impl Streams {
             endpoint,
             pool: Mutex::default(),
             handlers: RwLock::default(),
+            workers: Workers::new(),
             threads,
             shares: Mutex::default(),
         }))
@@ -148,11 +152,13 @@ impl Streams {
         let Some(handler) = self.0.handlers.read().get(&service).cloned() else {
             return warn!(?peer, ?service, "closed a stream that has no handler");
         };
-        let (endpoint, threads) = (self.0.endpoint.clone(), self.0.threads.clone());
+        let (endpoint, workers, threads) =
+            (self.0.endpoint.clone(), self.0.workers.clone(), self.0.threads.clone());
         let (share, sealed) = (self.share_of(peer), tls.filter(|tls| tls.covers_payloads()).map(Sealed::new));
         tokio::task::spawn_local(async move {
-            if let Err(error) =
-                (Served { endpoint, peer, via, service, handler, threads, share }).run(socket, sealed).await
+            if let Err(error) = (Served { endpoint, peer, via, service, handler, workers, threads, share })
+                .run(socket, sealed)
+                .await
             {
                 match error.kind() {
                     io::ErrorKind::InvalidData => warn!(?peer, ?service, %error, "closed a stream"),

@@ -1,8 +1,8 @@
 //! The callee's side of a stream, which has a thread only while it is in use.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, thread};
 
 use tensorkeel_core::NodeId;
 use tokio::net::TcpStream;
@@ -10,6 +10,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::sealed::Sealed;
+use super::workers::Workers;
 use super::{Service, Stream};
 use crate::endpoint::Endpoint;
 
@@ -18,9 +19,8 @@ pub(super) const MAX_SERVING_THREADS: usize = 256;
 /// A peer that reads slowly, on however many streams, leaves the rest to the others.
 pub(super) const MAX_THREADS_PER_PEER: usize = MAX_SERVING_THREADS / 4 * 3;
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long a thread waits for the next exchange.
-const LINGER: Duration = Duration::from_secs(5);
-const STACK_BYTES: usize = 512 << 10;
+/// How long a thread waits for the next exchange, before it is free for other streams.
+const LINGER: Duration = Duration::from_millis(100);
 
 pub(super) type Handler = Arc<dyn Fn(NodeId, &mut Stream) -> io::Result<()> + Send + Sync>;
 
@@ -32,6 +32,7 @@ pub(super) struct Served {
     pub(super) via: Option<NodeId>,
     pub(super) service: Service,
     pub(super) handler: Handler,
+    pub(super) workers: Workers,
     pub(super) threads: Arc<Semaphore>,
     pub(super) share: Arc<Semaphore>,
 }
@@ -44,8 +45,7 @@ impl Served {
             let _permit = self.threads.acquire().await.map_err(io::Error::other)?;
             let (busy, this) = (socket.into_std()?, self.clone());
             let (hand_back, handed_back) = oneshot::channel();
-            let builder = thread::Builder::new().name("serve".into()).stack_size(STACK_BYTES);
-            builder.spawn(move || hand_back.send(this.serve_while_busy(busy, sealed)))?;
+            self.workers.run(move || drop(hand_back.send(this.serve_while_busy(busy, sealed))))?;
             let idle;
             (idle, sealed) = handed_back.await.map_err(io::Error::other)??;
             socket = TcpStream::from_std(idle)?;
