@@ -6,6 +6,7 @@
 //! links stay encrypted, and streams do if either end asks for it. Two nodes that cannot reach each
 //! other talk through a third.
 
+mod descriptors;
 mod detour;
 mod endpoint;
 mod handshake;

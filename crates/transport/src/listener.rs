@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tensorkeel_core::{ClusterId, Member, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -20,7 +19,7 @@ use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, Refusal};
 use crate::lobby::{Lobby, Seat};
 use crate::tls::Tls;
-use crate::{Links, Security, Streams, socket};
+use crate::{Links, Security, Streams, descriptors, socket};
 
 /// Every peer may call at once. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 8192;
@@ -46,14 +45,11 @@ pub struct Transport {
 }
 
 impl Listener {
-    /// Binds `address`, whose port may be 0, and raises the process's limit on open files as far as it goes.
+    /// Binds `address`, whose port may be 0, and makes room for many open files in this process.
     pub fn bind(address: impl ToSocketAddrs) -> io::Result<Self> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-            warn!(%error, "cannot raise the limit on open files");
-        }
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = socket::open(address)?;
+        descriptors::make_room(&socket);
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;

@@ -68,7 +68,7 @@ struct Transfer {
 
 impl Limits {
     pub(in crate::fetch) fn new(cores: usize, link_bytes_per_s: Option<u64>) -> Self {
-        let lanes = (cores * 3 / 4).clamp(2, MAX_LANES);
+        let lanes = (cores * 7 / 8).clamp(2, MAX_LANES);
         let Some(rate) = link_bytes_per_s else {
             return Self {
                 lanes,
