@@ -8,7 +8,7 @@
 //! cost time but never give a wrong byte. A run is fetched once however many want it. Every want ends:
 //! with the run, or as missing once each source has failed it or has been silent for half a second.
 //!
-//! `plan` decides, `transfer` moves bytes on a thread of the `crew`, `serve` is the other end, and this module joins them.
+//! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, and this module joins them.
 
 mod arrival;
 mod crew;
@@ -214,9 +214,11 @@ impl Fetcher {
         self.transfers.borrow_mut().insert(id, remote.clone());
         let guard = remote.cancel_on_drop();
         let (done, moving) = oneshot::channel();
-        let job = Box::new(move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote))));
-        if let Err(job) = if is_wide { self.crew.run(job) } else { Err(job as _) } {
-            spawn_blocking(job);
+        let job = move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote)));
+        if is_wide {
+            self.crew.run(job)
+        } else {
+            drop(spawn_blocking(job))
         }
         spawn_local(async move {
             let (outcomes, failure) = moving.await.unwrap_or((Vec::new(), Some(Failure::Broken)));
@@ -241,6 +243,7 @@ impl Fetcher {
     }
 
     fn tick(&self) {
+        self.crew.tick();
         let mut plan = self.plan.borrow_mut();
         for (run, _) in self.promises.borrow_mut().extract_if(|_, promise| promise.is_abandoned()) {
             plan.forget(run);

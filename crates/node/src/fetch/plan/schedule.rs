@@ -144,12 +144,11 @@ impl Schedule {
     fn has_lane_for(&self, fetch: &Fetch, sources: &Sources) -> bool {
         let live = || self.transfers.values().filter(|transfer| !sources.is_suspect(transfer.source));
         let busy = |urgency| live().filter(|transfer| transfer.urgency == urgency).count();
+        // Some more wait in the crew's queue, so that its threads go on without waiting for this one.
+        let queued = if self.fetches.iter().any(|it| it.is_wide) { self.limits.lanes / 3 } else { 0 };
+        let lanes = self.limits.lanes + queued;
         match fetch.urgency {
-            Urgency::Turn => {
-                busy(Urgency::Turn)
-                    < self.limits.lanes + if fetch.is_wide { self.limits.lanes / 3 } else { 0 }
-                    || live().all(|it| it.fetch != fetch.id)
-            }
+            Urgency::Turn => busy(Urgency::Turn) < lanes || live().all(|it| it.fetch != fetch.id),
             Urgency::Background if busy(Urgency::Turn) > 0 => busy(Urgency::Background) == 0,
             Urgency::Background => busy(Urgency::Background) < BACKGROUND_LANES,
         }

@@ -5,7 +5,10 @@ use super::*;
 
 const A: NodeId = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
 const B: NodeId = NodeId { key: NodeKey(2), incarnation: Incarnation(1) };
+const CORES: usize = 5;
 const LANES: usize = 4;
+/// Those of a wide fetch, with what waits for the crew.
+const WIDE_LANES: usize = 5;
 
 /// A plan, and the descriptions that an honest source would give.
 struct Story {
@@ -16,11 +19,7 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        Self {
-            plan: Plan::new(Limits::new(2 * LANES, None)),
-            now: Instant::now(),
-            blocks: HashMap::default(),
-        }
+        Self { plan: Plan::new(Limits::new(CORES, None)), now: Instant::now(), blocks: HashMap::default() }
     }
 
     /// Wants runs of 4 MiB, named by numbers.
@@ -141,7 +140,7 @@ fn a_stalled_source_keeps_no_lane_from_other_turns() {
     story.starts(&[A]);
     assert_eq!(story.wait(SUSPECT_TICKS, &[]), []);
     story.want(10..200, &[B], Urgency::Turn);
-    assert_eq!(story.starts(&[B]).len(), LANES);
+    assert_eq!(story.starts(&[B]).len(), WIDE_LANES);
 }
 
 #[test]
