@@ -13,6 +13,9 @@ use crate::host::{Effect, Host, Input, Report};
 use crate::store::index_of;
 use crate::{Outcome, Sim};
 
+/// Two questions at once show what more would, and keep the search for an order short.
+const INQUIRIES: usize = 2;
+
 pub(crate) struct Process {
     pub(crate) host: Host,
     /// The virtual time at which its clock read zero, moved on by the time for which that stood still.
@@ -32,13 +35,14 @@ pub(crate) struct Process {
 impl Sim {
     pub(crate) fn start_process(&mut self, node: usize) {
         let me = self.store.join(node, self.nodes[node].failure_domain);
-        let host = Host::new(Settings {
+        let settings = Settings {
             me,
             lease: self.lease,
             hedge: self.hedge,
             initial_hosts: self.nodes.len() as u32,
             generation: 1,
-        });
+        };
+        let host = Host::new(settings, INQUIRIES);
         self.nodes[node].is_dark = false;
         self.nodes[node].process = Some(Process {
             host,

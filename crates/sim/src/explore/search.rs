@@ -18,6 +18,8 @@ use crate::store::{Store, index_of};
 use crate::{Call, LEASE, Violation, session};
 
 const NODES: usize = 3;
+/// With two questions at once about the session, the largest model does not fit in 15 GB.
+const INQUIRIES: usize = 1;
 const SHARD: ShardId = ShardId(Slot(0));
 
 #[derive(Clone, Hash)]
@@ -91,13 +93,14 @@ impl Search {
         store.swap(&Swap { old: None, new: vec![config.clone()] });
         let mut hosts = Table::new();
         let first = ids.map(|me| {
-            let mut host = Host::new(Settings {
+            let settings = Settings {
                 me,
                 lease: LEASE,
                 hedge: Duration::ZERO,
                 initial_hosts: NODES as u32,
                 generation: 1,
-            });
+            };
+            let mut host = Host::new(settings, INQUIRIES);
             let stage = Message::Stage(config.clone(), Box::new(ShardState::empty(1)));
             let inputs = [
                 Input::Packet(ids[0], Packet::Directory(stage)),

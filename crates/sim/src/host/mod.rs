@@ -117,9 +117,15 @@ pub(crate) struct Output {
 }
 
 impl Host {
-    pub(crate) fn new(settings: Settings) -> Self {
+    /// A host that has up to `inquiries` questions of its own open about one session. A node has up to eight.
+    pub(crate) fn new(settings: Settings, inquiries: usize) -> Self {
         let directory = Directory::new(Time::default(), settings);
-        Self { id: settings.me, directory, sessions: Sessions::new(settings.me), puts: Puts::default() }
+        Self {
+            id: settings.me,
+            directory,
+            sessions: Sessions::new(settings.me, inquiries),
+            puts: Puts::default(),
+        }
     }
 
     pub(crate) fn handle(&mut self, now: Time, input: Input) -> Output {

@@ -29,9 +29,14 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
-    pub(super) fn new(me: NodeId) -> Self {
-        let (engine, jobs, upkeep) = Default::default();
-        Self { me, copies: Copies::new(me), engine, jobs, upkeep }
+    pub(super) fn new(me: NodeId, inquiries: usize) -> Self {
+        Self {
+            me,
+            copies: Copies::new(me),
+            engine: Engine::default(),
+            jobs: Vec::new(),
+            upkeep: Upkeep::new(inquiries),
+        }
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -15,6 +15,8 @@ use crate::Interleaving;
 
 #[derive(Debug, Clone, Default, Hash)]
 pub(super) struct Upkeep {
+    /// How many questions about one session may be open at once.
+    most_open: usize,
     /// Each with the question that follows up on the last, if any.
     due: BTreeMap<SessionId, Option<Inquiry>>,
     /// Those that are due again at the next tick.
@@ -23,6 +25,10 @@ pub(super) struct Upkeep {
 }
 
 impl Upkeep {
+    pub(super) fn new(most_open: usize) -> Self {
+        Self { most_open, ..Self::default() }
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.due.is_empty() && self.postponed.is_empty() && self.open.is_empty()
     }
@@ -58,8 +64,7 @@ impl Upkeep {
             let Some(copy) = copies.get(&session) else { continue };
             let is_in_use = jobs.iter().any(|job| job.session == session);
             let inquiry = follow_up.unwrap_or_else(|| Inquiry::about(now, copy, is_whole(copy), is_in_use));
-            // A node may have several open. Two show what more would, and keep the search for an order short.
-            let is_crowded = self.open.values().filter(|(id, _)| *id == session).count() >= 2;
+            let is_crowded = self.open.values().filter(|(id, _)| *id == session).count() >= self.most_open;
             if is_crowded || (inquiry.is_exclusive() && self.is_busy(&session, jobs)) {
                 self.postponed.insert(session);
                 continue;
