@@ -89,18 +89,20 @@ once, which is why it is our own search and not `stateright`'s (reasoned; that w
 
 Letting every message overtake every other gave 2.3 million states for one takeover and one append, and seven of the nine models did not end in 25 s. Links are now in order, as
 TCP's are, with a budget of *mishaps*: a duplicate, or a packet that overtakes (which includes loss). A second backup's late confirmation is dropped. Any link may be arbitrarily slow.
+A host has one question of its own open about the session, where random runs allow two: with two, the largest model ran out of 15 GB. The first guess, that the stamp which
+each copy now keeps had multiplied the states, was wrong: replacing it with a count left most of the figures as they were.
 
 | model | mishaps | states |
 |---|---|---|
-| a takeover and an append | 2 | 619,316 |
+| a takeover and an append | 2 | 405,306 |
 | a split, an append and a truncate | 1 | 28,875 |
 | a move, an append and a free (no backups) | 1 | 96,931 |
 | a move there and back (no backups) | 1 | 166,609 |
 | two moves, an append and a free (no backups) | 0 | 1,150,182 |
-| two rival successors and an append | 0 | 105,067 |
-| a takeover, an append, a free and the owner's crash | 0 | 639,620 |
-| a takeover, a move and a free | 0 | 4,782,170 |
-| a takeover, a move, an append and a free | 0 | 57,642,844 |
+| two rival successors and an append | 0 | 78,908 |
+| a takeover, an append, a free and the owner's crash | 0 | 520,161 |
+| a takeover, a move and a free | 0 | 3,749,434 |
+| a takeover, a move, an append and a free | 0 | 66,857,246 |
 
 None breaks a promise. No model resolves through an old handle, so none could have found the fifth bug.
 
