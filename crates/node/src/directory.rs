@@ -42,8 +42,8 @@ pub(crate) struct Directory {
     refusals: RefCell<HashMap<NodeId, Instant>>,
     history: History,
     noted_takeovers: Cell<u64>,
-    /// Whether a hedge is pending, and word that this has changed.
-    is_hedging: Cell<bool>,
+    /// When a hedge is due, and word that this has changed.
+    hedge_at: Cell<Option<Time>>,
     hedging_changed: Notify,
 }
 
@@ -69,7 +69,7 @@ impl Directory {
             refusals: RefCell::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
-            is_hedging: Cell::new(false),
+            hedge_at: Cell::new(None),
             hedging_changed: Notify::new(),
         });
         let directory = this.clone();
@@ -180,8 +180,8 @@ impl Directory {
                 Action::Swap(swaps) => drop(spawn_local(self.clone().swap(swaps))),
             }
         }
-        let is_hedging = self.machine().poll_hedge().is_some();
-        if self.is_hedging.replace(is_hedging) != is_hedging {
+        let hedge_at = self.machine().poll_hedge();
+        if self.hedge_at.replace(hedge_at) != hedge_at {
             self.hedging_changed.notify_one();
         }
     }

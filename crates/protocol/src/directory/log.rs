@@ -6,7 +6,8 @@
 //!
 //! Waking a process costs far more than applying an entry. So an entry goes at once only to the *first* backup,
 //! which is whichever committed last. The other gets it in a batch, or as a *hedge* when the first is slow. To the
-//! rest of the protocol that is a delayed message and nothing else.
+//! rest of the protocol that is a delayed message and nothing else. What counts as slow follows what is usual, or
+//! every entry would be hedged exactly when the machines are busiest.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,17 +24,24 @@ use crate::{Safeguard, Time};
 const MAX_ENTRIES: usize = 16_384;
 /// The other backup is sent its batch with each tick, or when this many entries are committed.
 const BATCH: u64 = 64;
+/// A hedge waits for this many usual commits, but for no more than `MAX_HEDGE_STRETCH` times its least.
+const HEDGE_COMMITS: u32 = 4;
+const MAX_HEDGE_STRETCH: u32 = 16;
 /// One request in this many is sampled. A prime, so that it falls in step with no engine's routine.
 const SAMPLE_EVERY: u64 = 13;
 const SAMPLES: usize = 24;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Log {
-    /// The entries after the first `start`, each with the time at which every backup should be sent it.
+    /// The entries after the first `start`, each with the time at which it was logged.
     entries: VecDeque<(Time, Arc<Entry>)>,
     start: u64,
     /// The first comes first.
     followers: SmallVec<[Follower; 2]>,
+    /// The least that the first is waited for.
+    hedge: Duration,
+    /// A running mean of how long commits take.
+    commit_time: Duration,
     /// A backup has been sealed, so this configuration is on its way out.
     pub(super) fenced: bool,
     pub(super) requests: u64,
@@ -52,12 +60,12 @@ struct Follower {
 }
 
 impl Log {
-    pub(super) fn new(config: &ShardConfig, state: &ShardState) -> Self {
+    pub(super) fn new(config: &ShardConfig, state: &ShardState, hedge: Duration) -> Self {
         let start = state.index();
         let follower = |&node| Follower { node, has: start, sent: start, stood_at: None, caught_up_at: None };
         let followers = config.backups.iter().map(follower).collect();
-        let (entries, samples) = Default::default();
-        Self { entries, start, followers, fenced: false, requests: 0, samples }
+        let (entries, commit_time, samples) = Default::default();
+        Self { entries, start, followers, hedge, commit_time, fenced: false, requests: 0, samples }
     }
 
     /// The share of recent requests that concern one name.
@@ -76,7 +84,7 @@ impl Log {
 
     pub(super) fn append(
         &mut self,
-        hedge_at: Time,
+        now: Time,
         config: &ShardConfig,
         state: &mut ShardState,
         entry: Entry,
@@ -85,7 +93,7 @@ impl Log {
         let needs_backup =
             if entry.command.is_read() { Safeguard::ConfirmReads } else { Safeguard::CommitBeforeReply };
         self.count(&entry);
-        self.entries.push_back((hedge_at, Arc::new(entry)));
+        self.entries.push_back((now, Arc::new(entry)));
         if !self.followers.is_empty() {
             self.send(config, 0, self.end(), out);
         }
@@ -97,7 +105,8 @@ impl Log {
     /// When the oldest uncommitted entry that only one backup was sent should go to the other.
     pub(super) fn hedge_at(&self, state: &ShardState) -> Option<Time> {
         let needless = self.sent_to_all().max(state.index());
-        self.entries.get((needless - self.start) as usize).map(|(due, _)| *due)
+        let patience = (self.commit_time * HEDGE_COMMITS).clamp(self.hedge, self.hedge * MAX_HEDGE_STRETCH);
+        Some(self.logged_at(needless)? + patience)
     }
 
     /// Sends every backup everything.
@@ -107,6 +116,7 @@ impl Log {
 
     pub(super) fn replicated(
         &mut self,
+        now: Time,
         config: &ShardConfig,
         state: &mut ShardState,
         backup: NodeId,
@@ -116,6 +126,8 @@ impl Log {
         let Some(seat) = self.seat_of(backup) else { return };
         self.followers[seat].has = self.followers[seat].has.max(has);
         if has > state.index() {
+            let took = self.logged_at(state.index()).map_or(Duration::ZERO, |logged| now.since(logged));
+            self.commit_time = (self.commit_time * 7 + took.min(self.hedge * MAX_HEDGE_STRETCH)) / 8;
             self.followers.swap(0, seat);
             self.send(config, 0, self.end(), out);
         }
@@ -225,6 +237,11 @@ impl Log {
         self.entries
             .range((after - self.start) as usize..(through - self.start) as usize)
             .map(|(_, entry)| entry)
+    }
+
+    /// When the entry after the first `after` was logged, if there is one.
+    fn logged_at(&self, after: u64) -> Option<Time> {
+        self.entries.get((after - self.start) as usize).map(|(logged, _)| *logged)
     }
 
     fn seat_of(&self, backup: NodeId) -> Option<usize> {

@@ -58,7 +58,7 @@ pub struct Settings {
     pub me: NodeId,
     /// The term of a lease. Every other timer is a multiple of it.
     pub lease: Duration,
-    /// How long an owner waits for one backup before it turns to the other. With zero it sends to both at once.
+    /// The least that an owner waits for one backup before it turns to the other. With zero it sends to both at once.
     pub hedge: Duration,
     /// The first shards are founded once this many members have joined. It is the same on all nodes.
     pub initial_hosts: u32,

@@ -29,24 +29,20 @@ pub(super) enum Role {
 }
 
 impl Replica {
-    pub(super) fn stage(me: NodeId, config: ShardConfig, state: ShardState) -> Self {
-        let role =
-            if config.owner == me { Role::Owner(Box::new(Log::new(&config, &state))) } else { Role::Backup };
+    pub(super) fn stage(me: NodeId, config: ShardConfig, state: ShardState, hedge: Duration) -> Self {
+        let role = if config.owner == me {
+            Role::Owner(Box::new(Log::new(&config, &state, hedge)))
+        } else {
+            Role::Backup
+        };
         Self { config, state, role }
     }
 
     /// Logs `entry` if this is an owner with a lease and with room. Returns whether it did.
-    pub(super) fn request(
-        &mut self,
-        now: Time,
-        hedge: Duration,
-        leases: &Leases,
-        entry: Entry,
-        out: &mut Outbox,
-    ) -> bool {
+    pub(super) fn request(&mut self, now: Time, leases: &Leases, entry: Entry, out: &mut Outbox) -> bool {
         match &mut self.role {
             Role::Owner(log) if leases.is_held(now, &self.config.backups) && !log.is_full() => {
-                log.append(now + hedge, &self.config, &mut self.state, entry, out);
+                log.append(now, &self.config, &mut self.state, entry, out);
                 true
             }
             _ => false,
@@ -83,9 +79,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn replicated(&mut self, backup: NodeId, has: u64, out: &mut Outbox) {
+    pub(super) fn replicated(&mut self, now: Time, backup: NodeId, has: u64, out: &mut Outbox) {
         if let Role::Owner(log) = &mut self.role {
-            log.replicated(&self.config, &mut self.state, backup, has, out);
+            log.replicated(now, &self.config, &mut self.state, backup, has, out);
         }
     }
 

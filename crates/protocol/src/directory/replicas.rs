@@ -67,7 +67,7 @@ impl Replicas {
             self.replicas.remove(&id);
         }
         // A late duplicate must not rewind or unseal the replica.
-        self.replicas.entry(id).or_insert_with(|| Replica::stage(self.me, config, state));
+        self.replicas.entry(id).or_insert_with(|| Replica::stage(self.me, config, state, self.hedge));
     }
 
     /// Logs a request if its token is that of a replica which this node owns. Returns whether it did.
@@ -79,10 +79,8 @@ impl Replicas {
         leases: &Leases,
         out: &mut Outbox,
     ) -> bool {
-        let logged = self
-            .replicas
-            .get_mut(&id)
-            .is_some_and(|replica| replica.request(now, self.hedge, leases, entry, out));
+        let logged =
+            self.replicas.get_mut(&id).is_some_and(|replica| replica.request(now, leases, entry, out));
         self.requests += u64::from(logged);
         self.hedge(now, id, out);
         logged
@@ -107,7 +105,7 @@ impl Replicas {
             Message::CatchUp(_, state) => replica.catch_up(*state),
             Message::Replicated(_, has) => {
                 leases.renewed(now, from);
-                replica.replicated(from, has, out);
+                replica.replicated(now, from, has, out);
                 self.hedge(now, id, out);
             }
             Message::Behind(_) => replica.behind(now, self.catch_up_pace, from, out),

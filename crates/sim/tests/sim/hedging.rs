@@ -48,6 +48,26 @@ fn a_paused_backup_delays_one_append_by_the_hedge() {
 }
 
 #[test]
+fn backups_that_are_usually_slow_are_not_hedged_against() {
+    let mut story = begin();
+    let mut is_hedged = || {
+        story.sim.run_for(LEASE / 4);
+        story.backups.iter().for_each(|backup| story.sim.pause(*backup, HEDGE * 3 / 2, Clock::Running));
+        story.append(story.home);
+        story.sim.run_for(HEDGE / 10);
+        let [first, second] = applied(&story);
+        first == second
+    };
+
+    let hedged: Vec<_> = (0..30).map(|_| is_hedged()).collect();
+
+    assert!(hedged[0]);
+    // A tick may bring the other up to date too.
+    assert!(hedged[10..].iter().filter(|hedged| **hedged).count() < 10, "{hedged:?}");
+    story.end();
+}
+
+#[test]
 fn a_successor_that_was_behind_loses_nothing() {
     let mut story = begin();
     story.sim.pause(story.backups[0], 2 * HEDGE, Clock::Running);
