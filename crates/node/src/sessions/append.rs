@@ -28,6 +28,8 @@ impl Sessions {
         if at > len {
             return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}")));
         }
+        // A settlement that is due leaves with this append. One that this append makes due follows it.
+        self.settle_if_whole(&session);
         let mut appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let len = loop {
             let op = appending.op(runs.iter().map(Run::whole).collect());

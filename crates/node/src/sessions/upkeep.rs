@@ -22,6 +22,8 @@ use crate::directory::News;
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a settlement waits for an append, with which it shares every message on the way to its commit.
+const SETTLEMENT_RIDE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The copies that have to be asked about.
@@ -62,6 +64,9 @@ impl Sessions {
         spawn_local(async move {
             gathered.finish().await;
             this.holdings.tidy(&session);
+            if this.holdings.with_copy(&session, SessionCopy::owes_settlement) == Some(true) {
+                sleep(SETTLEMENT_RIDE).await;
+            }
             this.settle_if_whole(&session);
         });
     }
