@@ -157,7 +157,8 @@ impl Scenario {
         let hosts = if rng.random_bool(0.15) { rng.random_range(1..=nodes) } else { nodes };
         // Sending to both backups at once is the limit of hedging, and has the most messages to reorder.
         let hedge = if seed.is_multiple_of(3) { Duration::ZERO } else { HEDGE };
-        let sim = Sim::unfounded((0..nodes).map(|node| node % hosts), seed, LEASE, hedge);
+        let racks = [0, 0, 0, 2, 0, 0, 3][(seed % 7) as usize];
+        let sim = Sim::unfounded((0..nodes).map(|node| node % hosts), racks, seed, LEASE, hedge);
         let count = rng.random_range(1..=4) + nodes / 4;
         let sessions = (0..count)
             .map(|_| session(rng.random_range(0..1_000_000)))

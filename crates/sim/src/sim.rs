@@ -75,7 +75,14 @@ impl Sim {
 
     /// The same with a [`Settings::hedge`].
     pub fn with_timers(nodes: usize, seed: u64, lease: Duration, hedge: Duration) -> Self {
-        let mut sim = Self::unfounded(0..nodes, seed, lease, hedge);
+        let mut sim = Self::unfounded(0..nodes, 0, seed, lease, hedge);
+        sim.settle().expect("a cluster without faults is founded");
+        sim
+    }
+
+    /// As [`Self::with_nodes`], with the nodes dealt to `racks` racks in turn.
+    pub fn with_racks(nodes: usize, racks: usize, seed: u64) -> Self {
+        let mut sim = Self::unfounded(0..nodes, racks, seed, LEASE, Duration::ZERO);
         sim.settle().expect("a cluster without faults is founded");
         sim
     }
@@ -83,6 +90,7 @@ impl Sim {
     /// A cluster whose nodes have just started, one in each of `failure_domains`.
     pub(crate) fn unfounded(
         failure_domains: impl Iterator<Item = usize>,
+        racks: usize,
         seed: u64,
         lease: Duration,
         hedge: Duration,
@@ -96,7 +104,7 @@ impl Sim {
                 .map(|failure_domain| Node { process: None, failure_domain, is_dark: false })
                 .collect(),
             network: Network::default(),
-            store: Store::default(),
+            store: Store::with_racks(racks),
             store_is_down: false,
             checks: Checks::default(),
             lookout: Lookout::default(),

@@ -9,6 +9,8 @@ use crate::host::{Effect, Input, Update};
 
 #[derive(Debug, Clone, Default, Hash)]
 pub(crate) struct Store {
+    /// Hosts are dealt to so many racks in turn. With none, they name no rack.
+    racks: usize,
     members: BTreeMap<NodeKey, Member>,
     lives: BTreeMap<NodeKey, u64>,
     shards: BTreeMap<ShardId, ShardConfig>,
@@ -16,6 +18,10 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    pub(crate) fn with_racks(racks: usize) -> Self {
+        Self { racks, ..Self::default() }
+    }
+
     /// Registers a new life of the node at `index`, whose key is that index so that traces are easy to read.
     pub(crate) fn join(&mut self, index: usize, host: usize) -> NodeId {
         let key = NodeKey(index as u64);
@@ -23,9 +29,10 @@ impl Store {
         *lives += 1;
         let id = NodeId { key, incarnation: Incarnation(*lives) };
         let name = |text: String| Name::new(&text).expect("it is short");
+        let rack = host.checked_rem(self.racks).map(|rack| name(format!("rack-{rack}")));
         let (name, host) = (name(format!("node-{index}")), name(format!("host-{host}")));
         let member =
-            Member { id, name, host, address: String::new(), draining: false, stopping: false, rack: None };
+            Member { id, name, host, address: String::new(), draining: false, stopping: false, rack };
         self.members.insert(key, member.clone());
         self.changes.push(Arc::new(Update { members: vec![member], ..Update::default() }));
         id

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tensorkeel_protocol::state::Verdict;
-use tensorkeel_sim::{Barrier, Blow, Call, Clock, Crash, Interleaving, LEASE, Outcome, Step, Trap, Victim};
+use tensorkeel_sim::{
+    Barrier, Blow, Call, Clock, Crash, Interleaving, LEASE, Outcome, Sim, Step, Trap, Victim, session,
+};
 
 use crate::story::{LONG, MOMENT, Story};
 
@@ -195,5 +197,19 @@ fn both_halves_of_a_split_are_found_without_the_store() {
         story.append(story.home);
         story.expect_all(story.owner, Call::Read);
         story.expect_all(story.bystander, Call::Read);
+    }
+}
+
+#[test]
+fn no_shard_is_lost_with_either_of_two_racks() {
+    for lost in 0..2 {
+        let (mut sim, sessions) = (Sim::with_racks(8, 2, 0), Vec::from_iter((0..32).map(session)));
+        (lost..8).step_by(2).for_each(|node| sim.crash(node, Crash::PowerLoss));
+
+        for session in &sessions {
+            assert_eq!(sim.call(1 - lost, session, Call::Open), Outcome::Done(Vec::new()));
+            assert_eq!(sim.config_of(session).token.generation, 1);
+        }
+        sim.wind_up(&sessions).unwrap();
     }
 }
