@@ -73,14 +73,14 @@ impl Sessions {
     }
 
     /// The first `count` sessions at home here that eviction would take, and whose memory that would free. None
-    /// is of the busier half, which a turn would soon take back.
+    /// is of the busiest quarter, which a turn would soon take back.
     pub(crate) fn idlest_homes(&self, count: usize) -> Vec<SessionId> {
         let copies = self.holdings.copies.borrow();
         let is_worth_it = |id: &&SessionId| {
             !self.holdings.is_in_use(id) && copies.get(id).is_some_and(|copy| !ends_in_shared_run(copy))
         };
         let homes = || copies.least_recently_used(Role::Home);
-        homes().take(homes().count().div_ceil(2)).filter(is_worth_it).take(count).cloned().collect()
+        homes().take((homes().count() * 3 / 4).max(1)).filter(is_worth_it).take(count).cloned().collect()
     }
 
     /// Waits a moment for word that the new home of `session` has all of it.

@@ -103,7 +103,9 @@ impl Relief {
                 self.progress.notified().await;
             }
         };
-        drop(timeout_at(deadline.min(Instant::now() + PATIENCE), cleared).await);
+        if timeout_at(deadline.min(Instant::now() + PATIENCE), cleared).await.is_err() {
+            tracing::warn!(bytes, "idle sessions are leaving too slowly, and may be evicted");
+        }
         self.expected_bytes.update(|expected| expected - bytes);
     }
 
@@ -131,11 +133,12 @@ impl Relief {
             return false;
         }
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
+        // An heir that is left short passes another session on, which is worth it only if eviction is near here.
+        let heirs_margin = self.margin() / if self.lacks(self.margin() / 2) { 2 } else { 1 };
         for session in idle {
             let Some((heir, room)) = rooms.iter_mut().max_by_key(|(_, room)| *room) else { break };
-            // An heir that was left short itself would only pass another session on.
             let bytes = self.sessions.bytes(&session);
-            if *room < bytes + self.margin() {
+            if *room < bytes + heirs_margin {
                 continue;
             }
             if !self.lacks(self.margin()) {
@@ -144,6 +147,9 @@ impl Relief {
             *room -= bytes;
             has_moved |= self.send_away(&session, *heir).await;
             self.progress.notify_waiters();
+        }
+        if !has_moved && !self.is_stuck.get() {
+            tracing::info!(?rooms, "nearly full, and no other node takes an idle session");
         }
         has_moved
     }
