@@ -3,10 +3,11 @@
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use tensorkeel_core::engine::{Hello, Welcome};
+use tensorkeel_core::engine::{Hello, Welcome, own_directory_name};
 use tensorkeel_core::{Error, PROTOCOL_VERSION, Result, frame};
 use tensorkeel_memory::{Filler, Mapping};
 use tokio::io::{AsyncWriteExt, Interest};
@@ -27,6 +28,9 @@ pub(crate) async fn greet(
     paging: Paging,
 ) -> Result<(std::os::unix::net::UnixStream, Welcome, (Mapping, Filler))> {
     let failed = |error| Error::Unavailable(format!("no node answers at {}: {error}", path.display()));
+    if let Some(stranger) = squatter(path).map_err(failed)? {
+        return Err(Error::Denied(format!("the directory of {} belongs to user {stranger}", path.display())));
+    }
     let mut socket = UnixStream::connect(path).await.map_err(failed)?;
     let (welcome, descriptors) = exchange(&mut socket).await.map_err(failed)?;
     let welcome = welcome?;
@@ -37,6 +41,15 @@ pub(crate) async fn greet(
     let memory = memory
         .map_err(|error| Error::Unavailable(format!("cannot map the memory of {}: {error}", welcome.name)))?;
     Ok((socket.into_std().map_err(failed)?, welcome, memory))
+}
+
+/// Another user who has made this one's default directory, and so could pose as its node.
+fn squatter(socket: &Path) -> io::Result<Option<u32>> {
+    let Some(directory) = socket.parent().filter(|it| it.ends_with(own_directory_name())) else {
+        return Ok(None);
+    };
+    let owner = directory.symlink_metadata()?.uid();
+    Ok((owner != 0 && owner != rustix::process::geteuid().as_raw()).then_some(owner))
 }
 
 async fn exchange(socket: &mut UnixStream) -> io::Result<(Result<Welcome>, Vec<OwnedFd>)> {

@@ -25,7 +25,7 @@ pub use models::ModelsRequest;
 pub use operator::{NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo};
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use session::{Append, Fork, Handle, SessionRequest};
-pub use socket::{SOCKET_VARIABLE, default_socket};
+pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};

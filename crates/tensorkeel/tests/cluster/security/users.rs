@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::Path;
 
 use anyhow::Result;
@@ -94,4 +94,21 @@ async fn an_engine_s_user_has_the_cache_and_only_an_administrator_has_the_cluste
     let as_admin = as_nobody(&[ENGINES, ADMINS], administer)?;
     assert!(as_admin.iter().all(Result::is_ok), "{as_admin:?}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_engine_does_not_trust_a_default_directory_that_a_stranger_made() -> Result<()> {
+    let Some(cluster) = start("nobody can pose as a user's node").await? else { return Ok(()) };
+    let dir = cluster.dir().join(format!("tensorkeel-{NOBODY}"));
+    fs::create_dir(&dir)?;
+    set_mode(&dir, 0o755)?;
+    symlink(cluster.socket(0)?, dir.join("node.sock"))?;
+    let connect =
+        || as_nobody(&[ENGINES], async || Ok(Client::connect(dir.join("node.sock")).await.map(drop)));
+
+    chown(&dir, Some(NOBODY - 1), None)?;
+    assert!(matches!(connect()?, Err(Error::Denied(_))));
+
+    chown(&dir, Some(NOBODY), None)?;
+    Ok(connect()??)
 }
