@@ -63,8 +63,11 @@ running" and kept the dead child, so the next start failed with "already running
 | Arenas are filled to 16 bytes | Yes | Yes: it still demands zero |
 | The load leaves the damaged shard alone | Yes: a local hit is not hashed | Yes, but for chance loads from other hosts. The probe makes one itself |
 
-## Not explained
+## A hang-up
 
 In the first campaign, seed 1019, a paused engine was ended by SIGHUP about 10 s into the run, so it could not compare its views. Nothing in the project sends
 that signal. The shell that had started the campaign had just exited, and the kernel sends SIGHUP to an orphaned process group with a stopped member, but that
 should have ended the other runs too. It did not recur in the second campaign, whose shell stayed.
+
+It was later reproduced with a script that has one paused and one running child, and whose shell exits: on this kernel only the paused child died of SIGHUP.
+With that child in a process group of its own, none did. The checker's engine now has one.

@@ -57,10 +57,14 @@ mod tests {
     use super::*;
     use crate::Cli;
 
-    const DOCUMENTS: [&str; 3] = [
+    const DOCUMENTS: [&str; 7] = [
+        include_str!("../../../docs/checks.md"),
+        include_str!("../../../docs/configuration.md"),
         include_str!("../../../docs/monitoring.md"),
         include_str!("../../../docs/operations.md"),
         include_str!("../../../docs/runbook.md"),
+        include_str!("../../../docs/security.md"),
+        include_str!("../../../docs/weights.md"),
     ];
 
     #[test]
