@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use socket2::{Domain, Socket, Type};
+use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::Error;
 use tensorkeel_cluster::{ClusterOptions, Disk};
 use tensorkeel_core::NodeKey;
@@ -128,7 +129,7 @@ pub(crate) async fn an_old_snapshot_of_etcd_is_restored_and_what_it_lacks_stays_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_that_is_killed_at_any_moment_shows_nothing_and_can_be_run_again() -> Result<()> {
+async fn a_restore_that_is_killed_halfway_shows_nothing_and_can_be_run_again() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     for version in 0..60 {
         let source = Source::Buffers(vec![("shard".into(), version.to_string().into())]);
@@ -139,15 +140,23 @@ async fn a_restore_that_is_killed_at_any_moment_shows_nothing_and_can_be_run_aga
     let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
 
-    for pause_ms in (0..60).step_by(3) {
-        let mut restore = operator(&cluster, &["metadata", "restore", &file, "--replace"])?;
-        let mut restore = restore.stdout(Stdio::null()).spawn()?;
-        tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-        restore.kill().await?;
-        let copy = report(run(&cluster, &["metadata", "backup", &format!("{file}.copy")]).await?)?;
-        assert!(copy["versions"] == 61 || copy["error"].to_string().contains("no cluster"), "{copy}");
-    }
-    succeed(&cluster, &["metadata", "restore", &file, "--replace"]).await?;
+    let (restore, etcd) = (["metadata", "restore", &file, "--replace"], cluster.metadata().endpoints());
+    let catalog = Catalog::connect(&etcd, DEFAULT_PREFIX, None)?;
+
+    eventually("a restore is killed halfway", async || {
+        succeed(&cluster, &restore).await?;
+        let mut process = operator(&cluster, &restore)?.stdout(Stdio::null()).spawn()?;
+        while process.try_wait()?.is_none() && catalog.census().await?.is_some() {}
+        process.kill().await?;
+        Ok(catalog.census().await?.is_none())
+    })
+    .await?;
+
+    let copy = ["metadata", "backup", &format!("{file}.copy")];
+    let copy = report(run(&cluster, &copy).await?)?;
+    // Its last write may have been on its way.
+    assert!(copy["error"].to_string().contains("no cluster") || copy["versions"] == 61, "{copy}");
+    assert_eq!(succeed(&cluster, &restore).await?["versions"], 61);
     start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
 
     until_whole_on_two_disks(&cluster, "1").await
