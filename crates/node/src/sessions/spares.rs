@@ -107,7 +107,7 @@ impl Spares {
     }
 
     /// An engine has appended `bytes` to a session that is at home here.
-    pub(crate) fn appended(&self, session: &SessionId, bytes: u64) {
+    pub(crate) fn appended(self: &Rc<Self>, session: &SessionId, bytes: u64) {
         let (mut outreach, holdings) = (self.outreach.borrow_mut(), &self.sessions.holdings);
         if outreach.sessions() >= self.ward_limit.get() {
             outreach.retain(|session| holdings.with_copy(session, SessionCopy::role) == Some(Role::Home));
@@ -119,6 +119,8 @@ impl Spares {
         let offers = holdings.with_copy(session, |copy| {
             let bytes = copy.runs().iter().map(|held| u64::from(held.run.bytes)).sum();
             let holders: Vec<_> = copy.sources(1).collect();
+            // This node, too, will want to know the session's pace once it has left.
+            self.weigh(self.sessions.me, Offer { session: session.clone(), bytes, standby: false });
             outreach.offer(session, copy.handle().epoch, bytes, &holders, &self.peers())
         });
         self.send(offers.unwrap_or_default());
@@ -127,11 +129,13 @@ impl Spares {
     fn receive(self: &Rc<Self>, from: NodeId, message: Message) {
         match message {
             Message::Decline(session) => self.ask_another(&session, from),
-            Message::Offer(offer) => {
-                self.intake.borrow_mut().offered(from, offer);
-                self.call_round();
-            }
+            Message::Offer(offer) => self.weigh(from, offer),
         }
+    }
+
+    fn weigh(self: &Rc<Self>, home: NodeId, offer: Offer) {
+        self.intake.borrow_mut().offered(home, offer);
+        self.call_round();
     }
 
     fn ask_another(&self, session: &SessionId, declined: NodeId) {

@@ -1,7 +1,8 @@
 //! A node's choice among the offers that it has had.
 //!
 //! Heads come first. The node finds the lowest *level* at which it can keep all but the last `level` bytes of
-//! every session, so that no turn that comes here fetches more than that. Standbys get the memory that is left.
+//! every session, so that no turn that comes here fetches more than that. The level is somewhat lower for a
+//! session that takes more turns, and so changes host more often. Standbys get the memory that is left.
 //!
 //! A standby is given up only once its home has agreed. A home that does not answer has probably failed, and
 //! then this copy is the only one, so it moves to the front.
@@ -10,7 +11,14 @@ use std::collections::BTreeMap;
 
 use tensorkeel_core::{NodeId, SessionId};
 
+use super::pace::Pace;
 use super::{MIN_STEP_BYTES, Offer};
+
+/// A session's level is the node's, over its relative pace to this power.
+const PACE_EXPONENT: f64 = 0.35;
+/// An offer lapses after this many others, unless some of it is here. Nobody says
+/// that a session was freed to a node that holds none of it.
+const MAX_IDLE_OFFERS: u64 = 2048;
 
 /// The standing offers to one node.
 #[derive(Debug, Clone)]
@@ -43,7 +51,17 @@ pub struct Plan {
 #[derive(Debug, Clone, Copy)]
 struct Standing {
     bytes: u64,
+    pace: Pace,
     standby: Option<Standby>,
+}
+
+/// An offer while it is being weighed.
+struct Candidate<'a> {
+    session: &'a SessionId,
+    standing: &'a mut Standing,
+    held: Holding,
+    /// Its level over the node's.
+    scale: f64,
 }
 
 /// Ordered by who keeps its place first.
@@ -65,14 +83,20 @@ impl Intake {
     /// Replaces the standing offer for a session.
     pub fn offered(&mut self, home: NodeId, Offer { session, bytes, standby }: Offer) {
         self.offers_had += 1;
-        let earlier = self.offers.remove(&session).and_then(|standing| standing.standby);
+        let (earlier, pace) = match self.offers.remove(&session) {
+            Some(Standing { standby, mut pace, .. }) => {
+                pace.turned(self.offers_had);
+                (standby, pace)
+            }
+            None => (None, Pace::new(self.offers_had)),
+        };
         let standby = standby.then(|| Standby {
             home_answers: true,
             since: earlier.map_or(self.offers_had, |it| it.since),
             home,
         });
         if standby.is_some() || bytes > self.quick_bytes {
-            self.offers.insert(session, Standing { bytes, standby });
+            self.offers.insert(session, Standing { bytes, pace, standby });
         }
     }
 
@@ -83,26 +107,36 @@ impl Intake {
 
     /// Divides `budget` bytes among the offers. `holding` gives `None` for a session that is no spare here.
     pub fn plan(&mut self, budget: u64, holding: impl Fn(&SessionId) -> Option<Holding>) -> Plan {
-        let mut held = Vec::with_capacity(self.offers.len());
-        self.offers.retain(|session, _| holding(session).map(|holding| held.push(holding)).is_some());
-        let mut offers: Vec<_> = self.offers.iter_mut().zip(held).collect();
-        offers.sort_by_key(|((_, standing), _)| standing.standby);
+        let (now, sessions, quick_bytes) = (self.offers_had, self.offers.len(), self.quick_bytes);
+        self.offers.retain(|session, standing| {
+            standing.standby.is_some()
+                || standing.pace.idle(now) < MAX_IDLE_OFFERS
+                || holding(session).is_some_and(|held| held.bytes > 0)
+        });
+        let mut offers = Vec::with_capacity(sessions);
+        for (session, standing) in &mut self.offers {
+            // A session that is at home here keeps its pace for when it leaves.
+            let Some(held) = holding(session) else {
+                standing.standby = None;
+                continue;
+            };
+            let scale = standing.pace.relative(now, sessions).powf(-PACE_EXPONENT);
+            offers.push(Candidate { session, standing, held, scale });
+        }
+        offers.sort_by_key(|offer| offer.standing.standby);
 
         let cost = |level: u64| -> u64 {
-            offers
-                .iter()
-                .map(|((_, standing), held)| {
-                    standing.bytes.saturating_sub(level).saturating_sub(held.shared_bytes)
-                })
-                .sum()
+            offers.iter().map(|it| it.head(level, quick_bytes).saturating_sub(it.held.shared_bytes)).sum()
         };
-        let largest = offers.iter().map(|((_, standing), _)| standing.bytes).max().unwrap_or(0);
-        let level = lowest(self.quick_bytes, largest, |level| cost(level) <= budget);
+        let highest =
+            offers.iter().map(|it| (it.standing.bytes as f64 / it.scale) as u64 + 2).max().unwrap_or(0);
+        let level = lowest(0, highest, |level| cost(level) <= budget);
         let mut left = budget.saturating_sub(cost(level));
 
         let (mut plan, mut gaps) = (Plan::default(), Vec::new());
-        for ((session, standing), held) in offers {
-            let mut keep = standing.bytes.saturating_sub(level);
+        for offer in offers {
+            let mut keep = offer.head(level, quick_bytes);
+            let Candidate { session, standing, held, .. } = offer;
             if let Some(standby) = &mut standing.standby {
                 // Nothing more can be had from a home that is silent.
                 let whole = if standby.home_answers { standing.bytes } else { held.bytes };
@@ -117,7 +151,8 @@ impl Intake {
                 }
             }
             // The level moves with every turn, and a head should not chase each ripple.
-            let step = if keep == standing.bytes { 1 } else { MIN_STEP_BYTES.max(level / 32) };
+            let step =
+                if keep == standing.bytes { 1 } else { MIN_STEP_BYTES.max((standing.bytes - keep) / 32) };
             if keep >= held.bytes + step {
                 gaps.push((keep - held.bytes, session.clone(), keep));
             }
@@ -127,6 +162,13 @@ impl Intake {
         gaps.sort_unstable();
         plan.fetch = gaps.into_iter().rev().map(|(_, session, keep)| (session, keep)).collect();
         plan
+    }
+}
+
+impl Candidate<'_> {
+    /// How many of its first bytes are kept at the node's `level`.
+    fn head(&self, level: u64, quick_bytes: u64) -> u64 {
+        self.standing.bytes.saturating_sub(quick_bytes.max((level as f64 * self.scale) as u64))
     }
 }
 
@@ -164,7 +206,25 @@ mod tests {
     fn memory_goes_to_the_heads_of_the_largest_sessions() {
         let mut intake = intake(&[("huge", 900, false), ("large", 600, false), ("medium", 300, false)]);
         let plan = intake.plan(500 * MIB, |_| Some(Holding::default()));
-        assert_eq!(plan.fetch, [(id("huge"), 400 * MIB), (id("large"), 100 * MIB)]);
+        let [(first, huge), (second, large)] = &plan.fetch[..] else { panic!("{plan:?}") };
+        assert_eq!([first, second], [&id("huge"), &id("large")]);
+        assert!(huge.abs_diff(400 * MIB) < 25 * MIB && (499 * MIB..=500 * MIB).contains(&(huge + large)));
+    }
+
+    #[test]
+    fn a_session_that_takes_more_turns_gets_a_longer_head() {
+        let mut offers = vec![("fast", 600, false); 10];
+        offers.insert(0, ("slow", 600, false));
+        let plan = intake(&offers).plan(400 * MIB, |_| Some(Holding::default()));
+        let [(first, fast), (_, slow)] = &plan.fetch[..] else { panic!("{plan:?}") };
+        assert!(*first == id("fast") && *fast > 3 * slow, "{plan:?}");
+    }
+
+    #[test]
+    fn an_offer_that_is_never_taken_up_or_renewed_lapses() {
+        let mut offers = vec![("alive", 600, false); MAX_IDLE_OFFERS as usize];
+        offers.insert(0, ("freed", 200, false));
+        assert_eq!(intake(&offers).plan(0, |_| Some(Holding::default())).keep, [(id("alive"), 0)]);
     }
 
     #[test]

@@ -9,6 +9,7 @@
 
 mod intake;
 mod outreach;
+mod pace;
 
 use std::time::Duration;
 
