@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Its threads start with the first job, and end with the crew.
+/// Its threads start when they are first needed, and end with the crew.
 pub(super) struct Crew {
     processors: Vec<usize>,
     /// The plan bounds the jobs, since each is a transfer.
@@ -35,9 +35,13 @@ impl Crew {
     }
 
     pub(super) fn run(&self, job: impl FnOnce() + Send + 'static) {
-        let (queue, _) = self.queue.get_or_init(|| self.start());
-        queue.send(Box::new(job)).expect("the crew keeps a receiver");
+        self.muster().send(Box::new(job)).expect("the crew keeps a receiver");
         self.recent.update(|count| count + 1);
+    }
+
+    /// Starts the threads, if that has not been done.
+    pub(super) fn muster(&self) -> &Sender<Job> {
+        &self.queue.get_or_init(|| self.start()).0
     }
 
     /// Gives threads of their own to the jobs that have waited since the last tick.

@@ -17,6 +17,7 @@ mod serve;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod warmth;
 mod wire;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -40,6 +41,7 @@ pub use self::arrival::{Arrival, FetchError};
 use self::crew::Crew;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
 use self::transfer::{Cargo, Outcome, Remote};
+use self::warmth::Warmth;
 use self::wire::{Description, Message};
 use crate::room::Room;
 
@@ -49,7 +51,9 @@ pub struct Fetcher {
     links: Rc<Links>,
     streams: Streams,
     room: Rc<Room>,
+    lanes: usize,
     crew: Crew,
+    warmth: Warmth,
     plan: RefCell<Plan>,
     promises: RefCell<HashMap<RunId, Promise>>,
     transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
@@ -76,6 +80,8 @@ impl Fetcher {
         let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
+            lanes: limits.lanes,
+            warmth: Warmth::default(),
             crew: Crew::new(limits.lanes, links.id().key.0 as usize),
             links,
             streams,
@@ -117,6 +123,12 @@ impl Fetcher {
             self.act();
         }
         arrivals
+    }
+
+    /// Gets ready for a large fetch from `source`. It is cheap to repeat.
+    pub fn expect_from(&self, source: NodeId) {
+        self.warmth.keep(&self.streams, source, self.lanes);
+        self.crew.muster();
     }
 
     /// Tells it how to know that the cluster has replaced a node, so that it need not find that out again.

@@ -28,7 +28,7 @@ pub(crate) struct Holdings {
     pub(super) earmarks: RefCell<HashMap<SessionId, Earmark>>,
     pub(super) watcher: OnceCell<Watcher>,
     users: RefCell<HashMap<SessionId, usize>>,
-    fetcher: Rc<Fetcher>,
+    pub(super) fetcher: Rc<Fetcher>,
 }
 
 /// A copy's reference to one run.

@@ -129,7 +129,12 @@ impl Spares {
     fn receive(self: &Rc<Self>, from: NodeId, message: Message) {
         match message {
             Message::Decline(session) => self.ask_another(&session, from),
-            Message::Offer(offer) => self.weigh(from, offer),
+            Message::Offer(offer) => {
+                if self.outreach.borrow().has_heads(offer.bytes, || self.peers().len()) {
+                    self.sessions.holdings.fetcher.expect_from(from);
+                }
+                self.weigh(from, offer);
+            }
         }
     }
 

@@ -53,6 +53,7 @@ impl Outreach {
         holders: &[NodeId],
         peers: &[NodeId],
     ) -> Vec<(NodeId, Offer)> {
+        let has_heads = self.has_heads(bytes, || peers.len());
         let ward = self.wards.entry(session.clone()).or_default();
         let is_new_home = ward.epoch != epoch;
         if is_new_home {
@@ -64,12 +65,16 @@ impl Outreach {
         }
         (ward.bytes, ward.unoffered_bytes, ward.tries) = (bytes, 0, 0);
         let standby = ward.standby(session, peers);
-        let has_heads = bytes > self.quick_bytes && peers.len() <= MAX_PEERS_FOR_HEADS;
         // One of the holders was the former home's standby, and must hear that it no longer is.
         let is_told = |node: &&NodeId| {
             has_heads || standby == Some(**node) || (is_new_home && ward.holders.contains(node))
         };
         peers.iter().filter(is_told).map(|&node| (node, ward.offer(session, standby == Some(node)))).collect()
+    }
+
+    /// Whether a session of `bytes` is offered to all `peers`, so that each can get ready for its turn.
+    pub fn has_heads(&self, bytes: u64, peers: impl FnOnce() -> usize) -> bool {
+        bytes > self.quick_bytes && peers() <= MAX_PEERS_FOR_HEADS
     }
 
     /// `node` has no room to be the standby. It is relieved, and the next candidate is asked if that is worth it.

@@ -25,12 +25,12 @@ use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};
 use self::workers::Workers;
-use crate::detour;
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::socket::{self, CONNECT_TIMEOUT};
 use crate::tls::{Tls, Turns};
+use crate::{Urgency, detour};
 
-const MAX_POOLED_STREAMS: usize = 256;
+const MAX_POOLED_STREAMS: usize = 512;
 /// Well under the time after which the callee closes an idle stream, so that the two never race.
 const MAX_POOLED_TIME: Duration = Duration::from_secs(server::IDLE_TIMEOUT.as_secs() / 2);
 
@@ -89,6 +89,27 @@ impl Streams {
                 return Ok(stream);
             }
         }
+        self.dial(to, via, service, patience)
+    }
+
+    /// Adds streams to `to`, one after another, until the pool has `count` that have been greeted. It blocks.
+    pub fn stock(&self, to: NodeId, service: Service, count: usize) -> io::Result<()> {
+        let pooled = self.0.pool.lock().iter().filter(|(_, it)| it.leads_to(to, None, service)).count();
+        for _ in pooled..count {
+            let mut stream = self.dial(to, None, service, CONNECT_TIMEOUT)?;
+            stream.take_answer(Urgency::Background)?;
+            self.release(stream);
+        }
+        Ok(())
+    }
+
+    fn dial(
+        &self,
+        to: NodeId,
+        via: Option<NodeId>,
+        service: Service,
+        patience: Duration,
+    ) -> io::Result<Stream> {
         if let Some(helper) = via {
             return Stream::call(self.0.endpoint.clone(), to, via, service, self.through(helper, to)?);
         }

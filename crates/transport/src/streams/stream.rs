@@ -119,7 +119,8 @@ impl Stream {
         Ok(())
     }
 
-    fn take_answer(&mut self, urgency: Urgency) -> io::Result<()> {
+    /// Ends the greeting.
+    pub(super) fn take_answer(&mut self, urgency: Urgency) -> io::Result<()> {
         self.introduce()?;
         self.stage = Stage::Greeted;
         let answer: Answer = match self.sealed {

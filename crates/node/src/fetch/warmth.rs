@@ -1,0 +1,38 @@
+//! Opens streams before a large fetch needs them.
+//!
+//! A source greets its callers one at a time. With TLS, greeting a fetch's lanes takes as long as the fetch.
+
+use std::cell::RefCell;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use tensorkeel_core::NodeId;
+use tensorkeel_transport::{Service, Streams};
+use tracing::debug;
+
+/// How often the streams to one source are counted. The pool keeps them for longer.
+const INTERVAL: Duration = Duration::from_secs(30);
+
+/// The sources that have been seen to lately.
+#[derive(Default)]
+pub(super) struct Warmth(RefCell<HashMap<NodeId, Instant>>);
+
+impl Warmth {
+    /// Has `lanes` streams to `source` made ready, in the background.
+    pub(super) fn keep(&self, streams: &Streams, source: NodeId, lanes: usize) {
+        let mut warmed = self.0.borrow_mut();
+        warmed.retain(|_, at| at.elapsed() < INTERVAL);
+        warmed.entry(source).or_insert_with(|| {
+            let streams = streams.clone();
+            let stock = move || {
+                if let Err(error) = streams.stock(source, Service::Runs, lanes) {
+                    debug!(?source, %error, "cannot open streams ahead");
+                }
+            };
+            // Not one of the runtime's, where a paused source would hold up this node's exit.
+            drop(thread::Builder::new().name("warm".into()).spawn(stock));
+            Instant::now()
+        });
+    }
+}
