@@ -1,6 +1,5 @@
 //! The `tensorkeel` command. Each subcommand is a module in [`commands`] with `Args` and `run`.
 
-mod code;
 mod commands;
 mod examples;
 mod output;
