@@ -78,6 +78,11 @@ impl Endpoint {
         }
     }
 
+    /// The latest life of every node whose address is known.
+    pub(crate) fn members(&self) -> Vec<NodeId> {
+        self.addresses.read().iter().map(|(&key, &(incarnation, _))| NodeId { key, incarnation }).collect()
+    }
+
     pub(crate) fn via(&self, peer: NodeId) -> Option<NodeId> {
         self.detours.read().get(&peer).copied()
     }

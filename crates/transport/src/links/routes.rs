@@ -11,12 +11,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select_ok;
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use tracing::info;
+use tracing::{debug, info};
 
 use super::connection::{Connection, Path};
 use super::peer::{Peer, Route};
@@ -28,9 +29,8 @@ use crate::{detour, socket};
 const STALL: Duration = Duration::from_millis(240);
 const SWEEPS_IN_STALL: u8 = 3;
 const SWEEP: Duration = Duration::from_millis(STALL.as_millis() as u64 / SWEEPS_IN_STALL as u64);
-/// How many helpers one search asks, and how long each has before the next is asked too.
-const HELPERS: usize = 3;
-const HEAD_START: Duration = Duration::from_millis(60);
+/// How long each helper has before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(40);
 /// A node that is cut off from everybody would otherwise search for everybody at once.
 const MAX_SEARCHES: usize = 32;
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
@@ -90,7 +90,12 @@ impl Links {
             if !detoured {
                 sleep(STALL).await;
             }
-            Box::pin(self.search(peer)).await
+            loop {
+                match Box::pin(self.search(peer)).await {
+                    Ok(path) => break path,
+                    Err(_) => sleep(STALL).await,
+                }
+            }
         };
         let error: io::Error = tokio::select! {
             biased;
@@ -98,7 +103,7 @@ impl Links {
                 Ok(path) => return Ok(path),
                 Err(error) => error,
             },
-            Ok(path) = detour => return Ok(path),
+            path = detour => return Ok(path),
         };
         match error.kind() {
             io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
@@ -209,21 +214,39 @@ impl Links {
                 Ok(Path { socket, via: Some(helper) })
             })
         });
-        select_ok(attempts).await.map(|(path, _)| path)
+        select_ok(attempts)
+            .await
+            .map(|(path, _)| path)
+            .inspect_err(|error| debug!(peer = ?peer.id, %error, "found no helper"))
     }
 
-    /// The members that were heard most recently, and directly. They are running, and the way to them works.
+    /// Whom to ask, the likeliest first. The fault may be at either end, and a machine that has lost most of its
+    /// links keeps those that it uses most: so those heard most recently here, and the peer's neighbours on the ring.
+    /// Some at random follow, or a search that had failed would fail again.
     fn helpers(&self, to: &Peer) -> Vec<NodeId> {
         let peers = self.peers.borrow();
-        let is_fit = |peer: &&Rc<Peer>| {
-            peer.id != to.id
-                && peer.can_receive()
-                && peer.route.via().is_none()
-                && !self.endpoint.is_cut_from(peer.id)
+        let is_fit = |id: &NodeId| {
+            ![to.id, self.id()].contains(id)
+                && peers.get(id).is_none_or(|peer| peer.route.via().is_none())
+                && !self.endpoint.is_cut_from(*id)
         };
-        let mut fit: Vec<_> = peers.values().filter(is_fit).collect();
-        fit.sort_unstable_by_key(|peer| self.reads.get().wrapping_sub(peer.pulse.get()));
-        fit.iter().take(HELPERS).map(|peer| peer.id).collect()
+        let mut linked: Vec<_> =
+            peers.values().filter(|peer| peer.can_receive() && is_fit(&peer.id)).collect();
+        linked.sort_unstable_by_key(|peer| self.reads.get().wrapping_sub(peer.pulse.get()));
+        let mut near: Vec<_> = self.endpoint.members().into_iter().filter(is_fit).collect();
+        near.sort_unstable_by_key(|id| id.key.0.wrapping_sub(to.id.key.0));
+
+        let recent = |rank: usize| linked.get(rank).map(|peer| peer.id);
+        let any = || linked.choose(&mut rand::rng()).map(|peer| peer.id);
+        let choices =
+            [recent(0), near.first().copied(), near.last().copied(), recent(1), any(), any(), any()];
+        let mut helpers = Vec::new();
+        for helper in choices.into_iter().flatten() {
+            if !helpers.contains(&helper) {
+                helpers.push(helper);
+            }
+        }
+        helpers
     }
 
     fn is_current(&self, peer: &Peer) -> bool {
