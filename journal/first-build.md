@@ -1,0 +1,26 @@
+# How long a newcomer waits
+
+**The problem.** From a fresh clone, with empty caches, two cores and no root, `make demo` took 9.5 minutes and `make test` 31. Nearly all
+of it was compiling. The demo built the node and then the Python extension in release, and installed the tests' tools. The tests
+built everything three times: for Clippy, for themselves, and in release for Python's.
+
+**Measured** once each, on a busy machine, so compare processor time:
+
+| the node and the extension | processor time to build | the demo's median turn at home |
+|---|---|---|
+| release, with the rest of `make demo` | 970 s | 1.0 ms |
+| `opt-level = 1` | 550 s | 1.4 ms |
+| `opt-level = 0` | 250 s | 20 ms |
+| **the same, but for `core` and the hashes** (`quick`) | 220 s, and 280 s with the rest of `make demo` | 6 to 9 ms |
+
+**The choice.** The demo and Python's tests use `quick`, and the demo says that its times are not the real ones. Once there is a release
+build they use that, so `make demo` never swaps a slow extension in under somebody who measures. CI makes one first.
+
+Rust's tests stay at `opt-level = 1`, since they move real bytes. Their dependencies were at 2 through `package."*"`, which also optimised
+`syn` and every macro. Naming the four that matter, and turning off local LTO, took Clippy from 270 s to 120 s on the clock, and the tests'
+build from 520 s to 400 s. The cluster's tests took as long as before, 290 s. The node's and the simulator's took about 10 s more each.
+
+**What went wrong.** `quick` inherits from `release`, and silently took on its thin LTO when that was added: 390 s instead of 280. It now turns that off.
+
+The same trial found three tests that passed only for root, because some kernels refuse anybody else a filter on a TCP socket.
+They now drop packets with `IP_MINTTL`.
