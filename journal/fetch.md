@@ -7,7 +7,9 @@ All figures come from `cargo run --release -p tensorkeel-node --example fetch_ra
 loopback, CPU time for both ends together. The 32-core machine had between 3 and 100 other runnable threads, so wall
 times vary severalfold and mean something only beside the bare sockets of the same run. CPU time was much steadier.
 
-## Where it stands
+## Where it stood
+
+This is before [the changes that doubled its rate](a-faster-fetch.md), which also replace what is said below of lanes and of hashing.
 
 | session | fetch | bare sockets, 24 streams |
 |---|---|---|

@@ -19,7 +19,7 @@ A script replayed `turns` against a model of each host's memory, and reported wh
 | the same, with a lower L for faster sessions | 650, 538, 592 | 4.1 |
 
 The first guess was that smarter eviction would do. It is worth 4%: a session changes host only about four times, so it rarely returns. Only copies made *ahead* help, and they
-must go everywhere, since the router's choice cannot be known. Weighting by rate added 3% and needs an estimate of it, so it was left out.
+must go everywhere, since the router's choice cannot be known. Weighting by rate added 3% here, and was at first left out: see "Faster sessions" below.
 
 Each byte saved costs one byte on every other host. So heads are kept only in clusters of up to 16, and only of sessions that take more than 20 ms to fetch. What memory is left goes to
 one whole *standby* of each session, which is what a large cluster gets. The former home is asked first, since it has the bytes.
@@ -57,6 +57,22 @@ On `turns` the final code has 49.4, 45.9 and 45.7 ms against the baseline's 56.3
 
 **The costs:** a millisecond on the median turn, twice the nodes' processor time, and 2.5 times the traffic. There is none in hit ratio, since spares take only memory that nothing else claims and are evicted first.
 We keep them on because the slowest turns and the misses are what users feel. Where processors or links are short, they hold back by themselves.
+
+## Faster sessions
+
+The same model, over six seeds, with a session's level divided by a power of its pace:
+
+| rule | MiB lacking in the slowest 1% | GB/s in the background |
+|---|---|---|
+| one level for all | 620 | 3.6 |
+| power 0.15, **0.3**, 0.5 | 590, **581**, 581 | 4.3, 4.8, 5.5 |
+| whole heads above a fixed level for the fastest sessions, and none for the rest | 543 at the best level | 5.6 |
+| the same, with the level set to 0.8 of the common one | 571 | 4.9 |
+
+The last two aim exactly at the slowest 1%, and give up on slow giants: the largest fetch grows from 790 to 1,120 MiB. We took the power, at 0.35. A node estimates a pace from the offers that it gets, and counts time in offers,
+so it needs no clock. On real processes (first 20 s of seeds 1 and 2, one run each) the tail fell from 32.6 and 32.0 ms to 30.2 and 29.3, for a tenth more traffic and 0.3 cores.
+
+Writing it showed a leak. Nobody tells a node that a session was freed unless it holds some of it, so offers that it never took up stayed for ever. They now lapse.
 
 ## What went wrong
 

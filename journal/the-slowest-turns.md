@@ -17,6 +17,7 @@ The baseline's tail of 51 ms was: waiting to start 0.2, open 1.7, **fetch 45**, 
 | the same with 14 lanes | 92.0 | 2.8 |
 
 Three times the lanes gain 13%, and fetches run at 16 GB/s whatever their size, so the limit is the machine's memory and not our threads. We kept 16 lanes, which leave room for a second fetch.
+**That conclusion was wrong, and so was the one on streaming stores below:** see [a-faster-fetch.md](a-faster-fetch.md).
 
 **A wrong guess:** some turns that lacked only 100 MB took 60 ms, which looked like a delayed acknowledgement or a retransmission timer. The kernel counted no timeout in any run. The likelier cause, which we did not
 confirm turn by turn, is that they overlapped another host's large fetch: on one machine all hosts share one memory bus.
@@ -29,8 +30,13 @@ What is left is to fetch less: see `spare-copies.md`.
 
 ## Under more load
 
-At load 4 the tail is 210 to 320 ms, nearly half of it a session's turns queuing behind one another. At load 6 the machine is saturated and the run collapses, with 6% of blocks missed and failed turns. We have not profiled that. One suspect is that
-the replayer's comparisons after the clock fall behind, and their pins crowd sessions out of memory. Nothing in a node sheds load.
+At load 4 the tail was 210 to 320 ms, nearly half of it a session's turns queuing behind one another. With the faster fetch it is 54 ms over the first 10 s.
+
+At load 6 the run still collapses, and it is memory that gives way, not the processors: nodes use only 4.5 cores, and calls end in `Full` thousands of times. Once turns queue, the sessions that should have left a host or been freed
+are still there while others arrive. Each that arrives holds what it has fetched so far, so several can keep one another from finishing, and some turns try again for 15 s or more.
+
+**A wrong guess** was that the replayer's pins, kept while it retries an append, make the deadlock. Letting go of them made it no better (28 s against 19, scaled down on four cores). What it needs is admission: a fetch
+should wait until all of it has room. That is not built. Nothing in a node sheds load.
 
 ## `failover`
 
