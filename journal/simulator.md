@@ -13,7 +13,7 @@ production `Directory` and `Copies` in virtual time, where a seed fixes everythi
 **What is real and what is not.** The state machines are real. etcd is a model: calls time out and land late, watches lag and are compacted, and it goes
 down. The node's tasks are replaced by a small driver, which carries out the steps that `protocol::sessions` and `protocol::claims` decide. A drain is a mark on
 a member and orders to random heirs; its last step, dropping a copy that the heir could not get whole, is left out. So are a put's questions to other holders,
-anchors, eviction beyond that of spares, planned spares, weights and policies.
+anchors, the delay of a settlement, eviction beyond that of spares, planned spares, weights and policies.
 
 ## One set of decisions for the node and the simulator
 
