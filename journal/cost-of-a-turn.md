@@ -10,7 +10,7 @@ saturated at 1.75 times its load against a target of 4, `churn` at 170,000 turns
 much code each runs through.
 
 All figures are of seed 1 on that machine, with traces cut to a few seconds, and **one run each** unless several are listed. When its own host is busy the same
-binary costs up to a third more, so compare only figures from one table.
+binary costs up to a third more, and on one such machine `churn --load 2.5` reached only 180,000 turns a second. So compare only figures from one table.
 
     bench/generate.py harbor --load 4 | tensorkeel bench - --json      # a whole trace
 
@@ -100,7 +100,8 @@ kept up, a million blocks a second, with a tail of 1,409 ms; at niceness 4 the t
 
 - *A thread for each host in the replayer.* In `churn` eight of its sixteen threads have two hosts and the others one, which looked like the limit. With 24 threads the tail was 1,184 and
   1,325 ms, with 16 it was 344 and 167, and with 12 it was 429. Starts were up to 600 ms late, probably because the one pacing thread has more sleepers to wake.
-- *Huge pages for the node's code* (f8ca4dc, removed in e3abd61). Before LTO they seemed to save 6% on the busy machine. On the quiet one, three pairs gave 11.3 and 11.0, 11.1 and 11.0, 10.2 and 10.1 cores, with and without.
+  Starting the events that are due in one batch (never merged) brought that to 26 ms, and 12, 16 and 24 threads then did alike, on a machine too slow to keep up with any of them.
+- *Huge pages for the node's code* (f8ca4dc, removed in e3abd61). On the busy machine, an Intel, they seemed to save 6%. On the quiet one, an AMD, three pairs gave 11.3 and 11.0, 11.1 and 11.0, 10.2 and 10.1 cores, with and without.
 - *Huge pages for the index* (never committed). They removed all 2,500 page faults a second of 64 nodes, and no processor time: 11.8 and 12.4 cores with them, 11.6 without. They cost 9 bytes a block.
 - *Heap growth explains the first second of `hot`.* Clearing huge pages was 31% of that second on the busy machine, and did not show on the quiet one. The tail there fell from 48 ms to 16 among changes that include growing the table of descriptors at the start (f184c5b), which is the likelier cause.
 
