@@ -4,6 +4,7 @@
 //! through it as they would directly, so it changes nothing about order or loss, and TLS runs from end to end.
 //! A helper never takes a detour itself, and never passes on a refusal: that would be hearsay of a death.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
@@ -11,18 +12,24 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
+use futures::future::select_ok;
 use socket2::SockRef;
 use tensorkeel_core::{NodeId, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tracing::debug;
 
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
 use crate::tls::{Queue, Turns};
 use crate::{Urgency, socket};
 
+/// No progress for this long is a stall. TCP repairs a single loss sooner, and a fetch gives up later.
+pub(crate) const STALL: Duration = Duration::from_millis(240);
+/// How long each helper has before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(40);
 /// How long a helper has to reach the callee. It allows for one lost SYN.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The ends cannot see a leg fail beyond the helper, so it hangs up on them soon.
@@ -32,13 +39,30 @@ const MAX_CARRIED: usize = 128;
 const PIECE_BYTES: usize = 64 << 10;
 const STACK_BYTES: usize = 128 << 10;
 
-/// A connection that leads to `to`, if `helper` can make one.
-pub(crate) async fn through(
+/// A connection that leads to `to`, and the first of `helpers` that could make one.
+pub(crate) async fn through_any(
     endpoint: &Endpoint,
     turns: &Turns,
-    helper: NodeId,
+    helpers: impl IntoIterator<Item = NodeId>,
     to: NodeId,
-) -> io::Result<TcpStream> {
+) -> io::Result<(TcpStream, NodeId)> {
+    let mut asked = BTreeSet::new();
+    let helpers = helpers.into_iter().filter(|&helper| asked.insert(helper));
+    let attempt = |(rank, helper): (u32, _)| {
+        Box::pin(async move {
+            sleep(HEAD_START * rank).await;
+            through(endpoint, turns, helper, to).await.map(|socket| (socket, helper))
+        })
+    };
+    let attempts: Vec<_> = (0..).zip(helpers).map(attempt).collect();
+    if attempts.is_empty() {
+        return Err(io::ErrorKind::HostUnreachable.into());
+    }
+    let found = select_ok(attempts).await.map(|(found, _)| found);
+    found.inspect_err(|error| debug!(peer = ?to, %error, "found no helper"))
+}
+
+async fn through(endpoint: &Endpoint, turns: &Turns, helper: NodeId, to: NodeId) -> io::Result<TcpStream> {
     let ask = async {
         let mut socket = reach(endpoint, helper).await?;
         let hello = Hello::encode(endpoint, helper, Purpose::Detour(to));

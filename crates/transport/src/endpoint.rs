@@ -78,9 +78,17 @@ impl Endpoint {
         }
     }
 
-    /// The latest life of every node whose address is known.
-    pub(crate) fn members(&self) -> Vec<NodeId> {
-        self.addresses.read().iter().map(|(&key, &(incarnation, _))| NodeId { key, incarnation }).collect()
+    /// The nearest others that are `fit`, after `node` and before it on the ring. It talks to those all the time.
+    pub(crate) fn neighbours(&self, node: NodeId, fit: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let known: Vec<_> = self
+            .addresses
+            .read()
+            .iter()
+            .map(|(&key, &(incarnation, _))| NodeId { key, incarnation })
+            .collect();
+        let others = || known.iter().copied().filter(|&id| id.key != node.key && id != self.id && fit(id));
+        let distance = |id: &NodeId| id.key.0.wrapping_sub(node.key.0);
+        others().min_by_key(distance).into_iter().chain(others().max_by_key(distance)).collect()
     }
 
     pub(crate) fn via(&self, peer: NodeId) -> Option<NodeId> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,6 +24,7 @@ use crate::trace::Host;
 const ATTEMPT: Duration = Duration::from_secs(5);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const ATTEMPT_AROUND: Duration = Duration::from_millis(500);
+const MIDDLEMEN_AT_ONCE: u32 = 8;
 const MAX_NOTICE_BYTES: u64 = 256;
 
 /// Everything that this host has heard or said.
@@ -90,16 +92,16 @@ impl Relay {
                         sleep(BETWEEN_ATTEMPTS).await;
                     }
                 };
-                let around = async {
-                    for attempt in 1.. {
-                        // A host that is gone for good should cost the others little.
-                        sleep(BETWEEN_ATTEMPTS * attempt).await;
-                        let middleman = rand::random_range(0..relay.peers.len());
-                        if let Ok(Ok(())) = timeout(ATTEMPT_AROUND, relay.hand(middleman, &text)).await {
-                            break;
-                        }
-                    }
+                let ask_anybody = async |attempt: u32| {
+                    // A host that is gone for good should cost the others little.
+                    sleep(BETWEEN_ATTEMPTS * (1 + attempt / MIDDLEMEN_AT_ONCE)).await;
+                    relay.hand(rand::random_range(0..relay.peers.len()), &text).await.is_ok()
                 };
+                let attempts = stream::iter(0..).map(|attempt| {
+                    timeout(ATTEMPT_AROUND * (1 + attempt / MIDDLEMEN_AT_ONCE), ask_anybody(attempt))
+                });
+                let mut attempts = attempts.buffer_unordered(MIDDLEMEN_AT_ONCE as usize);
+                let around = async { while attempts.next().await != Some(Ok(true)) {} };
                 tokio::select! { () = direct => {}, () = around => {} }
                 drop(unsent);
             });

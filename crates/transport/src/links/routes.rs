@@ -10,27 +10,23 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::select_ok;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use tracing::{debug, info};
+use tracing::info;
 
 use super::connection::{Connection, Path};
 use super::peer::{Peer, Route};
 use super::{Channel, Down, Links};
+use crate::detour::{self, STALL};
 use crate::endpoint::Whereabouts;
-use crate::{detour, socket};
+use crate::socket;
 
-/// No progress for this long is a stall. TCP repairs a single loss sooner, and a fetch gives up later.
-const STALL: Duration = Duration::from_millis(240);
 const SWEEPS_IN_STALL: u8 = 3;
 const SWEEP: Duration = Duration::from_millis(STALL.as_millis() as u64 / SWEEPS_IN_STALL as u64);
-/// How long each helper has before the next is asked too.
-const HEAD_START: Duration = Duration::from_millis(40);
 /// A node that is cut off from everybody would otherwise search for everybody at once.
 const MAX_SEARCHES: usize = 32;
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
@@ -203,21 +199,9 @@ impl Links {
     }
 
     async fn search(&self, peer: &Peer) -> io::Result<Path> {
-        let helpers = self.helpers(peer);
-        let Some(_search) = Search::begin(&self.routes.searches).filter(|_| !helpers.is_empty()) else {
-            return Err(io::ErrorKind::HostUnreachable.into());
-        };
-        let attempts = (0..).zip(helpers).map(|(rank, helper)| {
-            Box::pin(async move {
-                sleep(HEAD_START * rank).await;
-                let socket = detour::through(&self.endpoint, &self.turns, helper, peer.id).await?;
-                Ok(Path { socket, via: Some(helper) })
-            })
-        });
-        select_ok(attempts)
-            .await
-            .map(|(path, _)| path)
-            .inspect_err(|error| debug!(peer = ?peer.id, %error, "found no helper"))
+        let _search = Search::begin(&self.routes.searches).ok_or(io::ErrorKind::HostUnreachable)?;
+        let found = detour::through_any(&self.endpoint, &self.turns, self.helpers(peer), peer.id).await;
+        found.map(|(socket, helper)| Path { socket, via: Some(helper) })
     }
 
     /// Whom to ask, the likeliest first. The fault may be at either end, and a machine that has lost most of its
@@ -233,20 +217,10 @@ impl Links {
         let mut linked: Vec<_> =
             peers.values().filter(|peer| peer.can_receive() && is_fit(&peer.id)).collect();
         linked.sort_unstable_by_key(|peer| self.reads.get().wrapping_sub(peer.pulse.get()));
-        let mut near: Vec<_> = self.endpoint.members().into_iter().filter(is_fit).collect();
-        near.sort_unstable_by_key(|id| id.key.0.wrapping_sub(to.id.key.0));
-
         let recent = |rank: usize| linked.get(rank).map(|peer| peer.id);
-        let any = || linked.choose(&mut rand::rng()).map(|peer| peer.id);
-        let choices =
-            [recent(0), near.first().copied(), near.last().copied(), recent(1), any(), any(), any()];
-        let mut helpers = Vec::new();
-        for helper in choices.into_iter().flatten() {
-            if !helpers.contains(&helper) {
-                helpers.push(helper);
-            }
-        }
-        helpers
+        let near = self.endpoint.neighbours(to.id, |id| is_fit(&id));
+        let any = linked.choose_multiple(&mut rand::rng(), 3).map(|peer| peer.id);
+        recent(0).into_iter().chain(near).chain(recent(1)).chain(any).collect()
     }
 
     fn is_current(&self, peer: &Peer) -> bool {

@@ -25,10 +25,11 @@ use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};
 use self::workers::Workers;
+use crate::Urgency;
+use crate::detour::{self, STALL};
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::socket::{self, CONNECT_TIMEOUT};
 use crate::tls::{Tls, Turns};
-use crate::{Urgency, detour};
 
 const MAX_POOLED_STREAMS: usize = 512;
 /// Well under the time after which the callee closes an idle stream, so that the two never race.
@@ -60,6 +61,13 @@ pub enum Service {
     Saves,
 }
 
+impl Service {
+    /// A save has other disks to go to.
+    fn may_detour(self) -> bool {
+        self != Self::Saves
+    }
+}
+
 impl Streams {
     pub(crate) fn new(endpoint: Arc<Endpoint>) -> Self {
         let threads = Arc::new(Semaphore::new(MAX_SERVING_THREADS));
@@ -82,8 +90,7 @@ impl Streams {
 
     /// The same, for a caller that has others to turn to.
     pub fn connect_within(&self, to: NodeId, service: Service, patience: Duration) -> io::Result<Stream> {
-        // Weights have other sources, and would fill a helper's link for long.
-        let via = self.0.endpoint.via(to).filter(|_| service == Service::Runs);
+        let via = self.0.endpoint.via(to).filter(|_| service.may_detour());
         while let Some(stream) = self.take_pooled(to, via, service) {
             if stream.is_quiet() {
                 return Ok(stream);
@@ -97,6 +104,10 @@ impl Streams {
         let pooled = self.0.pool.lock().iter().filter(|(_, it)| it.leads_to(to, None, service)).count();
         for _ in pooled..count {
             let mut stream = self.dial(to, None, service, CONNECT_TIMEOUT)?;
+            // Streams that nobody needs yet must not take up a helper's places.
+            if !stream.leads_to(to, None, service) {
+                return Err(io::ErrorKind::HostUnreachable.into());
+            }
             stream.take_answer(Urgency::Background)?;
             self.release(stream);
         }
@@ -110,38 +121,65 @@ impl Streams {
         service: Service,
         patience: Duration,
     ) -> io::Result<Stream> {
-        if let Some(helper) = via {
-            return Stream::call(self.0.endpoint.clone(), to, via, service, self.through(helper, to)?);
-        }
-        let address = match self.0.endpoint.locate(to) {
+        let (endpoint, may_detour) = (&self.0.endpoint, service.may_detour());
+        let address = match endpoint.locate(to) {
             Whereabouts::At(address) => address,
             Whereabouts::Unknown => return Err(io::Error::other(format!("{to:?} has no known address"))),
             Whereabouts::Superseded => return Err(io::ErrorKind::ConnectionRefused.into()),
         };
+        if via.is_none() {
+            match self.connect_directly(to, &address, if may_detour { STALL } else { patience }) {
+                Ok(socket) => return Stream::call(endpoint.clone(), to, None, service, socket),
+                Err(error) if may_detour && error.kind() == io::ErrorKind::TimedOut => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let (socket, via) = self.connect_somehow(to, &address, via, patience.saturating_sub(STALL))?;
+        Stream::call(endpoint.clone(), to, via, service, socket)
+    }
+
+    fn connect_directly(&self, to: NodeId, address: &str, patience: Duration) -> io::Result<TcpStream> {
         let mut failure = None;
         for address in address.to_socket_addrs()? {
             match connect_to(address, patience) {
-                Ok(socket) => return Stream::call(self.0.endpoint.clone(), to, None, service, socket),
+                Ok(socket) => return Ok(socket),
                 // No refusal would come back through a partition.
-                Err(_) if self.0.endpoint.is_cut_from(to) => {
-                    return Err(io::ErrorKind::TimedOut.into());
-                }
+                Err(_) if self.0.endpoint.is_cut_from(to) => return Err(io::ErrorKind::TimedOut.into()),
                 Err(error) => failure = socket::worse(failure, error),
             }
         }
         Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
     }
 
-    fn through(&self, helper: NodeId, to: NodeId) -> io::Result<TcpStream> {
+    /// Races the direct way against the link's helper, if it has one, and the neighbours of both ends.
+    fn connect_somehow(
+        &self,
+        to: NodeId,
+        address: &str,
+        via: Option<NodeId>,
+        patience: Duration,
+    ) -> io::Result<(TcpStream, Option<NodeId>)> {
+        let (endpoint, turns) = (&self.0.endpoint, Turns::default());
+        let near = [to, endpoint.id].into_iter().flat_map(|end| endpoint.neighbours(end, |id| id != to));
+        let race = async {
+            tokio::select! {
+                Ok(socket) = socket::connect(address), if via.is_none() => Ok((socket, None)),
+                Ok((socket, helper)) = detour::through_any(endpoint, &turns, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
+                else => Err(io::Error::from(io::ErrorKind::TimedOut)),
+            }
+        };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let socket =
-            runtime.block_on(detour::through(&self.0.endpoint, &Turns::default(), helper, to))?.into_std()?;
-        socket.set_nonblocking(false).map(|()| socket)
+        let (socket, via) = runtime.block_on(async { tokio::time::timeout(patience, race).await })??;
+        let socket = socket.into_std()?;
+        socket.set_nonblocking(false).map(|()| (socket, via))
     }
 
     /// Puts a stream in the pool. Call it only between exchanges; to close a stream, drop it.
     pub fn release(&self, stream: Stream) {
         let Some(stream) = stream.renew() else { return };
+        if stream.is_detour_of_its_own() {
+            return;
+        }
         let mut pool = self.0.pool.lock();
         if pool.len() == MAX_POOLED_STREAMS {
             pool.pop_front();

@@ -297,6 +297,11 @@ impl Stream {
         (self.peer, self.via, self.service) == (peer, via, service)
     }
 
+    /// The pool would never give such a stream out again.
+    pub(super) fn is_detour_of_its_own(&self) -> bool {
+        self.via.is_some() && self.via != self.endpoint.via(self.peer)
+    }
+
     /// The node at the other end of the socket.
     fn neighbour(&self) -> NodeId {
         self.via.unwrap_or(self.peer)

@@ -51,6 +51,19 @@ fn a_link_that_cannot_be_made_goes_through_a_third_and_loses_nothing() {
 }
 
 #[test]
+fn a_stream_finds_a_way_around_without_a_link() {
+    on_every_network(async |network| {
+        let (a, b, helper, wire) = triangle(&network).await;
+        drop_packets(&wire);
+        serve_bytes(&b);
+
+        call(&a, b.id(), |stream| exchange(stream, 1_000_000)).await.unwrap();
+
+        assert!(helper.links.sent_bytes() > 900_000);
+    });
+}
+
+#[test]
 fn a_link_that_dies_in_silence_is_reset_goes_around_and_comes_back() {
     on_every_network(async |network| {
         let (mut a, mut b, _helper, wire) = triangle(&network).await;
