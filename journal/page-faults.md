@@ -28,6 +28,16 @@ of hundreds of GiB, so such nodes want Linux 6.1 or later. Before 5.14 nothing i
 **A wrong guess.** Populating for reading was expected to make writes free too. On small pages the first fill still ran at 3.4 GB/s
 against 6.0. The cause was not found. It does not arise on huge pages.
 
+## After a restart
+
+A list of `failover`'s slowest turns showed a third group that we had overlooked: the turns that go back to the killed host when it restarts. They all waited until 1.1 s after that, and until 0.2 s when
+the arena was 32 times smaller. So the node was faulting in its 1.5 GiB. That takes 90 ms when the virtual machine still has the pages, but it gives free ones back to its host. At 300 GB it would take minutes.
+
+A node that the cluster already knows now serves at once, and faults its arena in meanwhile. An engine that connects then maps it lazily, which on huge pages costs nothing. Over the first 20 s of seed 1, one run each on a busy machine,
+the restarted host's turns of the next three seconds waited 0.6 s in all instead of 12.8 s, the longest 140 ms instead of 1,257, and the tail fell from 447 to 292 ms.
+
+A new node still waits, since nobody is waiting for it, and so it finds out at its start if the machine has too little memory. A range that is being sent just when it should be collapsed stays on small pages.
+
 ## Filling
 
 An engine copies a block piece by piece, and hashes each piece of the copy while it is in cache. From a cold source of 1 GiB, in GB/s:

@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 
+use rustix::fs::fstat;
 use tensorkeel_core::engine::{Piece, Span};
 use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
 
@@ -16,6 +17,8 @@ use crate::prefault::populate;
 use crate::region::{Access, Region};
 use crate::streaming;
 
+/// The unit in which `fstat` counts what a file has been given.
+const STAT_BLOCK_BYTES: u64 = 512;
 /// Blocks are copied in pieces of this size, each hashed while it is still in cache.
 const PIECE_BYTES: usize = 16 << 10;
 /// Larger blocks are written past the cache.
@@ -173,7 +176,11 @@ impl Filler {
 
 /// Maps every page at once, so that the first touch of a block costs no more than any other.
 fn map_arena(file: impl AsFd, access: Access) -> io::Result<Region> {
-    let arena = Region::map(file, access)?;
-    populate(&arena, 0, arena.len())?;
+    let (arena, size) = (Region::map(&file, access)?, fstat(&file)?);
+    // A node that has just restarted may still be faulting it in. To run ahead of that would take as long, and
+    // give small pages.
+    if size.st_blocks as u64 * STAT_BLOCK_BYTES >= size.st_size as u64 {
+        populate(&arena, 0, arena.len())?;
+    }
     Ok(arena)
 }

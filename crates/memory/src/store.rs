@@ -63,6 +63,12 @@ pub(crate) struct Tally {
 impl Store {
     /// Allocates an arena and faults all of it in, which takes a moment for each GiB.
     pub fn new(capacity_bytes: u64) -> io::Result<Self> {
+        let store = Self::unbacked(capacity_bytes)?;
+        store.prefault().map(|()| store)
+    }
+
+    /// As [`Self::new`], but at once. Until [`Self::prefault`] has ended, whoever touches a page first waits for it.
+    pub fn unbacked(capacity_bytes: u64) -> io::Result<Self> {
         let capacity_bytes = capacity_bytes - capacity_bytes % GRANULE_BYTES;
         if capacity_bytes == 0 {
             let text = format!("an arena needs at least {GRANULE_BYTES} bytes");
@@ -71,11 +77,15 @@ impl Store {
         let index_bytes = index_bytes(capacity_bytes);
         let (arena_file, arena) = Region::create("tensorkeel-arena", capacity_bytes, Access::Write)?;
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
-        prefault(&arena)?;
         let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
         let state =
             Mutex::new(State { space, runs: BTreeMap::new(), blocks: 0, namespaces: BTreeMap::new() });
         Ok(Self(Arc::new(Shared { arena, index, state, files: [arena_file, index_file] })))
+    }
+
+    /// Faults all of the arena in. It changes no byte, so the store may be in use meanwhile.
+    pub fn prefault(&self) -> io::Result<()> {
+        prefault(&self.0.arena)
     }
 
     /// Sets aside memory for blocks of these lengths, for all of them or for none.

@@ -181,3 +181,18 @@ fn the_arena_stays_out_of_an_engines_core_dump() {
         maps.lines().skip_while(|line| !line.starts_with(&start)).find(|line| line.starts_with("VmFlags"));
     assert!(flags.unwrap().split(' ').any(|flag| flag == "dd"), "{flags:?}");
 }
+
+#[test]
+fn blocks_that_are_written_while_the_arena_is_faulted_in_keep_their_bytes() {
+    let store = Store::unbacked(128 << 20).unwrap();
+    let (mapping, bytes) = (map(&store), |index: u8| vec![index + 1; 1 << 20]);
+    let write = |index| put(&store, &[(&[index], &bytes(index))]).unwrap();
+    let mut runs: Vec<_> = (0..20).map(write).collect();
+    thread::scope(|scope| {
+        scope.spawn(|| store.prefault().unwrap());
+        runs.extend((20..120).map(write));
+    });
+    for (index, run) in (0..).zip(&runs) {
+        assert!(mapping.block(run.span(0, 1), 0).unwrap().data == bytes(index), "block {index}");
+    }
+}

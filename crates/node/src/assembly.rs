@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::{io, thread};
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Welcome;
@@ -63,7 +64,9 @@ async fn serve(
         .http
         .map(|http| Http::start(http).map_err(NodeError::doing(format!("serve HTTP on {}", http.listen))));
     let http = http.transpose()?;
-    let store = Store::new(config.memory_bytes).map_err(NodeError::doing("allocate the arena"))?;
+    let catalog = Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials.as_ref())?;
+    let is_back = membership::is_known(&catalog, &config.name).await;
+    let store = arena(config.memory_bytes, is_back).map_err(NodeError::doing("allocate the arena"))?;
     let room = Rc::new(Room::new(store.clone()));
     let engines = config.socket.parent().map_or(Ok(()), std::fs::create_dir_all);
     let engines = engines
@@ -71,7 +74,6 @@ async fn serve(
         .map_err(NodeError::doing(format!("listen on {}", config.socket.display())))?;
     let disk = Disk::load(&config.data_dir).map_err(NodeError::doing("read the saved weights"))?;
 
-    let catalog = Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials.as_ref())?;
     let joined = membership::join(&catalog, &config, address).await?;
     let me = joined.member.id;
     tracing::info!(name = %config.name, id = ?me, address = joined.member.address, "joined");
@@ -178,4 +180,16 @@ async fn stop_when_told(mut terminate: Signal, steering: &Steering, catalog: &Ca
         () = steering.drain.stop(catalog) => {}
         _ = terminate.recv() => {}
     }
+}
+
+/// Turns are already waiting for a node that `is_back` from a restart, so it serves while its memory is faulted in.
+fn arena(bytes: u64, is_back: bool) -> io::Result<Store> {
+    if !is_back {
+        return Store::new(bytes);
+    }
+    let store = Store::unbacked(bytes)?;
+    let same = store.clone();
+    let prefault =
+        move || same.prefault().inspect_err(|error| tracing::error!(%error, "cannot fault the arena in"));
+    thread::Builder::new().name("prefault".into()).spawn(prefault).map(|_| store)
 }

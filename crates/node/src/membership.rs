@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use tensorkeel_catalog::{Applicant, Catalog, Joined, Update, Watermark};
+use tensorkeel_core::Name;
 use tensorkeel_transport::Links;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::directory::Directory;
 use crate::saves::Saves;
@@ -27,6 +28,11 @@ pub(crate) fn lock(data_dir: &Path) -> Result<File, NodeError> {
         .map_err(failed)?;
     file.try_lock().map_err(|_| NodeError::AlreadyRunning(data_dir.to_owned()))?;
     Ok(file)
+}
+
+/// Whether the cluster has a member of this name already, as far as can be learnt quickly.
+pub(crate) async fn is_known(catalog: &Catalog, name: &Name) -> bool {
+    matches!(timeout(JOIN_RETRY, catalog.member(name)).await, Ok(Ok(Some(_))))
 }
 
 /// Registers a new incarnation, waiting for the metadata store for as long as it takes.
