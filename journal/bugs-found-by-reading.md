@@ -35,7 +35,7 @@ The price of pieces is that such a shard is not prefaulted in the engine and not
 - **Handles after a commit.** Everything that the library gives out lies in the read-only mapping, and no call gives out a draft. The writable one is now named in the promises.
 - **HTTP** offers nothing but `GET` and `HEAD`, is off unless asked for, and shows no key or payload.
 - **The restore**, carried out as the runbook has it: from a snapshot of etcd, with holders that the backup does not name and one of them wiped, killed
-  halfway, and with a node asleep throughout. The runbook lacked `--initial-hosts`, and how to remove files that have no record.
+  at 20 moments or more from its first write on, and with a node asleep throughout. The runbook lacked `--initial-hosts`, and how to remove files that have no record.
 - **Eight safeguards of weights** were each turned off in real nodes, and a test noticed each.
 - **0c8e7f8**, stricter checks: nothing became more lenient. Its exemption for a failing etcd cannot reach a partition, since none is dealt during one.
   It does turn off the forgetting of a dead home's sessions in `check`, so only the cluster tests cover that.

@@ -212,6 +212,15 @@ mod tests {
     }
 
     #[test]
+    fn sessions_of_one_pace_are_cut_at_one_level() {
+        let round = [("huge", 900, false), ("large", 600, false), ("medium", 300, false)];
+        let mut intake = intake(&round);
+        intake.offers.values_mut().for_each(|standing| standing.pace = Pace::new(3));
+        let plan = intake.plan(500 * MIB, |_| Some(Holding::default()));
+        assert_eq!(plan.fetch, [(id("huge"), 400 * MIB), (id("large"), 100 * MIB)]);
+    }
+
+    #[test]
     fn a_session_that_takes_more_turns_gets_a_longer_head() {
         let mut offers = vec![("fast", 600, false); 10];
         offers.insert(0, ("slow", 600, false));

@@ -119,6 +119,22 @@ async fn verifying_all_finds_one_flipped_bit_in_a_block_that_was_read_before() {
     assert_eq!(bench.run().await.unwrap().wrong_blocks, 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn verifying_all_finds_every_wrong_block_of_an_answer_that_takes_several_batches() {
+    const BLOCKS: usize = 150;
+    let setup = json!({"op": "turn", "session": 0, "host": 0, "append": BLOCKS});
+    let text = trace(1, &[setup, json!({"t": 0, "op": "turn", "session": 0, "host": 0, "append": 1})]);
+    let (bench, cluster) = set_up(&text).await;
+
+    let arena = arena_of(cluster.pid(0).unwrap()).unwrap();
+    let mut bytes = fs::read(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&arena))).unwrap();
+    // One bit in each stretch of a block's length, so one in every block wherever it lies.
+    bytes.iter_mut().skip(777).step_by(BLOCK_BYTES).for_each(|byte| *byte ^= 1);
+    arena.write_all_at(&bytes, 0).unwrap();
+
+    assert_eq!(bench.run().await.unwrap().wrong_blocks, BLOCKS as u64);
+}
+
 #[test]
 fn a_load_waits_for_its_publish_passes_over_a_paused_host_and_makes_room_by_unloading() {
     let publish = |t, version| json!({"t": t, "op": "publish", "model": "m", "version": version, "host": 0, "shards": 10, "shard_bytes": 1_000_000});

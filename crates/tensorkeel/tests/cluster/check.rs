@@ -32,6 +32,16 @@ async fn the_promises_hold_under_faults_and_a_doctored_record_fails() -> Result<
     Ok(())
 }
 
+/// So short a run gets through a quarter of the faults. This seed begins with five that the first does not reach.
+#[tokio::test]
+async fn the_promises_hold_under_a_double_kill_a_rotten_disk_and_faults_of_etcd() -> Result<()> {
+    let record = tempfile::NamedTempFile::new()?;
+    let path = record.path().to_str().expect("it is text");
+    let (passed, report) = check(&["--seconds=15", "--seed=137326", "--rate=1500", "--record", path]).await?;
+    assert!(passed && report["faults"].as_u64() > Some(0), "{report:#}");
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_node_whose_log_cannot_be_written_goes_on_serving() -> Result<()> {
     let cluster = Fixture::start(3).await?;

@@ -13,6 +13,7 @@ mod moves;
 mod operator;
 mod policies;
 mod relief;
+mod relief_faults;
 mod retention;
 mod rollouts;
 mod runbook;

@@ -129,7 +129,7 @@ pub(crate) async fn an_old_snapshot_of_etcd_is_restored_and_what_it_lacks_stays_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_that_is_killed_halfway_shows_nothing_and_can_be_run_again() -> Result<()> {
+async fn a_restore_that_is_killed_at_any_moment_shows_nothing_and_can_be_run_again() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     for version in 0..60 {
         let source = Source::Buffers(vec![("shard".into(), version.to_string().into())]);
@@ -143,19 +143,31 @@ async fn a_restore_that_is_killed_halfway_shows_nothing_and_can_be_run_again() -
     let (restore, etcd) = (["metadata", "restore", &file, "--replace"], cluster.metadata().endpoints());
     let catalog = Catalog::connect(&etcd, DEFAULT_PREFIX, None)?;
 
-    eventually("a restore is killed halfway", async || {
+    let copy_file = format!("{file}.copy");
+    succeed(&cluster, &restore).await?;
+    succeed(&cluster, &["metadata", "backup", &copy_file]).await?;
+    let whole_bytes = std::fs::metadata(&copy_file)?.len();
+
+    // Once the old catalog is gone, a restore takes a few writes. Ever later kills fall between each two, and after all.
+    let (mut delay, mut halfway, mut too_late) = (Duration::ZERO, 0, 0);
+    eventually("restores are killed halfway, and at the end", async || {
         succeed(&cluster, &restore).await?;
         let mut process = operator(&cluster, &restore)?.stdout(Stdio::null()).spawn()?;
         while process.try_wait()?.is_none() && catalog.census().await?.is_some() {}
+        std::thread::sleep(delay);
         process.kill().await?;
-        Ok(catalog.census().await?.is_none())
+
+        let copy = report(run(&cluster, &["metadata", "backup", &copy_file]).await?)?;
+        let is_halfway = copy["error"].to_string().contains("no cluster");
+        assert!(is_halfway || copy["versions"] == 61, "{copy}");
+        // The versions are all in the first write, and the records of their holders are not.
+        assert_eq!(std::fs::metadata(&copy_file)?.len(), whole_bytes, "a partial catalog was served");
+        (halfway, too_late) = (halfway + u32::from(is_halfway), too_late + u32::from(!is_halfway));
+        delay = if is_halfway { delay * 3 / 2 + Duration::from_micros(300) } else { Duration::ZERO };
+        Ok(halfway > 0 && too_late > 0 && halfway + too_late >= 20)
     })
     .await?;
 
-    let copy = ["metadata", "backup", &format!("{file}.copy")];
-    let copy = report(run(&cluster, &copy).await?)?;
-    // Its last write may have been on its way.
-    assert!(copy["error"].to_string().contains("no cluster") || copy["versions"] == 61, "{copy}");
     assert_eq!(succeed(&cluster, &restore).await?["versions"], 61);
     start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
 
