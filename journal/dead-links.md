@@ -11,7 +11,11 @@
 3. Have a third member join two TCP connections, and greet the peer through it as usual. Serials, `Down` and TLS are from end to end and stay as they are,
    nothing above the transport changes, and a stream of runs can take the same way. It costs the helper two threads for each connection, of at most 128.
 
-Weights take no detour: they have other sources, and would fill the helper's link. Their feeds now give up on a connect after 1.5 s instead of 4 s.
+Feeds of weights first took no detour, since they have other sources and would use the helper's link; they only gave up on a connect after 1.5 s instead of 4 s. On 300 machines
+43 feeds then failed, each costing a host its place in the line, and the rollout took 2.75 times the floor. Now a stream whose connect hangs asks the ring neighbours of both ends. The
+next rollout took 1.18 times, though on a network with fewer dead links. Saves take no detour.
+
+**Was it our doing?** No: with no node running, 40 small UDP packets a second from each of 400 machines left 1,143 pairs dead. At 25 and 100 they left none.
 
 ## Noticing
 
@@ -30,5 +34,7 @@ the layer, and none missed a block.
   The test that drops real packets hung on it, and only with certificates, whose handshake leaves such an acknowledgement due.
 - A fetch takes pings as proof that a source is merely slow. Over a detour they would have vouched for a stream that was still on the dead way, for 30 s. A reset now
   starts a source's transfers afresh (found by reading).
+- Helpers were first the three members heard most recently. At 400 machines set-up still failed on 3 hosts, probably because in a quiet cluster those are always the same three, and the peer had lost
+  most of its links. With the peer's ring neighbours and three at random added, it did not fail again. The price is that everybody asks a *dead* machine's neighbours.
 - The replayers need a way around too. They first asked the next four hosts, which in that measurement were all on one side of the cut or the other, and a turn waited 7.8 s for its
-  notice. They now ask hosts at random.
+  notice. Asking one at random at a time still left turns waiting 30 s at 400 machines. They now ask eight at once.
