@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use tensorkeel_client::{Cache, Error, Source};
 use tensorkeel_cluster::{ClusterOptions, Members};
+use tensorkeel_core::NodeKey;
 
 use crate::fixture::{BLOCK_BYTES, Fixture, blocks, eventually, numbers, options};
 
@@ -38,7 +39,13 @@ async fn killing_a_drained_host_costs_no_miss_and_no_takeover() -> Result<()> {
     }
 
     cluster.restart(0, false).await?;
-    assert!(cluster.clients[0].remains("host-0").await?.is_drained(), "it outlasts a restart");
+    let remains = cluster.clients[0].remains("host-0").await?;
+    assert!(remains.draining && remains.in_memory() == 0, "it outlasts a restart: {remains:?}");
+    // Until it has read the catalog, the node counts any files that it had no time to delete. So ask the catalog.
+    let holders = cluster.clients[0].locate("smol", "1").await?.holders();
+    assert!(holders.len() == 2 && !holders.contains(&NodeKey::of(&cluster.clients[0].node())), "{holders:?}");
+    eventually("it knows that", async || Ok(cluster.clients[0].remains("host-0").await?.is_drained()))
+        .await?;
     cluster.command(1, &["drain", "host-0", "--undo"]).await?;
     eventually("it owns shards again", async || Ok(cluster.status(0).await?.owned_shards > 0)).await?;
     cluster.caches[0].open("late").await?;
