@@ -125,5 +125,5 @@ kept up, a million blocks a second, with a tail of 1,409 ms; at niceness 4 the t
 
 An early run of `harbor-faults` (30 s; ten hosts killed from 4 s to 16 s, an owner paused from 6 s to 26 s) had no wrong block, no failed turn and 44 takeovers. At the end every
 shard had two backups. Four shards lost their owner and a backup together, and began afresh when the hosts returned. 411 of 460,116 bystanders' turns, in 182 sessions, waited over 1 s,
-the longest 15.5 s. Their number and times fit those four shards, but we did not match each to its shard.
+the longest 15.5 s. Their number and times fit those four shards, and were [matched to them](fencing.md#groups) later.
 Ten dead of 400 include two neighbours about one time in three, so this is the ordinary price of groups on a ring.

@@ -61,6 +61,13 @@ another vouches for them. Receipts already stop a refused append from landing la
 An owner's backups are the next two members on a ring that answer and stand on other hosts. So a node heartbeats about four peers at any cluster size. The price is that two neighbours
 failing together make the first one's shards unavailable. Random groups would spread a takeover's load better, but with them *every* pair of failures stalls some shard.
 
+**Racks.** A shard can be sealed through its owner or through both backups. So it is enough that no backup shares the owner's rack, and two racks will do, where a majority would need three.
+
+**Stranded shards.** In `harbor-faults` four shards lose their owner and a backup. The replayer now matches each turn to its shard (`groups` in its report), and all long waits of bystanders are theirs.
+Calls to such a shard used to end after 5 s. When both members refuse connections there is nothing to wait for, so they now end after 1 s and say why. Our first matching excused turns only
+while their shard was down, and showed waits of 3.3 s afterwards. Those were the charge for recomputing: once both hosts restart the shard begins empty, and its sessions are missed although their
+homes still have the bytes. A home's list is not proof that nothing was freed or cut since, so we do not restore from it.
+
 ## What went wrong on real processes
 
 The first fault tests had one failure. With the owner killed and etcd paused, an append got `Unavailable` where the test expected `Unconfirmed`. The broken link had made the node re-check its copies, the check

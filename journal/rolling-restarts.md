@@ -1,0 +1,35 @@
+# A rolling restart that misses nothing
+
+    bench/generate.py turns-rolling --seed N [--shrink 16] | tensorkeel bench - --json
+
+Each of the eight nodes of `turns` is stopped with SIGTERM and started again 2 s later. All figures are from a very busy machine.
+
+## The problem
+
+It failed no turn, but missed 0.11% of blocks although seven hosts have room for everything. We suspected the drain. But most misses were of a whole idle
+session, on the host of its last turn, which had not been the one restarted. Adding up the turns by host showed why. The router fills a host to 85% by its own count,
+and does not count what it redirects: single hosts reached 98% to 102% before any inherited session, while others stood at 60%. A full host evicted, and never looked at the others.
+
+## What was tried
+
+| blocks missed, scaled by 16 | seeds | |
+|---|---|---|
+| as it was | 1, 2, 3 | 2,166, 704, 440 |
+| a nearly full host moves its idlest sessions away, and an open waits for that | 1, 2, 3; then 3, 4, 5, 6 | 0, 0, 21; 54, 428, 0, 0 |
+| reservations wait too; fetches under way and spares that become homes are counted (4497365) | 3, 4, 7, 8 | 0, 0, 0, 0. **At full size, seed 1: 34** |
+| when eviction is near, heirs may be left with half the margin, and more sessions are candidates (898ea39) | 1 to 6 | 0 each. At full size: FULLSIZE |
+
+A restart of all eight makes 20 to 80 such moves. Plain `turns` makes none on seeds 1 to 3, scaled. The cause of the 34 was not logged, and the last row's change was
+reasoned from the cluster being 86% full just then. A host now logs when it finds no taker, and when a turn gives up waiting.
+
+Not built: leaving the session at home and parking its bytes elsewhere. That would spare its engine a `Moved`, but needs a new kind of copy that another node must not evict.
+A move needs no new protocol, and what it leaves behind is a spare, so a session that comes straight back fetches nothing.
+
+## What went wrong
+
+- **Room was overestimated.** A prompt counted as evictable once for every spare that listed it, which drains and moves believed too. Each holder now counts its share.
+- **Room goes without an append.** A fetch reserves only as it goes, so two opens were both told that there was room. And a session that is opened where its spare lies fetches nothing, yet makes all of it dear.
+- **The busiest session was sent away**, being the only one small enough to fit elsewhere. The most recently used quarter now stays.
+- The drain asked "have you a quarter of your memory to spare?", and took any holder if nobody had. It now asks for the number.
+
+Turns on a host that is stopping wait up to 3 s. That is the replayer's router, which redirects only a second after the node has gone.
