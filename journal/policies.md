@@ -69,4 +69,4 @@ can recreate a session that was just freed. The heir now runs an ordinary move t
 In the last two, whose logs were read, no node left anything behind. The misses are most likely evictions: the trace's router fills hosts to 85% and knows nothing of what they inherit.
 Heirs that would still have a quarter of their memory to spare are now preferred, but no clean run shows that this helps: an earlier one without it missed 1,046 blocks.
 The first attempts stopped hosts by the clock, 7 s apart, while a start took 10 s and more on this machine. Several hosts were then down at once, and turns failed.
-The replayer now waits for each host to be back, as an operator must.
+The replayer now waits for each host to be back, as an operator must. The misses were [found and ended](rolling-restarts.md) later.

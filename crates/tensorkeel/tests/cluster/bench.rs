@@ -79,6 +79,7 @@ fn turns_outlive_each_kind_of_fault_and_go_elsewhere_only_after_a_second() {
         );
 
         assert_eq!([&report["failed_turns"], &report["wrong_blocks"]], [0, 0], "{kind}: {report}");
+        assert_eq!(report["groups"]["stranded_shards"], 0, "{kind}: {report}");
         let of = |session| turns.iter().filter(move |turn| turn["session"] == session);
         assert!(of(7).all(|turn| turn["bystander"] == true && turn["host"] == 3 && turn["missed"] == 0));
         // On a busy machine the fault may hit late, and a turn then rightly finishes on host 1.

@@ -6,7 +6,7 @@ use tensorkeel_cluster::ClusterOptions;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::fixture::{BLOCK_BYTES, Fixture, blocks, numbers, options};
+use crate::fixture::{BLOCK_BYTES, Fixture, blocks, eventually, numbers, options};
 
 const MIB: usize = 1 << 20;
 
@@ -126,4 +126,30 @@ async fn garbage_on_a_nodes_port_costs_only_that_connection() -> Result<()> {
     }
     assert_eq!(numbers(&cluster.caches[2].read("agent").await?), Vec::from_iter(0..4));
     Ok(())
+}
+
+#[tokio::test]
+async fn the_heap_follows_the_runs_and_freed_sessions_leave_nothing_in_it() -> Result<()> {
+    let cluster = one_host(16 << 20).await?;
+    let heap_bytes = async || anyhow::Ok(cluster.status(0).await?.heap_bytes);
+    let come_and_go = async |round: u32| {
+        let sessions = || (round * 300..).take(300).map(|number| (number, format!("agent-{number}")));
+        for (number, name) in sessions() {
+            cluster.caches[0].open(&name).await?.append(blocks(number..number + 1, 64)).await?;
+        }
+        let full = cluster.status(0).await?;
+        for (_, name) in sessions() {
+            cluster.caches[0].free(&name).await?;
+        }
+        cluster.nothing_is_left().await.map(|()| full)
+    };
+    // The first round sizes the tables.
+    let (full, emptied) = (come_and_go(0).await?, heap_bytes().await?);
+    assert!(full.runs == 300 && full.heap_bytes > emptied + 300 * 200, "{full:?}, and then {emptied}");
+
+    for round in 1..=8 {
+        come_and_go(round).await?;
+    }
+
+    eventually("the heap is as it was", async || Ok(heap_bytes().await? < emptied + 8 * 300 * 16)).await
 }
