@@ -17,7 +17,7 @@ and does not count what it redirects: single hosts reached 98% to 102% before an
 | as it was | 1, 2, 3 | 2,166, 704, 440 |
 | a nearly full host moves its idlest sessions away, and an open waits for that | 1, 2, 3; then 3, 4, 5, 6 | 0, 0, 21; 54, 428, 0, 0 |
 | reservations wait too; fetches under way and spares that become homes are counted (4497365) | 3, 4, 7, 8 | 0, 0, 0, 0. **At full size, seed 1: 34** |
-| when eviction is near, heirs may be left with half the margin, and more sessions are candidates (898ea39) | 1 to 6 | 0 each. At full size: FULLSIZE |
+| when eviction is near, heirs may be left with half the margin, and more sessions are candidates (898ea39) | 1 to 6 | 0 each. At full size: 0 on seeds 1 to 3 |
 
 A restart of all eight makes 20 to 80 such moves. Plain `turns` makes none on seeds 1 to 3, scaled. The cause of the 34 was not logged, and the last row's change was
 reasoned from the cluster being 86% full just then. A host now logs when it finds no taker, and when a turn gives up waiting.
