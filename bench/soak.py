@@ -168,10 +168,10 @@ def main():
         command = [args.binary, "bench", trace, "--json"]
         bench = subprocess.Popen(command, env=os.environ | {"TMPDIR": folder}, stdout=subprocess.PIPE)
         output, samples = watch(bench, args.binary, folder)
+    if bench.returncode:
+        sys.exit(f"{output.decode()}the replayer ended with status {bench.returncode}")
     report = json.loads(output)
     print(json.dumps(report))
-    if bench.returncode:
-        sys.exit(bench.returncode)
     failures = [f"{name} grew" for name in growth(samples, 60 * args.minutes)] + report["incidents"]
     if report["failed_turns"]:
         failures.append(f"{report['failed_turns']} turns failed")
