@@ -65,6 +65,14 @@ next life was known. The record then stayed until the next such change. It cost 
 **Test:** `keys::a_claim_that_commits_after_its_sender_is_known_to_be_dead_is_removed_too`, which fails without the sweep. The node's timer itself has no test.
 A first version paused the owner instead of delaying the claim, and passed without the fix, so it was replaced.
 
+## A mistake of the simulator's own
+
+**Seen:** seeds 5010431 and 6008722, as `Progress`: the last append of a run was refused as `Missing`.
+**Cause:** the end of a run opens every session, waits for the cluster to come to rest, and appends. These two sessions had lifetimes, of 1.65 s and 0.2 s, and
+lay idle for 3.1 s and 4.1 s of that wait. Their homes freed them, as promised.
+**Change:** the refusal is accepted only if the owner's record had a lifetime and that long has passed since the open. The session is then opened anew, and the
+append and the free must succeed as before. A seed that passed runs exactly as it did.
+
 ## Noticed by reading
 
 A block can be claimed twice at once. If the later claim was accepted and the earlier one's refusal arrived last, the node dropped the block and never released it.

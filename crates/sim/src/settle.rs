@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{SessionId, ShardConfig};
 use tensorkeel_protocol::Time;
+use tensorkeel_protocol::state::Verdict;
 
 use crate::store::index_of;
 use crate::{Call, Outcome, Promise, Sim, Violation};
@@ -38,15 +40,25 @@ impl Sim {
         self.take_stock(sessions)?;
         self.wind_up_keys()?;
         let running: Vec<_> = self.hosts().map(|host| index_of(host.id)).collect();
+        let lapses: Vec<_> =
+            sessions.iter().map(|session| Some(self.now + self.lifetime(session)?)).collect();
         for (session, &node) in sessions.iter().zip(running.iter().rev().cycle()) {
             // Its blocks may have died with their holders, so the open may miss.
             self.begin(node, session, Call::Open);
         }
         self.settle()?;
-        for (session, &node) in sessions.iter().zip(running.iter().rev().cycle()) {
+        for ((session, lapses), &node) in sessions.iter().zip(lapses).zip(running.iter().rev().cycle()) {
             let runs = vec![self.new_run(1)];
-            for call in [Call::Append { dropping: 0, runs }, Call::Free] {
-                let outcome = self.call(node, session, call);
+            let append = || Call::Append { dropping: 0, runs: runs.clone() };
+            let mut appended = self.call(node, session, append());
+            // Coming to rest may take longer than its lifetime. Then it is rightly gone, and must begin anew.
+            if appended == Outcome::Refused(Verdict::Missing)
+                && lapses.is_some_and(|lapses| lapses <= self.now)
+            {
+                self.call(node, session, Call::Open);
+                appended = self.call(node, session, append());
+            }
+            for outcome in [appended, self.call(node, session, Call::Free)] {
                 Promise::Progress.require(matches!(outcome, Outcome::Done(_)), || {
                     format!("a call about {session} ended as {outcome:?}")
                 })?;
@@ -67,6 +79,16 @@ impl Sim {
     pub fn require_service(&self) -> Result<(), Violation> {
         Promise::StillServing
             .require(self.calls_timed_out == 0, || format!("{} calls timed out", self.calls_timed_out))
+    }
+
+    /// How long `session` may lie idle, as its owner has it.
+    fn lifetime(&self, session: &SessionId) -> Option<Duration> {
+        let config = self.config_of(session);
+        let owner = self.hosts().find(|host| host.id == config.owner)?;
+        match owner.directory.state_of(&config)?.sessions().find(|(id, _)| *id == session)?.1.retention {
+            Retention::WhileUsed(lifetime) => Some(lifetime),
+            Retention::Evictable | Retention::Pinned => None,
+        }
     }
 
     fn unrest(&self) -> Option<String> {
