@@ -24,3 +24,6 @@ build from 520 s to 400 s. The cluster's tests took as long as before, 290 s. Th
 
 The same trial found three tests that passed only for root, because some kernels refuse anybody else a filter on a TCP socket.
 They now drop packets with `IP_MINTTL`.
+
+On two cores, a test of drains also failed in 2 of 6 runs, and in 10 of 74 under stress. It asked a restarted host what it still held before that had
+read the catalog, until when a node counts every file on its disk. It now asks the catalog at once and waits for the node's count: 0 of 91 failed.
