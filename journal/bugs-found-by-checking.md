@@ -35,6 +35,11 @@ Test: `a_stopping_host_leaves_alone_the_sessions_that_have_found_another_home`.
 **A local cluster could not restart a process that had crashed** (5 of 10 runs, when etcd ended on its full disk). `kill` took the crash for "not
 running" and kept the dead child, so the next start failed with "already running". The fault `etcd_full_disk` covers it.
 
+**A restarted node answered before it knew its peers** (found by a second recorder, through Python, several times a run). For some milliseconds a move or
+a prefetch failed as a bad argument, "the cluster has no node called host-3", and once a key that other hosts held was missed. `check` had taken any such error for a
+refusal; now it counts as wrong, except in an append, whose position an unconfirmed truncate may have left beyond the end. The node reads the members and shards before it serves.
+Test: `a_restarted_node_knows_its_peers_by_its_first_answer`, which failed before the fix.
+
 ## The documents were wrong
 
 - **A fork onto an existing child** with exactly the same blocks opens that child, where the documents said that a fork creates. That is what makes a fork
