@@ -36,6 +36,9 @@ the arena was 32 times smaller. So the node was faulting in its 1.5 GiB. That ta
 A node that the cluster already knows now serves at once, and faults its arena in meanwhile. An engine that connects then maps it lazily, which on huge pages costs nothing. Over the first 20 s of seed 1, one run each on a busy machine,
 the restarted host's turns of the next three seconds waited 0.6 s in all instead of 12.8 s, the longest 140 ms instead of 1,257, and the tail fell from 447 to 292 ms.
 
+**The quiet machine did not confirm that.** Whole runs of `failover` had tails of 149, 158 and 126 ms, where an earlier commit had 129, 150 and 146 on another machine. We did not run the two side by side there.
+And it may have a cost: when five nodes of 1.4 GiB restarted at once on a busy machine, each stalled for 0.1 to 0.5 s, and two resolves missed. This is the likely cause, but that is not proved.
+
 A new node still waits, since nobody is waiting for it, and so it finds out at its start if the machine has too little memory. A range that is being sent just when it should be collapsed stays on small pages.
 
 ## Filling
