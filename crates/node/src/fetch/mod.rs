@@ -51,7 +51,6 @@ pub struct Fetcher {
     links: Rc<Links>,
     streams: Streams,
     room: Rc<Room>,
-    lanes: usize,
     crew: Crew,
     warmth: Warmth,
     plan: RefCell<Plan>,
@@ -80,7 +79,6 @@ impl Fetcher {
         let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
-            lanes: limits.lanes,
             warmth: Warmth::default(),
             crew: Crew::new(limits.lanes, links.id().key.0 as usize),
             links,
@@ -127,8 +125,11 @@ impl Fetcher {
 
     /// Gets ready for a large fetch from `source`. It is cheap to repeat.
     pub fn expect_from(&self, source: NodeId) {
-        self.warmth.keep(&self.streams, source, self.lanes);
-        self.crew.muster();
+        let limits = self.plan.borrow().limits();
+        self.warmth.keep(&self.streams, source, limits.lanes);
+        if limits.wide_bytes.is_some() {
+            self.crew.muster();
+        }
     }
 
     /// Tells it how to know that the cluster has replaced a node, so that it need not find that out again.

@@ -78,10 +78,14 @@ impl Plan {
         }
     }
 
+    pub(super) fn limits(&self) -> Limits {
+        self.schedule.limits()
+    }
+
     /// Begins a fetch. Runs that are wanted already gain its sources and its urgency.
     pub(super) fn want(&mut self, now: Instant, namespace: &Namespace, wants: Vec<Want>, urgency: Urgency) {
         let bytes = wants.iter().map(|want| u64::from(want.run.bytes)).sum();
-        let inline = bytes <= self.schedule.limits().inline_bytes;
+        let inline = bytes <= self.limits().inline_bytes;
         self.schedule.add(wants.iter().map(|want| want.run.id).collect(), bytes, urgency);
         for Want { run, sources } in wants {
             let new = || Wanted::new(run, namespace.clone(), urgency, inline);

@@ -45,8 +45,8 @@ pub(in crate::fetch) struct Limits {
     /// A fetch up to this size takes its bytes over the control link.
     pub(super) inline_bytes: u64,
     transfer_bytes: u64,
-    /// A turn's fetch of at least this size is wide.
-    wide_bytes: u64,
+    /// A turn's fetch of at least this size is wide, and only those use the crew.
+    pub(in crate::fetch) wide_bytes: Option<u64>,
 }
 
 struct Fetch {
@@ -74,7 +74,7 @@ impl Limits {
                 lanes,
                 inline_bytes: MAX_INLINE_BYTES,
                 transfer_bytes: MAX_TRANSFER_BYTES,
-                wide_bytes: WIDE_BYTES,
+                wide_bytes: Some(WIDE_BYTES),
             };
         };
         Self {
@@ -84,7 +84,7 @@ impl Limits {
             inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
             transfer_bytes: MIN_TRANSFER_BYTES,
             // The link is the limit, and not the processors.
-            wide_bytes: u64::MAX,
+            wide_bytes: None,
         }
     }
 }
@@ -102,7 +102,7 @@ impl Schedule {
         // Nobody waits for the background, so it is simply first come, first served.
         let finish = if urgency == Urgency::Turn { self.fair_bytes + bytes } else { 0 };
         let place = self.fetches.partition_point(|fetch| (fetch.urgency, fetch.finish) <= (urgency, finish));
-        let is_wide = urgency == Urgency::Turn && bytes >= self.limits.wide_bytes;
+        let is_wide = urgency == Urgency::Turn && self.limits.wide_bytes.is_some_and(|wide| bytes >= wide);
         self.last_id += 1;
         self.fetches.insert(
             place,
