@@ -117,7 +117,7 @@ impl Spares {
             return;
         }
         let offers = holdings.with_copy(session, |copy| {
-            let bytes = copy.runs().iter().map(|held| u64::from(held.run.bytes)).sum();
+            let bytes = copy.listed_bytes();
             let holders: Vec<_> = copy.sources(1).collect();
             // This node, too, will want to know the session's pace once it has left.
             self.weigh(self.sessions.me, Offer { session: session.clone(), bytes, standby: false });
@@ -139,8 +139,9 @@ impl Spares {
     }
 
     fn weigh(self: &Rc<Self>, home: NodeId, offer: Offer) {
-        self.intake.borrow_mut().offered(home, offer);
-        self.call_round();
+        if self.intake.borrow_mut().offered(home, offer) {
+            self.call_round();
+        }
     }
 
     fn ask_another(&self, session: &SessionId, declined: NodeId) {

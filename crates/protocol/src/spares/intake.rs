@@ -80,10 +80,12 @@ impl Intake {
         Self { quick_bytes, offers: BTreeMap::new(), offers_had: 0 }
     }
 
-    /// Replaces the standing offer for a session.
-    pub fn offered(&mut self, home: NodeId, Offer { session, bytes, standby }: Offer) {
+    /// Replaces the standing offer for a session. Returns whether a new [`Intake::plan`] is due, which it is
+    /// unless no offer for the session stood before or stands now.
+    pub fn offered(&mut self, home: NodeId, Offer { session, bytes, standby }: Offer) -> bool {
         self.offers_had += 1;
-        let (earlier, pace) = match self.offers.remove(&session) {
+        let replaced = self.offers.remove(&session);
+        let (earlier, pace) = match replaced {
             Some(Standing { standby, mut pace, .. }) => {
                 pace.turned(self.offers_had);
                 (standby, pace)
@@ -95,9 +97,11 @@ impl Intake {
             since: earlier.map_or(self.offers_had, |it| it.since),
             home,
         });
-        if standby.is_some() || bytes > self.quick_bytes {
+        let stands = standby.is_some() || bytes > self.quick_bytes;
+        if stands {
             self.offers.insert(session, Standing { bytes, pace, standby });
         }
+        stands || replaced.is_some()
     }
 
     /// The session has been freed or has come home, or cannot be had.
@@ -234,6 +238,13 @@ mod tests {
         let mut offers = vec![("alive", 600, false); MAX_IDLE_OFFERS as usize];
         offers.insert(0, ("freed", 200, false));
         assert_eq!(intake(&offers).plan(0, |_| Some(Holding::default())).keep, [(id("alive"), 0)]);
+    }
+
+    #[test]
+    fn a_session_too_small_for_a_head_calls_for_a_plan_only_as_a_standby_begins_or_ends() {
+        let mut intake = intake(&[]);
+        let is_due = |standby| intake.offered(HOME, Offer { session: id("small"), bytes: MIB, standby });
+        assert_eq!([false, true, false, false].map(is_due), [false, true, true, false]);
     }
 
     #[test]
