@@ -9,8 +9,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use mimalloc::MiMalloc;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tensorkeel_node::CountedHeap;
+use tensorkeel_transport::raise_descriptor_limit;
 
 use output::Output;
 
@@ -79,6 +79,7 @@ fn main() -> ExitCode {
     let matches = examples::added_to(Cli::command()).get_matches();
     let Cli { command, json } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let output = Output::start(json);
+    // A command that stands in for many engines needs as many open files as a node does.
     raise_descriptor_limit();
     output.finish(match command {
         Command::Up(args) => block_on(commands::up::run(args, output)),
@@ -108,10 +109,4 @@ fn main() -> ExitCode {
 /// Each command has its own runtime, because a node must not inherit a thread for every core.
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
-}
-
-/// The usual soft limit of 1,024 is less than a node in a large cluster has peers.
-fn raise_descriptor_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 }

@@ -18,6 +18,7 @@ mod socket;
 mod streams;
 mod tls;
 
+pub use descriptors::raise_descriptor_limit;
 pub use links::{Channel, Down, Links, MAX_MESSAGE_BYTES};
 pub use listener::{Listener, Transport};
 pub use shaper::Urgency;
