@@ -16,6 +16,7 @@ engines' adapters. *Seen* means that the test, or a script, failed before the fi
 | The scrubber that was promised for memory never looked at weights | no | It does, and they are mended in place | `weights_that_rot_in_memory_…` |
 | An engine that crashed dumped its node's whole arena | no | `MADV_DONTDUMP` | `the_arena_stays_out_of_…` |
 | Nothing warned that certificates were about to expire | no | A metric, an alert, the doctor, and a refusal to start | `the_doctor_warns_a_month_before_…` |
+| `drain` believed what the node had last read of its uploads. If that watch was down just as the node became a holder, it returned a copy short | yes | A node says that it is drained only after reading the records of all its files | `a_drain_waits_for_a_copy_that_…` |
 
 ## A shard in pieces
 
@@ -45,6 +46,4 @@ The price of pieces is that such a shard is not prefaulted in the engine and not
 - The test of offers passed 400 times in a row on four busy cores. By reasoning, a stall of over a second can still fail it: the same blocks are then offered
   to a second peer, and the test counts them twice.
 - The `streams` fuzzer's silent stop fits SIGPIPE from `sendfile`, which libFuzzer does not report and its script now ignores. It was not reproduced.
-- `drain` believes what the node last read of its uploads. If that watch is down in the very second in which the node was made a holder, it can return too
-  early, which costs one copy until it is repaired.
 - A restore takes anything that listens at a former member's address for that member. A test failed once when another process was given such a port; it now keeps them.

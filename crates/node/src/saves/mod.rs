@@ -27,7 +27,7 @@ use futures::StreamExt;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
-use tensorkeel_core::weights::{Located, ModelName, Parcel, Upload, VersionName};
+use tensorkeel_core::weights::{Located, ModelName, Parcel, Upload, UploadState, VersionName};
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::Hosts;
 use tensorkeel_transport::{Service, Streams};
@@ -37,7 +37,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::disk::Disk;
 use self::keeper::Keeper;
-use self::models::Models;
+use self::models::{Models, within};
 use self::order::{Asker, Keep, Refusal};
 use self::steward::Steward;
 pub(crate) use self::steward::Tally;
@@ -116,6 +116,21 @@ impl Saves {
     /// What this node holds.
     pub(crate) fn tally(&self) -> Tally {
         self.tally.get()
+    }
+
+    /// Of how many saved shards this node is a listed holder, as etcd says now. The tally may lag behind that.
+    pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<u64> {
+        let (held, me) = (BTreeSet::from_iter(self.disk().parcels()), self.keeper.me.key);
+        let mut shards = 0;
+        for id in held.iter().map(|parcel| parcel.upload).collect::<BTreeSet<_>>() {
+            let shipment = within(deadline, self.models.shipment(id)).await??;
+            let saved = shipment.filter(|it| it.upload.state == UploadState::Saved);
+            let parcels = saved.iter().flat_map(|shipment| &shipment.parcels);
+            let listed =
+                parcels.filter(|it| held.contains(&it.id) && it.holders.iter().any(|id| id.key == me));
+            shards += listed.map(|parcel| parcel.blobs.len() as u64).sum::<u64>();
+        }
+        Ok(shards)
     }
 
     fn hosts(&self, shunned: &BTreeSet<NodeId>) -> Hosts {

@@ -161,6 +161,6 @@ pub(super) fn failed(error: CatalogError) -> Error {
     Error::Unavailable(error.to_string())
 }
 
-async fn within<T>(deadline: Instant, read: impl Future<Output = T>) -> Result<T> {
+pub(super) async fn within<T>(deadline: Instant, read: impl Future<Output = T>) -> Result<T> {
     timeout_at(deadline, read).await.map_err(|_| Error::Unavailable("etcd did not answer in time".into()))
 }

@@ -100,7 +100,24 @@ impl Drain {
         Ok(())
     }
 
-    pub(crate) fn remains(&self) -> Remains {
+    /// What an operator is told. It says that the node is drained only if etcd confirms that, since the tally of
+    /// saved shards rests on a watch. No later record can list this node: each write compares its holders' marks.
+    pub(crate) async fn confirmed_remains(&self, deadline: Instant) -> Remains {
+        let remains = self.remains();
+        if !remains.is_drained() {
+            return remains;
+        }
+        match self.saves.confirm_saved_shards(deadline).await {
+            Ok(saved_shards) => Remains { saved_shards, ..self.remains() },
+            Err(error) => Remains {
+                saved_shards: self.saves.disk().blobs() as u64,
+                obstacle: Some(error.to_string()),
+                ..self.remains()
+            },
+        }
+    }
+
+    fn remains(&self) -> Remains {
         let directory = self.directory.machine();
         let backs_up = |config: &&ShardConfig| config.backups.contains(&self.me);
         Remains {

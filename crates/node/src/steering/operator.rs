@@ -113,7 +113,7 @@ impl Operator {
                 self.sharing.drop_namespace(&namespace);
                 Ok(OperatorResponse::Done)
             }
-            Question::Remains => Ok(OperatorResponse::Remains(self.drain.remains())),
+            Question::Remains => Ok(OperatorResponse::Remains(self.drain.confirmed_remains(deadline).await)),
         }
     }
 

@@ -108,7 +108,7 @@ impl Disk {
     }
 
     /// How many different blobs there are.
-    pub(super) fn blobs(&self) -> usize {
+    pub(crate) fn blobs(&self) -> usize {
         self.index.lock().blobs.len()
     }
 

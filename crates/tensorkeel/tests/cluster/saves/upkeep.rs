@@ -3,8 +3,9 @@
 use std::os::unix::fs::FileExt;
 
 use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
-use tensorkeel_client::{Error, Name};
+use tensorkeel_client::{Error, Name, Stage};
 use tensorkeel_cluster::{Disk, Members};
+use tensorkeel_core::NodeKey;
 
 use super::*;
 
@@ -202,4 +203,29 @@ async fn rot_that_cannot_be_mended_raises_the_alarm_until_the_version_is_publish
 fn flip(cluster: &LocalCluster, host: usize, shard: &[u8], at: usize) -> std::io::Result<()> {
     let file = fs::File::options().write(true).open(paths_of(cluster, host, shard).remove(0))?;
     file.write_all_at(&[shard[at] ^ 1], at as u64)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_waits_for_a_copy_that_its_node_has_not_heard_is_saved() -> Result<()> {
+    // A node that follows another of its host on the ring backs up nothing, so the rest of its drain is quick.
+    let mut host_labels: Vec<_> = (0..4).map(|host| format!("host-{host}")).collect();
+    let mut ring: Vec<_> = (0..4).collect();
+    ring.sort_by_key(|&host| NodeKey::of(&Name::new(&host_labels[host]).unwrap()));
+    let holder = ring[1];
+    host_labels[holder] = host_labels[ring[0]].clone();
+    let cluster = LocalCluster::start(ClusterOptions { host_labels, ..options(4, &[]) }).await?;
+    let (client, name, files) = (cluster.connect(holder).await?, cluster.name(holder), Files::new(0..2));
+    // The watch on members is back within milliseconds of this, and the one on uploads after about a second.
+    let blink = async {
+        cluster.set_metadata_isolated(true).await?;
+        Ok(cluster.set_metadata_isolated(false).await?)
+    };
+    files.publish_through(&client, "1", |progress| progress.stage == Stage::Committing, blink).await?;
+    assert!(files.on_disks(&cluster).contains(&holder));
+
+    client.set_draining(&name, true).await?;
+    until("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await?;
+
+    assert_eq!(counted(&cluster, &client.locate(MODEL, "1").await?, &[holder]).await?.len(), 2);
+    Ok(())
 }
