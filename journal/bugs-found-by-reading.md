@@ -17,6 +17,7 @@ engines' adapters. *Seen* means that the test, or a script, failed before the fi
 | An engine that crashed dumped its node's whole arena | no | `MADV_DONTDUMP` | `the_arena_stays_out_of_…` |
 | Nothing warned that certificates were about to expire | no | A metric, an alert, the doctor, and a refusal to start | `the_doctor_warns_a_month_before_…` |
 | `drain` believed what the node had last read of its uploads. If that watch was down just as the node became a holder, it returned a copy short | yes | A node says that it is drained only after reading the records of all its files | `a_drain_waits_for_a_copy_that_…` |
+| A home knew only the holders of the time of its `open`. If it had no room then, it missed blocks that a drain passed to a third host | yes | Before a miss it asks the directory for others, for 100 ms at most, and not at all if that shard is already keeping it waiting | `a_home_that_had_no_room_finds_…` |
 
 ## A shard in pieces
 

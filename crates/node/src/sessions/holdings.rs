@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use tensorkeel_core::{RunRef, SessionId};
 use tensorkeel_memory::Run;
 use tensorkeel_protocol::copies::{Copies, SessionCopy};
+use tensorkeel_protocol::state::Holder;
 use tensorkeel_transport::Urgency;
 
 use super::LocalCopy;
@@ -15,7 +16,7 @@ use crate::clock::Clock;
 use crate::fetch::{Arrival, FetchError, Fetcher, Want};
 
 /// The most holders that are asked for one run. A popular prompt has hundreds.
-const MAX_SOURCES: usize = 8;
+pub(super) const MAX_SOURCES: usize = 8;
 
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
@@ -55,6 +56,8 @@ pub(crate) struct InUse {
 /// The first blocks of a copy as it stood at one moment.
 pub(crate) struct Gathered {
     pub(super) parts: Vec<(RunRef, Bytes)>,
+    /// The holders that the copy knew of then, if anything had to be fetched.
+    pub(super) sources: Vec<Holder>,
     pub(super) in_use: InUse,
 }
 
@@ -104,10 +107,11 @@ impl Holdings {
         // The fetcher may evict, so no borrow of the copies is held while it runs.
         let (indices, wants) =
             self.with_copy(session, |copy| wants(copy, first_run, blocks)).unwrap_or_default();
-        let arrivals = if wants.is_empty() {
-            Vec::new()
+        let (sources, arrivals) = if wants.is_empty() {
+            Default::default()
         } else {
-            self.fetcher.fetch(&session.namespace, wants, urgency)
+            let sources = self.with_copy(session, |copy| copy.holders().to_vec()).unwrap_or_default();
+            (sources, self.fetcher.fetch(&session.namespace, wants, urgency))
         };
         let parts = self.copies.borrow_mut().edit(session, |copy| {
             copy.touch(self.clock.now());
@@ -117,7 +121,7 @@ impl Holdings {
             let bytes = copy.runs().iter().skip(first_run).map_while(|held| held.bytes.clone());
             copy.prefix(blocks).skip(first_run).zip(bytes).collect()
         });
-        Gathered { parts: parts.unwrap_or_default(), in_use }
+        Gathered { parts: parts.unwrap_or_default(), sources, in_use }
     }
 
     /// Lets go of the fetches that have ended. Returns whether all of the copy is here.

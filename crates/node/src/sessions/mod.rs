@@ -1,6 +1,6 @@
 //! Serves engines' requests about sessions, by joining the directory, the local copies and the fetcher.
 //!
-//! Only `resolve` is answered from the local copy alone. Everything else is confirmed by the session's owner
+//! Only `resolve` is answered from the local copy and its holders alone. Everything else is confirmed by the session's owner
 //! and a backup, and the reply is applied to the local copy before anything that arrived after it.
 
 mod append;
@@ -11,6 +11,7 @@ mod holdings;
 mod moves;
 mod prefix;
 mod retention;
+mod sources;
 mod spares;
 mod testimony;
 mod turnstile;
@@ -121,7 +122,7 @@ impl Sessions {
     }
 
     pub(crate) async fn resolve(
-        &self,
+        self: &Rc<Self>,
         engine: &Engine,
         session: &SessionId,
         handle: Handle,
@@ -129,16 +130,26 @@ impl Sessions {
         at_least: u32,
         deadline: Instant,
     ) -> Result<View> {
-        let local =
-            self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), copy.is_current(&handle)));
-        let (listed, wanted) = match local {
-            Some((listed, true)) => (listed, listed),
-            Some((listed, false)) => (listed, listed.max(handle.len)),
-            None => (0, handle.len),
+        // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
+        let attempt = async || {
+            let local =
+                self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), copy.is_current(&handle)));
+            let (listed, wanted) = match local {
+                Some((listed, true)) => (listed, listed),
+                Some((listed, false)) => (listed, listed.max(handle.len)),
+                None => (0, handle.len),
+            };
+            let gathered = self.holdings.gather(session, listed.min(limit), Urgency::Turn);
+            Ok::<_, Error>((gathered.wait(session, at_least, deadline).await?, wanted.min(limit)))
         };
-        let gathered = self.holdings.gather(session, listed.min(limit), Urgency::Turn);
-        let prefix = gathered.wait(session, at_least, deadline).await?;
-        prefix.into_view(engine, wanted.min(limit)).inspect(|view| self.note_miss(session, view))
+        let (mut prefix, mut wanted) = attempt().await?;
+        if let Some(asked) = &prefix.asked_in_vain
+            && Box::pin(self.find_new_source(session, prefix.blocks, asked, deadline)).await
+        {
+            (prefix, wanted) = Box::pin(attempt()).await?;
+            self.settle_if_whole(session);
+        }
+        prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, view))
     }
 
     pub(crate) async fn read(&self, engine: &Engine, session: &SessionId, deadline: Instant) -> Result<View> {

@@ -1,11 +1,11 @@
 //! Waits for gathered blocks, and hands out the longest prefix that could be had.
 
 use tensorkeel_core::engine::View;
-use tensorkeel_core::{Error, Result, RunRef, SessionId, Version};
+use tensorkeel_core::{Error, NodeId, Result, RunRef, SessionId, Version};
 use tensorkeel_memory::Run;
 use tokio::time::{Instant, timeout_at};
 
-use super::holdings::{Bytes, Gathered, InUse};
+use super::holdings::{Bytes, Gathered, InUse, MAX_SOURCES};
 use crate::engines::Engine;
 use crate::fetch::FetchError;
 
@@ -15,6 +15,8 @@ pub(crate) struct Prefix {
     pub(crate) blocks: u32,
     /// The next block is on its way, as opposed to missing.
     continues: bool,
+    /// If no holder gave the next block, those that were asked for it.
+    pub(super) asked_in_vain: Option<Vec<NodeId>>,
     pub(super) in_use: InUse,
 }
 
@@ -22,7 +24,8 @@ impl Gathered {
     /// Waits until `at_least` blocks are here or one is known to be missing, and takes all that are here then.
     pub(crate) async fn wait(self, session: &SessionId, at_least: u32, deadline: Instant) -> Result<Prefix> {
         let runs = Vec::with_capacity(self.parts.len());
-        let mut prefix = Prefix { runs, blocks: 0, continues: false, in_use: self.in_use };
+        let mut prefix =
+            Prefix { runs, blocks: 0, continues: false, asked_in_vain: None, in_use: self.in_use };
         for (part, bytes) in self.parts {
             let outcome = match bytes {
                 Bytes::Here(run) => Some(Ok(run)),
@@ -40,7 +43,11 @@ impl Gathered {
                 Some(Err(FetchError::Full)) => {
                     return Err(Error::Full(format!("there is no room here for {session}")));
                 }
-                Some(Err(FetchError::Missing)) => break,
+                Some(Err(FetchError::Missing)) => {
+                    let listed = self.sources.iter().filter(|holder| holder.blocks > prefix.blocks);
+                    prefix.asked_in_vain = Some(listed.map(|holder| holder.node).take(MAX_SOURCES).collect());
+                    break;
+                }
                 None => {
                     prefix.continues = true;
                     break;

@@ -128,6 +128,11 @@ impl<B> SessionCopy<B> {
         prefix(self.runs.iter().map(|held| held.run), blocks)
     }
 
+    /// The other nodes that may have any of its blocks, best first.
+    pub fn holders(&self) -> &[Holder] {
+        &self.sources
+    }
+
     /// The other nodes that may have its first `blocks` blocks, best first.
     pub fn sources(&self, blocks: u32) -> impl Iterator<Item = NodeId> {
         self.sources.iter().filter(move |holder| holder.blocks >= blocks).map(|holder| holder.node)
@@ -163,6 +168,14 @@ impl<B> SessionCopy<B> {
         self.used = now;
     }
 
+    /// Takes on the holders of `session`. They are only hints, so a record of any age is safe.
+    pub fn learn_sources(&mut self, me: NodeId, session: &Session) {
+        let home = Holder { node: session.home, blocks: session.len, needed: true };
+        let others = std::iter::once(home).chain(session.holders.iter().rev().copied());
+        self.sources = others.filter(|holder| holder.node.key != me.key).collect();
+        self.sources.sort_by_key(|holder| !holder.needed);
+    }
+
     /// Gives the run at `index` its bytes, or takes them away.
     pub fn set_bytes(&mut self, index: usize, bytes: Option<B>) {
         self.holding += usize::from(bytes.is_some());
@@ -194,10 +207,7 @@ impl<B> SessionCopy<B> {
         self.epoch = session.epoch;
         self.truncated_in = session.truncated_in;
         self.used = now;
-        let home = Holder { node: session.home, blocks: session.len, needed: true };
-        let others = std::iter::once(home).chain(session.holders.iter().rev().copied());
-        self.sources = others.filter(|holder| holder.node.key != me.key).collect();
-        self.sources.sort_by_key(|holder| !holder.needed);
+        self.learn_sources(me, session);
         self.learn_standing(now, me, as_of, session);
     }
 

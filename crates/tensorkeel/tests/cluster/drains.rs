@@ -77,6 +77,37 @@ async fn a_drain_waits_for_room_and_hands_over_what_is_left_of_an_evicted_sessio
     Ok(())
 }
 
+#[tokio::test]
+async fn a_home_that_had_no_room_finds_its_blocks_where_a_drain_has_left_them() -> Result<()> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 16 << 20, ..options(4) }).await?;
+    let ballast = cluster.caches[1].open("ballast").await?;
+    ballast.append(blocks(100..115, 1 << 20)).await?;
+    let pin = ballast.resolve().await?;
+    let mut sessions = Vec::new();
+    for number in 0..3 {
+        let name = format!("agent-{number}");
+        cluster.caches[0].open(&name).await?.append(blocks(number * 2..number * 2 + 2, 1 << 20)).await?;
+        let session = cluster.caches[1].open(&name).await?;
+        assert!(matches!(session.resolve().await, Err(Error::Full(_))));
+        sessions.push(session);
+    }
+
+    cluster.command(2, &["drain", "host-0"]).await?;
+    cluster.kill(0).await?;
+    drop(pin);
+    cluster.caches[1].free("ballast").await?;
+
+    // A resolve waits only briefly for the directory, which a busy machine may now and then outlast.
+    let mut found_at_once = false;
+    for (number, session) in (0..).zip(&sessions) {
+        let is_whole = async || Ok(numbers(&session.resolve().await?) == [number * 2, number * 2 + 1]);
+        found_at_once |= is_whole().await?;
+        eventually("it is whole", is_whole).await?;
+    }
+    assert!(found_at_once);
+    Ok(())
+}
+
 /// Takes turns on one host after the other, trying the next whenever one refuses. Returns the session's length.
 async fn take_turns(caches: &[Cache], number: usize, stop: &AtomicBool) -> Result<u32> {
     let (name, mut len, mut host) = (format!("agent-{number}"), 0, number);

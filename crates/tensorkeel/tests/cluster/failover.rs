@@ -163,6 +163,23 @@ async fn a_dead_or_silent_holder_gives_a_miss_and_the_session_goes_on() -> Resul
 }
 
 #[tokio::test]
+async fn a_miss_is_reported_although_the_directory_cannot_say_who_else_has_the_blocks() -> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    let name = cluster.name_owned_by(3, "agent").await?;
+    cluster.caches[0].open(&name).await?.append(blocks(0..4, 64)).await?;
+    cluster.kill(0).await?;
+    let session = cluster.caches[1].open(&name).await?;
+
+    cluster.metadata().pause(Members::All)?;
+    cluster.pause(3)?;
+
+    for _ in 0..3 {
+        assert_eq!(session.resolve().await?.missed(), 4);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_holder_that_was_cut_off_reclaims_what_was_freed_meanwhile() -> Result<()> {
     let cluster = Fixture::start(4).await?;
     let names: Vec<_> = (0..24).map(|number| format!("agent-{number}")).collect();

@@ -1,0 +1,55 @@
+//! Looks for new holders before a resolve reports a miss.
+//!
+//! A copy knows the holders that there were when it was listed. A drain may have passed the blocks on since, or
+//! another host may have taken a spare. Only the directory knows, and a miss is better than waiting long for it.
+
+use std::time::Duration;
+
+use tensorkeel_core::{NodeId, SessionId};
+use tensorkeel_protocol::state::{Command, Reply, SessionOp};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout_at};
+
+use super::Sessions;
+use super::holdings::MAX_SOURCES;
+
+/// How long a shard may have kept this node waiting, in all, before misses stop waiting for it.
+const PATIENCE: Duration = Duration::from_millis(100);
+/// The question stays open for this long. A late answer serves the next resolve, and until then none waits again.
+const QUESTION_LIFETIME: Duration = Duration::from_secs(2);
+
+impl Sessions {
+    /// Whether the block at `position` has a holder besides those that were `asked` for it.
+    pub(super) async fn find_new_source(
+        &self,
+        session: &SessionId,
+        position: u32,
+        asked: &[NodeId],
+        deadline: Instant,
+    ) -> bool {
+        let patience =
+            PATIENCE.saturating_sub(self.directory.machine().stalled_for(self.now(), session.slot()));
+        if !patience.is_zero() {
+            let now = Instant::now();
+            let until = now + patience.min(deadline.saturating_duration_since(now) / 2);
+            drop(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await);
+        }
+        let is_new =
+            |node| !asked.contains(&node) && !self.directory.machine().topology().is_proved_dead(node);
+        self.holdings.with_copy(session, |copy| copy.sources(position + 1).take(MAX_SOURCES).any(is_new))
+            == Some(true)
+    }
+
+    /// It takes nothing but hints from the reply, and so need not wait at the turnstile.
+    fn refresh_sources(&self, session: SessionId) -> impl Future<Output = ()> + use<> {
+        let (me, directory, holdings) = (self.me, self.directory.clone(), self.holdings.clone());
+        let (slot, read) =
+            (session.slot(), Command::Session(session.clone(), SessionOp::Read { hold: false }));
+        let learn = move |reply: Reply| {
+            if let Some(record) = reply.session {
+                holdings.copies.borrow_mut().edit(&session, |copy| copy.learn_sources(me, &record));
+            }
+        };
+        async move { drop(directory.commit(slot, read, Instant::now() + QUESTION_LIFETIME, learn).await) }
+    }
+}
