@@ -73,3 +73,19 @@ homes still have the bytes. A home's list is not proof that nothing was freed or
 The first fault tests had one failure. With the owner killed and etcd paused, an append got `Unavailable` where the test expected `Unconfirmed`. The broken link had made the node re-check its copies, the check
 held the session's turnstile while it waited for the dead shard, and the append queued behind it. The answer was legal, but the cause also put a background commit in front of every append after a change of host.
 Background questions now take no pass, and their replies are dropped if an engine's request overlapped them.
+
+## Asking about a shard that stays down
+
+Among 400 machines, the last member of four stranded shards was seen fully busy. We suspected a timer that was due at once, or a retry without a pause. There was none: on five local nodes
+without load it used under 1% of a core, whether the other two were killed, paused or cut off. But its load grew with the number of *other* hosts that had a request open there. A write is
+never abandoned, and each such host asked the backups at every tick whether the shard had a new owner. By arithmetic, 390 hosts and four shards are 26,000 questions a second, on one core that also ran the tunnels.
+
+Now a host asks at every tick for four terms, which covers a takeover, and then ever less often, down to once in four terms. Only a host that cannot hear etcd depends on the answer.
+
+| 24 local nodes of a debug build, 22 of them retrying appends | the last member sends | of a core; a bystander |
+|---|---|---|
+| before the fault | 0.4 KB/s | 0.5%; 0.6% |
+| asking at every tick | 88 to 90 KB/s | 2.0 to 2.6%; 1.0% |
+| backing off | 5 to 8 KB/s | 1.4 to 2.1%; 1.2 to 1.5% |
+
+The ranges are over killing, pausing and isolating, one run each on a busy machine. That this was all of the load at 400 is not proved.

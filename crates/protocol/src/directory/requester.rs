@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, ShardConfig, Slot, Token};
+use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Token};
 
 use super::Topology;
 use super::message::{Action, Message, Outbox};
@@ -15,6 +15,11 @@ use crate::{Safeguard, Time};
 
 /// Terms of silence after which a request is sent again, although no link has reported a loss.
 const RESEND_TERMS: u32 = 2;
+/// Terms for which the backups of a silent shard are asked about it at every tick. A takeover needs fewer.
+const EAGER_TERMS: u32 = 4;
+/// They are then asked ever less often, down to once in so many terms, because every node of the cluster may be asking.
+const LONGEST_PAUSE_TERMS: u32 = 4;
+const PAUSE_DIVISOR: u32 = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Requester {
@@ -22,6 +27,7 @@ pub(super) struct Requester {
     last_id: RequestId,
     open: BTreeMap<RequestId, Request>,
     by_slot: BTreeSet<(Slot, RequestId)>,
+    stalls: BTreeMap<ShardId, Stall>,
 }
 
 /// What can be said of a request when its caller gives up.
@@ -44,9 +50,18 @@ struct Request {
     ever_sent: bool,
 }
 
+/// A shard that left a request waiting for a term, and has neither answered nor changed hands since.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Stall {
+    since: Time,
+    /// When its backups may next be asked.
+    ask_at: Time,
+}
+
 impl Requester {
     pub(super) fn new(term: Duration) -> Self {
-        Self { term, last_id: RequestId::default(), open: BTreeMap::new(), by_slot: BTreeSet::new() }
+        let (last_id, open, by_slot, stalls) = Default::default();
+        Self { term, last_id, open, by_slot, stalls }
     }
 
     pub(super) fn submit(
@@ -101,6 +116,7 @@ impl Requester {
             return;
         }
         let Some(request) = self.close(id) else { return };
+        newest.into_iter().for_each(|config| _ = self.stalls.remove(&config.shard));
         out.act(Action::Answer(id, reply));
         // The successor's notices may have overtaken this reply, and found no copy to apply to.
         if let Some(config) = topology.shard_at(request.slot).filter(|config| config.token != token) {
@@ -125,13 +141,14 @@ impl Requester {
     }
 
     pub(super) fn issued(&mut self, now: Time, config: &ShardConfig, out: &mut Outbox) {
+        self.stalls.remove(&config.shard);
         let ids: Vec<_> = self.open_in(config).collect();
         self.send(now, config, &ids, out);
     }
 
     /// Sends again what is due, and asks the backups of a slow shard whether it has a new owner.
     pub(super) fn tick(&mut self, now: Time, topology: &Topology, out: &mut Outbox) {
-        let mut troubled: BTreeMap<_, (&ShardConfig, Slot, Vec<RequestId>)> = BTreeMap::new();
+        let mut troubled: BTreeMap<_, (&ShardConfig, Slot, Time, Vec<RequestId>)> = BTreeMap::new();
         for (id, request) in &self.open {
             let silence = request.in_flight_since.map_or(Duration::MAX, |since| now.since(since));
             let near = topology.shard_near(request.slot).filter(|_| silence >= self.term / 2);
@@ -139,14 +156,35 @@ impl Requester {
                 // Whoever split the shard knows of both halves.
                 out.send(lower.owner, Message::Locate(request.slot));
             } else if let Some(config) = near {
-                let (.., due) = troubled.entry(config.shard).or_insert((config, request.slot, Vec::new()));
+                let (.., due) = troubled.entry(config.shard).or_insert((
+                    config,
+                    request.slot,
+                    request.submitted,
+                    Vec::new(),
+                ));
                 due.extend((silence >= self.term * RESEND_TERMS).then_some(id));
             }
         }
-        for (config, slot, due) in troubled.into_values() {
-            config.backups.iter().for_each(|backup| out.send(*backup, Message::Locate(slot)));
+        for (config, slot, since, due) in troubled.into_values() {
+            if self.take_turn_to_ask(now, config.shard, since) {
+                config.backups.iter().for_each(|backup| out.send(*backup, Message::Locate(slot)));
+            }
             self.send(now, config, &due, out);
         }
+    }
+
+    /// Whether to ask now about `shard`, whose oldest unanswered request was submitted at `since`.
+    fn take_turn_to_ask(&mut self, now: Time, shard: ShardId, since: Time) -> bool {
+        if now.since(since) >= self.term {
+            self.stalls.entry(shard).or_insert(Stall { since, ask_at: now });
+        }
+        let Some(stall) = self.stalls.get_mut(&shard) else { return true };
+        let is_due = stall.ask_at <= now;
+        if is_due {
+            let overdue = now.since(stall.since + self.term * EAGER_TERMS);
+            stall.ask_at = now + (overdue / PAUSE_DIVISOR).min(self.term * LONGEST_PAUSE_TERMS);
+        }
+        is_due
     }
 
     fn send(&mut self, now: Time, config: &ShardConfig, ids: &[RequestId], out: &mut Outbox) {
@@ -175,21 +213,14 @@ impl Requester {
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{ConfigId, Incarnation, NodeKey, ShardId, Stamp};
+    use tensorkeel_core::{ConfigId, Incarnation, NodeKey, Stamp};
 
     use super::*;
     use crate::state::Verdict;
 
     #[test]
     fn a_request_that_went_to_a_new_generation_is_not_answered_by_the_lost_one() {
-        let node = |key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) };
-        let [lost, new] = [1, 2].map(|generation| ShardConfig {
-            shard: ShardId(Slot(0)),
-            last: Slot(u32::MAX),
-            token: Token { generation, epoch: generation.into(), config: ConfigId(generation.into()) },
-            owner: node(generation.into()),
-            backups: Default::default(),
-        });
+        let [lost, new] = [1, 2].map(config);
         let (mut topology, mut out, now) = (Topology::default(), Outbox::new(node(0)), Time::default());
         let mut requester = Requester::new(Duration::from_secs(1));
         topology.learn_config(&lost);
@@ -198,9 +229,7 @@ mod tests {
         requester.issued(now, &new, &mut out);
 
         for token in [lost.token, new.token] {
-            let as_of = Stamp { generation: token.generation, index: 1 };
-            let reply = Reply { verdict: Verdict::Applied, as_of, session: None, keys: Vec::new() };
-            requester.replied(&topology, id, token, reply, &mut out);
+            requester.replied(&topology, id, token, reply(token), &mut out);
         }
 
         let answers = out.actions.iter().filter_map(|action| match action {
@@ -208,5 +237,56 @@ mod tests {
             _ => None,
         });
         assert_eq!(answers.collect::<Vec<_>>(), [2]);
+    }
+
+    #[test]
+    fn the_backups_of_a_shard_that_stays_down_are_asked_ever_less_often_until_it_answers() {
+        const TICK: Duration = Duration::from_millis(200);
+        let (mut topology, mut out, mut now) = (Topology::default(), Outbox::new(node(0)), Time::default());
+        let (mut requester, config) = (Requester::new(TICK * 5), config(1));
+        topology.learn_config(&config);
+        // Each is a new request, since reads are given up and made afresh.
+        let mut wait = |ticks: usize, is_answered: bool| {
+            let id = requester.submit(now, &topology, Slot(0), Command::Cancel(None), &mut out);
+            for _ in 0..ticks {
+                now = now + TICK;
+                requester.tick(now, &topology, &mut out);
+            }
+            if is_answered {
+                requester.replied(&topology, id, config.token, reply(config.token), &mut out);
+            }
+            requester.close(id);
+            out.actions
+                .drain(..)
+                .filter(|action| matches!(action, Action::Send(_, Message::Locate(_))))
+                .count()
+        };
+
+        assert_eq!(wait(20, false), 16, "a takeover is heard of at once");
+        for round in 0..10 {
+            let asked = wait(40, round == 9);
+            assert!(round < 3 || (1..=2).contains(&asked), "{asked} in round {round}");
+        }
+
+        assert_eq!(wait(20, false), 16);
+    }
+
+    fn node(key: u64) -> NodeId {
+        NodeId { key: NodeKey(key), incarnation: Incarnation(1) }
+    }
+
+    fn config(generation: u32) -> ShardConfig {
+        ShardConfig {
+            shard: ShardId(Slot(0)),
+            last: Slot(u32::MAX),
+            token: Token { generation, epoch: generation.into(), config: ConfigId(generation.into()) },
+            owner: node(generation.into()),
+            backups: [node(9)].into_iter().collect(),
+        }
+    }
+
+    fn reply(token: Token) -> Reply {
+        let as_of = Stamp { generation: token.generation, index: 1 };
+        Reply { verdict: Verdict::Applied, as_of, session: None, keys: Vec::new() }
     }
 }
