@@ -40,6 +40,9 @@ a prefetch failed as a bad argument, "the cluster has no node called host-3", an
 refusal; now it counts as wrong, except in an append, whose position an unconfirmed truncate may have left beyond the end. The node reads the members and shards before it serves.
 Test: `a_restarted_node_knows_its_peers_by_its_first_answer`, which failed before the fix.
 
+**A namespace held 9 MiB under a quota of 8** (the second recorder, once). Only sealed runs counted, so fetches that began together were each admitted against the same room.
+A fetch now holds an allowance until it is sealed. Test: `runs_that_are_on_their_way_together_stay_within_a_quota`, which held eight times its quota before the fix.
+
 ## The documents were wrong
 
 - **A fork onto an existing child** with exactly the same blocks opens that child, where the documents said that a fork creates. That is what makes a fork

@@ -6,6 +6,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use tensorkeel_core::{Error, Namespace, Result, SessionId};
 use tensorkeel_memory::{Draft, Full, Store};
@@ -19,8 +22,18 @@ pub struct Room {
     store: Store,
     evictors: RefCell<Vec<Weak<dyn Evictor>>>,
     evicted_bytes: Cell<u64>,
-    quotas: RefCell<BTreeMap<Namespace, u64>>,
+    quotas: RefCell<BTreeMap<Namespace, Quota>>,
 }
+
+#[derive(Clone)]
+struct Quota {
+    bytes: u64,
+    /// The sum of its [`Allowance`]s.
+    allowed: Arc<AtomicU64>,
+}
+
+/// Counts bytes against a quota until it is dropped, which should be once they are sealed or given up.
+pub struct Allowance(Option<(Arc<AtomicU64>, u64)>);
 
 /// What losing something costs, cheapest first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +90,14 @@ impl<'a> Claim<'a> {
     }
 }
 
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        if let Some((allowed, bytes)) = &self.0 {
+            allowed.fetch_sub(*bytes, SeqCst);
+        }
+    }
+}
+
 impl Room {
     /// Manages `store`.
     pub fn new(store: Store) -> Self {
@@ -107,15 +128,23 @@ impl Room {
 
     /// Replaces the quotas, and evicts what is over them.
     pub fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
-        self.quotas.replace(quotas.clone());
+        let old = self.quotas.take();
+        let quota = |(namespace, &bytes): (&Namespace, &u64)| {
+            let allowed = old.get(namespace).map(|quota| quota.allowed.clone()).unwrap_or_default();
+            (namespace.clone(), Quota { bytes, allowed })
+        };
+        self.quotas.replace(quotas.iter().map(quota).collect());
         // What cannot be evicted stays, and keeps new blocks out.
         quotas.keys().for_each(|namespace| drop(self.admit(namespace, 0, Urgency::Turn.into())));
     }
 
     /// Evicts from `namespace` until its quota allows `bytes` more, or answers `Full`.
-    pub fn admit(&self, namespace: &Namespace, bytes: u64, claim: Claim) -> Result<()> {
-        let Some(quota) = self.quotas.borrow().get(namespace).copied() else { return Ok(()) };
-        let excess = || (self.store.bytes_in(namespace) + bytes).saturating_sub(quota);
+    pub fn admit(&self, namespace: &Namespace, bytes: u64, claim: Claim) -> Result<Allowance> {
+        let Some(Quota { bytes: quota, allowed }) = self.quotas.borrow().get(namespace).cloned() else {
+            return Ok(Allowance(None));
+        };
+        // In this order, a run that another thread seals meanwhile is counted twice rather than not at all.
+        let excess = || (allowed.load(SeqCst) + self.store.bytes_in(namespace) + bytes).saturating_sub(quota);
         let before = self.store.bytes_in(namespace);
         for (tier, evictor) in self.sources(claim).into_iter().filter(|_| bytes <= quota) {
             while excess() > 0 && evictor.shed(tier, claim, namespace, excess() + quota / QUOTA_SLACK_DIVISOR)
@@ -124,7 +153,10 @@ impl Room {
         }
         self.evicted_bytes.update(|evicted| evicted + before.saturating_sub(self.store.bytes_in(namespace)));
         match excess() {
-            0 => Ok(()),
+            0 => {
+                allowed.fetch_add(bytes, SeqCst);
+                Ok(Allowance(Some((allowed, bytes))))
+            }
             excess => {
                 Err(Error::Full(format!("{namespace} would be {excess} bytes over its quota of {quota}")))
             }

@@ -147,6 +147,22 @@ fn fetches_of_the_same_runs_share_them() {
 }
 
 #[test]
+fn runs_that_are_on_their_way_together_stay_within_a_quota() {
+    on_control_thread(async {
+        let (runs, run_bytes) = (samples(8, LARGE), LARGE.iter().sum::<usize>() as u64);
+        let (source, here) = (Node::source("source", &runs), Node::start("here", None));
+        let fetcher = here.fetcher(&[&source]);
+        fetcher.room.set_quotas(&[(namespace(), run_bytes)].into());
+
+        let arrived = join_all(begin(&fetcher, &runs, &[&source], Urgency::Turn)).await;
+
+        assert_eq!(here.store.bytes_in(&namespace()), run_bytes);
+        drop(arrived);
+        assert_eq!(fetch(&fetcher, &runs[7..], &[&source]).await, Ok(()), "nothing stays set aside");
+    });
+}
+
+#[test]
 fn corrupt_bytes_or_keys_are_a_miss_unless_another_source_is_sound() {
     let flip_a_bit = |run: &mut Sample| run.data[2][7] ^= 1;
     let change_a_key = |run: &mut Sample| run.blocks[0].key = Key::new(b"other").unwrap();

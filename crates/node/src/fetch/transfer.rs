@@ -11,7 +11,7 @@ use tracing::debug;
 
 use super::plan::Failure;
 use super::wire::{Lengths, Pull, Receipt};
-use crate::room::Room;
+use crate::room::{Allowance, Room};
 
 /// Bytes are received into a buffer that stays in this core's cache, and go from there past the cache into the
 /// arena. That is one copy more than receiving in place, and a third less traffic to memory.
@@ -24,6 +24,7 @@ pub(super) struct Cargo {
     namespace: Namespace,
     blocks: Arc<[BlockInfo]>,
     draft: Draft,
+    _allowance: Allowance,
 }
 
 /// What became of one run.
@@ -96,9 +97,10 @@ impl Cargo {
         urgency: Urgency,
     ) -> Option<Self> {
         let lens: Vec<_> = blocks.iter().map(|block| block.len).collect();
-        room.admit(&namespace, lens.iter().copied().map(u64::from).sum(), urgency.into()).ok()?;
+        let _allowance =
+            room.admit(&namespace, lens.iter().copied().map(u64::from).sum(), urgency.into()).ok()?;
         let draft = room.reserve(&lens, urgency).ok()?;
-        Some(Self { id, namespace, blocks, draft })
+        Some(Self { id, namespace, blocks, draft, _allowance })
     }
 
     /// Takes the bytes from a reply.
