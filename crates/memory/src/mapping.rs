@@ -15,14 +15,10 @@ use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
 use crate::manifest::{Entry, Manifest};
 use crate::prefault::populate;
 use crate::region::{Access, Region};
-use crate::streaming;
+use crate::streaming::snapshot_and_hash;
 
 /// The unit in which `fstat` counts what a file has been given.
 const STAT_BLOCK_BYTES: u64 = 512;
-/// Blocks are copied in pieces of this size, each hashed while it is still in cache.
-const PIECE_BYTES: usize = 16 << 10;
-/// Larger blocks are written past the cache.
-const MIN_STREAMED_BYTES: usize = 256 << 10;
 
 /// A node's arena and index, read-only. It stays valid when the node dies.
 #[derive(Debug)]
@@ -153,23 +149,7 @@ impl Filler {
         let block = unsafe { self.arena.bytes_mut(offset, bytes.len()) }
             .ok_or_else(|| Error::Invalid(format!("{} bytes at {offset} exceed the arena", bytes.len())))?;
         let mut hasher = VersionHasher::default();
-        // It is a copy that is hashed, so the version is right even if the caller's buffer changes meanwhile.
-        let pieces = block.chunks_mut(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
-        if bytes.len() < MIN_STREAMED_BYTES {
-            for (place, piece) in pieces {
-                place.copy_from_slice(piece);
-                hasher.update(place);
-            }
-        } else {
-            let mut copy = [0; PIECE_BYTES];
-            for (place, piece) in pieces {
-                let copy = &mut copy[..piece.len()];
-                copy.copy_from_slice(piece);
-                hasher.update(copy);
-                streaming::copy(place, copy);
-            }
-            streaming::finish();
-        }
+        snapshot_and_hash(block, bytes, &mut hasher);
         Ok(hasher.finish(namespace, key))
     }
 }

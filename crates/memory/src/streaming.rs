@@ -7,6 +7,10 @@ use tensorkeel_core::VersionHasher;
 
 /// Hashing and storing alternate in steps this short, so that the stores drain while the next step is hashed.
 const STEP_BYTES: usize = 4 << 10;
+/// A snapshot is taken in pieces of this size, each hashed while it is still in cache.
+const PIECE_BYTES: usize = 16 << 10;
+/// Larger snapshots are written past the cache.
+const MIN_STREAMED_BYTES: usize = 256 << 10;
 
 /// Copies `from`, which should be in this core's cache, to `to` of the same length, and adds it to `hasher`.
 pub fn copy_and_hash(to: &mut [u8], from: &[u8], hasher: &mut VersionHasher) {
@@ -23,9 +27,32 @@ pub fn copy_and_hash(to: &mut [u8], from: &[u8], hasher: &mut VersionHasher) {
     finish();
 }
 
+/// As [`copy_and_hash`], for a whole block in memory that its owner may change meanwhile. What is hashed is a copy.
+///
+/// It does not hand its pieces to that function, which would fence after each of them. Here one fence serves the block.
+#[inline]
+pub(crate) fn snapshot_and_hash(to: &mut [u8], from: &[u8], hasher: &mut VersionHasher) {
+    let pieces = to.chunks_mut(PIECE_BYTES).zip(from.chunks(PIECE_BYTES));
+    if from.len() < MIN_STREAMED_BYTES {
+        for (place, piece) in pieces {
+            place.copy_from_slice(piece);
+            hasher.update(place);
+        }
+    } else {
+        let mut buffer = [0; PIECE_BYTES];
+        for (place, piece) in pieces {
+            let snapshot = &mut buffer[..piece.len()];
+            snapshot.copy_from_slice(piece);
+            hasher.update(snapshot);
+            copy(place, snapshot);
+        }
+        finish();
+    }
+}
+
 /// Copies `from` to `to`, which have the same length. Call [`finish`] before another thread may look.
 #[cfg(target_arch = "x86_64")]
-pub(crate) fn copy(to: &mut [u8], from: &[u8]) {
+fn copy(to: &mut [u8], from: &[u8]) {
     use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
 
     // SAFETY: any bytes are a valid `__m128i`.
@@ -42,12 +69,12 @@ pub(crate) fn copy(to: &mut [u8], from: &[u8]) {
 
 /// Copies `from` to `to`, which have the same length.
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) fn copy(to: &mut [u8], from: &[u8]) {
+fn copy(to: &mut [u8], from: &[u8]) {
     to.copy_from_slice(from);
 }
 
 /// Orders the copies so far before everything that follows.
-pub(crate) fn finish() {
+fn finish() {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has SSE.
     unsafe {
