@@ -8,7 +8,7 @@ use tensorkeel_core::{BlockInfo, MAX_RUN_BLOCKS, Namespace, RunRef};
 
 use crate::extents::Placement;
 use crate::manifest::{Manifest, Place};
-use crate::store::{Shared, Tally};
+use crate::store::Shared;
 use crate::{Full, Run};
 
 /// Room for some blocks. It holds whatever was there before. Dropping it frees it.
@@ -87,10 +87,7 @@ impl Draft {
 
         let run = Run::new(self.shared.clone(), whole, offset);
         state.runs.insert(whole.id, run.downgrade());
-        state.blocks += u64::from(whole.blocks);
-        let first = || Tally { namespace: namespace.clone(), runs: 0, bytes: 0 };
-        let tally = state.namespaces.entry(digest).or_insert_with(first);
-        (tally.runs, tally.bytes) = (tally.runs + 1, tally.bytes + u64::from(whole.bytes));
+        state.census.add(namespace, digest, whole);
         Ok(run)
     }
 }

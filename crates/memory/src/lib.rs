@@ -11,6 +11,7 @@
 //!
 //! This crate knows nothing of sessions, and never decides what to evict.
 
+mod census;
 mod draft;
 mod extent;
 mod extents;

@@ -165,12 +165,7 @@ impl Drop for Resident {
         let manifest = self.manifest();
         let mut state = self.shared.state.lock();
         self.unlist(&mut state);
-        state.blocks -= u64::from(self.whole.blocks);
-        let tally = state.namespaces.get_mut(&manifest.namespace()).expect("a run is tallied");
-        (tally.runs, tally.bytes) = (tally.runs - 1, tally.bytes - u64::from(self.whole.bytes));
-        if tally.runs == 0 {
-            state.namespaces.remove(&manifest.namespace());
-        }
+        state.census.remove(manifest.namespace(), self.whole);
         state.space.vacate(manifest.entries().iter().map(Entry::place));
         state.space.index.give_back(self.manifest, manifest.size());
     }

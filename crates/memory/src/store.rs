@@ -7,8 +7,9 @@ use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use tensorkeel_core::{Digest, Namespace, RunId};
+use tensorkeel_core::{Namespace, RunId};
 
+use crate::census::Census;
 use crate::extents::Extents;
 use crate::prefault::prefault;
 use crate::region::{Access, Region};
@@ -35,7 +36,7 @@ pub struct Usage {
     pub runs: u64,
 }
 
-/// What a store's drafts and runs refer to.
+/// What a store's drafts and runs refer to. Each holds it, to free itself there, and it knows runs only weakly.
 pub(crate) struct Shared {
     pub(crate) arena: Region,
     pub(crate) index: Region,
@@ -48,16 +49,7 @@ pub(crate) struct State {
     pub(crate) space: Space,
     /// A tree never stalls to grow, and lets a scan resume where it stopped.
     pub(crate) runs: BTreeMap<RunId, Weak<Resident>>,
-    pub(crate) blocks: u64,
-    /// Those that have runs.
-    pub(crate) namespaces: BTreeMap<Digest, Tally>,
-}
-
-/// The runs of one namespace.
-pub(crate) struct Tally {
-    pub(crate) namespace: Namespace,
-    pub(crate) runs: u64,
-    pub(crate) bytes: u64,
+    pub(crate) census: Census,
 }
 
 impl Store {
@@ -78,8 +70,7 @@ impl Store {
         let (arena_file, arena) = Region::create("tensorkeel-arena", capacity_bytes, Access::Write)?;
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
         let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
-        let state =
-            Mutex::new(State { space, runs: BTreeMap::new(), blocks: 0, namespaces: BTreeMap::new() });
+        let state = Mutex::new(State { space, runs: BTreeMap::new(), census: Census::default() });
         Ok(Self(Arc::new(Shared { arena, index, state, files: [arena_file, index_file] })))
     }
 
@@ -120,7 +111,7 @@ impl Store {
             capacity_bytes,
             used_bytes: capacity_bytes - state.space.arena.free_bytes(),
             index_bytes: self.0.index.len() as u64 - state.space.index.free_bytes(),
-            blocks: state.blocks,
+            blocks: state.census.blocks(),
             runs: state.runs.len() as u64,
         }
     }
@@ -128,12 +119,12 @@ impl Store {
     /// The payload of the runs of `namespace`.
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
         let digest = namespace.digest();
-        self.0.state.lock().namespaces.get(&digest).map_or(0, |tally| tally.bytes)
+        self.0.state.lock().census.bytes_in(digest)
     }
 
     /// Every namespace that has runs, with their payload.
     pub fn namespaces(&self) -> Vec<(Namespace, u64)> {
-        self.0.state.lock().namespaces.values().map(|tally| (tally.namespace.clone(), tally.bytes)).collect()
+        self.0.state.lock().census.namespaces()
     }
 
     /// The arena and the index, for an engine's [`crate::Mapping`].
