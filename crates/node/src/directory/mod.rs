@@ -1,31 +1,28 @@
-//! Drives the directory's state machine with real links, a real clock and etcd. It decides nothing.
+//! Drives the directory's state machine with real links, a real clock and etcd.
+//!
+//! Only the machine decides what is committed, and who owns a shard. `patience` says how long a caller waits for
+//! that, and `handovers` takes the machine's business to etcd.
+
+mod handovers;
+mod patience;
 
 use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_catalog::{Catalog, Update};
-use tensorkeel_core::{Error, NodeId, Result, ShardConfig, ShardId, Slot, Swap};
+use tensorkeel_core::{Error, Result, ShardConfig, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
 use tensorkeel_protocol::state::{Command, Notice, Reply, RequestId};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::patience::Refusals;
 use crate::clock::Clock;
-use crate::history::{History, Note};
-
-/// A shard that has not answered for this long has lost more than one member, or etcd as well. Callers
-/// are better off recomputing than waiting for that.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// How long a further request waits for such a shard to recover, before it is refused unsent. No request waits
-/// longer for a shard whose owner and a backup both refuse connections.
-const STALLED_PATIENCE: Duration = Duration::from_secs(1);
-const STALLED_POLL: Duration = Duration::from_millis(20);
+use crate::history::History;
 
 type OnReply = Box<dyn FnOnce(Reply)>;
 type Listener = Box<dyn Fn(&News)>;
@@ -38,8 +35,7 @@ pub(crate) struct Directory {
     catalog: Catalog,
     waiting: RefCell<HashMap<RequestId, OnReply>>,
     listeners: RefCell<Vec<Listener>>,
-    /// Who has lately refused a connection, and when. An open request keeps trying its whole group.
-    refusals: RefCell<HashMap<NodeId, Instant>>,
+    refusals: Refusals,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
@@ -66,7 +62,7 @@ impl Directory {
             catalog,
             waiting: RefCell::default(),
             listeners: RefCell::default(),
-            refusals: RefCell::default(),
+            refusals: Refusals::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             hedge_at: Cell::new(None),
@@ -80,8 +76,7 @@ impl Directory {
         this.links.on_down(move |peer, down| match down {
             Down::Reset => directory.drive(|machine, _| machine.handle_reset(peer)),
             Down::Refused => {
-                directory.refusals.borrow_mut().retain(|_, at| at.elapsed() < STALLED_PATIENCE);
-                directory.refusals.borrow_mut().insert(peer, Instant::now());
+                directory.refusals.note(peer);
                 directory.drive(|machine, now| machine.handle_gone(now, peer));
             }
         });
@@ -142,24 +137,6 @@ impl Directory {
         Err(Error::Unavailable(self.trouble_at(slot)))
     }
 
-    /// Waits for something that depends on the shard of `slot`, for as long as that is likely to answer.
-    pub(crate) async fn wait_on<T>(
-        &self,
-        slot: Slot,
-        deadline: Instant,
-        mut outcome: impl Future<Output = T> + Unpin,
-    ) -> Option<T> {
-        let now = Instant::now();
-        let (deadline, mut until) = (deadline.min(now + PATIENCE), now + STALLED_PATIENCE);
-        loop {
-            match timeout_at(until.min(deadline), &mut outcome).await {
-                Ok(outcome) => return Some(outcome),
-                Err(_) if until >= deadline || self.is_stranded(slot) => return None,
-                Err(_) => until += STALLED_POLL,
-            }
-        }
-    }
-
     /// Gives the state machine an input, and carries out what follows.
     pub(crate) fn drive(self: &Rc<Self>, input: impl FnOnce(&mut machine::Directory, Time)) {
         input(&mut self.machine.borrow_mut(), self.clock.now());
@@ -210,80 +187,5 @@ impl Directory {
                 self.drive(machine::Directory::handle_hedge);
             }
         }
-    }
-
-    async fn declare_intent(self: Rc<Self>, shards: Vec<ShardId>) {
-        let records = self.catalog.declare_intent(self.links.id(), &shards).await;
-        let records =
-            records.inspect_err(|error| tracing::warn!(%error, "handovers wait for the metadata store"));
-        self.drive(|machine, now| machine.intent_finished(now, records.as_deref().ok()));
-    }
-
-    async fn swap(self: Rc<Self>, swaps: Vec<Swap>) {
-        let records = self.catalog.swap(&swaps).await;
-        let records =
-            records.inspect_err(|error| tracing::warn!(%error, "sealed shards wait for the metadata store"));
-        let records = records.unwrap_or_default();
-        for config in swaps.iter().flat_map(|swap| &swap.new).filter(|config| records.contains(config)) {
-            tracing::info!(shard = %config.shard, token = ?config.token, backups = ?config.backups, "issued");
-        }
-        self.drive(|machine, now| machine.swap_finished(now, &records));
-        self.note_new_shards(&swaps, &records);
-    }
-
-    fn note_new_shards(&self, swaps: &[Swap], records: &[ShardConfig]) {
-        let mut gained = BTreeMap::<_, Vec<_>>::new();
-        for Swap { old, new } in swaps.iter().filter(|swap| records.contains(&swap.new[0])) {
-            if let Some(old) = old.as_ref().filter(|old| old.owner != new[0].owner) {
-                gained.entry(old.owner).or_default().push(old.shard);
-            }
-        }
-        let takeovers = self.machine().takeovers();
-        let planned = self.noted_takeovers.replace(takeovers) == takeovers;
-        for (from, shards) in gained {
-            self.history.note(Note::Adopted { shards, from, planned });
-        }
-    }
-
-    /// Keeps requests from piling up in front of a shard that is down.
-    async fn await_recovery(&self, slot: Slot, deadline: Instant) -> Result<()> {
-        let deadline = deadline.min(Instant::now() + STALLED_PATIENCE);
-        while self.machine().stalled_for(self.clock.now(), slot) >= PATIENCE {
-            if Instant::now() + STALLED_POLL > deadline {
-                return Err(Error::Unavailable(self.trouble_at(slot)));
-            }
-            sleep(STALLED_POLL).await;
-        }
-        Ok(())
-    }
-
-    /// Whether the shard of `slot` can be neither sealed nor begun anew until a host returns.
-    fn is_stranded(&self, slot: Slot) -> bool {
-        let (machine, refusals) = (self.machine(), self.refusals.borrow());
-        let Some(config) = machine.topology().shard_at(slot) else { return false };
-        let is_dead = |node| machine.topology().is_proved_dead(node);
-        let is_gone =
-            |node| is_dead(node) || refusals.get(&node).is_some_and(|at| at.elapsed() < STALLED_PATIENCE);
-        let has_lost_two = |is_lost: &dyn Fn(NodeId) -> bool| {
-            is_lost(config.owner) && config.backups.iter().copied().any(is_lost)
-        };
-        has_lost_two(&is_gone) && !has_lost_two(&is_dead)
-    }
-
-    /// Why the shard of `slot` keeps its callers waiting, for a person.
-    pub(crate) fn trouble_at(&self, slot: Slot) -> String {
-        let machine = self.machine();
-        let Some(config) = machine.topology().shard_at(slot) else {
-            return "the directory has no shards yet, because its initial hosts have not all joined".into();
-        };
-        let members = config.members().filter_map(|node| machine.topology().member(node.key));
-        let names: Vec<_> = members.map(|member| member.name.as_str()).collect();
-        let outlook = match self.is_stranded(slot) {
-            true => {
-                ": its owner and a backup are down, and it is unavailable until they are back or forgotten"
-            }
-            false => "",
-        };
-        format!("no answer from shard {}, which is kept by {}{outlook}", config.shard, names.join(", "))
     }
 }

@@ -1,0 +1,97 @@
+//! How long a caller waits for a shard that does not answer, and what it is told when it gives up.
+//!
+//! Giving up costs only an error: a write that was sent stays open until its outcome is known.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tensorkeel_core::{Error, NodeId, Result, Slot};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::Directory;
+
+/// A shard that has not answered for this long has lost more than one member, or etcd as well. Callers
+/// are better off recomputing than waiting for that.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a further request waits for such a shard to recover, before it is refused unsent. No request waits
+/// longer for a shard whose owner and a backup both refuse connections.
+const STALLED_PATIENCE: Duration = Duration::from_secs(1);
+const STALLED_POLL: Duration = Duration::from_millis(20);
+
+impl Directory {
+    /// Waits for something that depends on the shard of `slot`, for as long as that is likely to answer.
+    pub(crate) async fn wait_on<T>(
+        &self,
+        slot: Slot,
+        deadline: Instant,
+        mut outcome: impl Future<Output = T> + Unpin,
+    ) -> Option<T> {
+        let now = Instant::now();
+        let (deadline, mut until) = (deadline.min(now + PATIENCE), now + STALLED_PATIENCE);
+        loop {
+            match timeout_at(until.min(deadline), &mut outcome).await {
+                Ok(outcome) => return Some(outcome),
+                Err(_) if until >= deadline || self.is_stranded(slot) => return None,
+                Err(_) => until += STALLED_POLL,
+            }
+        }
+    }
+
+    /// Keeps requests from piling up in front of a shard that is down.
+    pub(super) async fn await_recovery(&self, slot: Slot, deadline: Instant) -> Result<()> {
+        let deadline = deadline.min(Instant::now() + STALLED_PATIENCE);
+        while self.machine().stalled_for(self.clock.now(), slot) >= PATIENCE {
+            if Instant::now() + STALLED_POLL > deadline {
+                return Err(Error::Unavailable(self.trouble_at(slot)));
+            }
+            sleep(STALLED_POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the shard of `slot` can be neither sealed nor begun anew until a host returns.
+    fn is_stranded(&self, slot: Slot) -> bool {
+        let machine = self.machine();
+        let Some(config) = machine.topology().shard_at(slot) else { return false };
+        let is_dead = |node| machine.topology().is_proved_dead(node);
+        let is_gone = |node| is_dead(node) || self.refusals.is_recent(node);
+        let has_lost_two = |is_lost: &dyn Fn(NodeId) -> bool| {
+            is_lost(config.owner) && config.backups.iter().copied().any(is_lost)
+        };
+        has_lost_two(&is_gone) && !has_lost_two(&is_dead)
+    }
+
+    /// Why the shard of `slot` keeps its callers waiting, for a person.
+    pub(crate) fn trouble_at(&self, slot: Slot) -> String {
+        let machine = self.machine();
+        let Some(config) = machine.topology().shard_at(slot) else {
+            return "the directory has no shards yet, because its initial hosts have not all joined".into();
+        };
+        let members = config.members().filter_map(|node| machine.topology().member(node.key));
+        let names: Vec<_> = members.map(|member| member.name.as_str()).collect();
+        let outlook = match self.is_stranded(slot) {
+            true => {
+                ": its owner and a backup are down, and it is unavailable until they are back or forgotten"
+            }
+            false => "",
+        };
+        format!("no answer from shard {}, which is kept by {}{outlook}", config.shard, names.join(", "))
+    }
+}
+
+/// Who has lately refused a connection, and when. An open request keeps trying its whole group.
+#[derive(Default)]
+pub(super) struct Refusals(RefCell<HashMap<NodeId, Instant>>);
+
+impl Refusals {
+    pub(super) fn note(&self, peer: NodeId) {
+        let mut refusals = self.0.borrow_mut();
+        refusals.retain(|_, at| at.elapsed() < STALLED_PATIENCE);
+        refusals.insert(peer, Instant::now());
+    }
+
+    fn is_recent(&self, peer: NodeId) -> bool {
+        self.0.borrow().get(&peer).is_some_and(|at| at.elapsed() < STALLED_PATIENCE)
+    }
+}
