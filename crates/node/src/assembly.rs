@@ -29,7 +29,7 @@ use crate::sharing::Sharing;
 use crate::steering::{Steered, Steering};
 use crate::turns::Turns;
 use crate::weights::Weights;
-use crate::{Config, NodeError, membership, scrubber, security};
+use crate::{Config, NodeError, membership, scrubber};
 
 /// Runs a node on this thread until it must stop.
 pub fn run(config: Config) -> Result<(), NodeError> {
@@ -40,7 +40,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
         std::process::abort();
     }));
     crate::heap::start_counting();
-    let (among_peers, towards_etcd) = (security::among_peers(&config)?, config.etcd_credentials()?);
+    let (among_peers, towards_etcd) = (config.peer_security()?, config.etcd_credentials()?);
     let _lock = membership::lock(&config.data_dir)?;
     // Not a `LocalSet`, which would poll `serve`, and with it the watches on etcd, at every wake-up.
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());

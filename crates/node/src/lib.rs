@@ -23,7 +23,6 @@ pub mod room;
 mod router;
 mod saves;
 mod scrubber;
-mod security;
 mod sessions;
 mod sharing;
 mod steering;

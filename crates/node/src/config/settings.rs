@@ -5,6 +5,7 @@
 use std::env;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -12,111 +13,12 @@ use serde::{Deserialize, Deserializer};
 use tensorkeel_core::Name;
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
 
+use super::{Config, Upkeep, machine_name};
 use crate::engines::Access;
 use crate::{HttpConfig, SpareCopies};
 
 /// The kernel's limit on the path of a Unix socket, less the suffix of the publishers' socket.
 const MAX_SOCKET_PATH_BYTES: usize = 103;
-
-/// Everything that a node needs to start, checked. [`Settings`] describes each field.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Config {
-    /// Unique in the cluster, and the same across restarts.
-    pub name: Name,
-    /// The failure domain.
-    pub host: Name,
-    /// The hosts that may fail together.
-    pub rack: Option<Name>,
-    /// Where to listen for peers.
-    pub listen: SocketAddr,
-    /// Where peers connect, if not there. See [`Config::address`].
-    pub advertise: Option<String>,
-    /// Metrics, health, the API and the page, if they are served.
-    pub http: Option<HttpConfig>,
-    /// Where engines connect. Its directory may not exist yet.
-    pub socket: PathBuf,
-    /// Who may connect there, and what they may do.
-    pub access: Access,
-    /// The directory of the node's certificates.
-    pub certs: Option<PathBuf>,
-    /// The directory of those for etcd, if they are others.
-    pub etcd_certs: Option<PathBuf>,
-    /// Whether payloads stay inside TLS.
-    pub encrypt_payloads: bool,
-    /// Whether it may listen beyond loopback without certificates.
-    pub insecure: bool,
-    /// The node's disk. It may not exist yet.
-    pub data_dir: PathBuf,
-    /// The size of the arena.
-    pub memory_bytes: u64,
-    /// The members of the metadata store.
-    pub etcd_endpoints: Vec<String>,
-    /// The prefix of the cluster's keys there.
-    pub etcd_prefix: String,
-    /// Shards are founded once this many hosts have joined.
-    pub initial_hosts: u32,
-    /// How long a silent owner keeps its shards.
-    pub lease: Duration,
-    /// The limit on traffic with peers, each way.
-    pub link_bytes_per_s: Option<u64>,
-    /// When spare copies are fetched unasked.
-    pub spare_copies: SpareCopies,
-    /// How long a session of which nothing is left stays in the directory.
-    pub forget_lost_after: Duration,
-    /// Whether engines may inject faults.
-    pub allow_faults: bool,
-    /// How saved weights are looked after.
-    pub upkeep: Upkeep,
-}
-
-/// The pace at which a node looks after saved weights. [`Settings`] describes each field.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Upkeep {
-    /// How long a holder may be silent before its copies are made anew.
-    pub repair_after: Duration,
-    /// The least time between two readings of one saved file.
-    pub scrub_interval: Duration,
-    /// How long an upload may make no progress before it is deleted.
-    pub abandon_after: Duration,
-}
-
-impl Config {
-    /// The address to give peers, once the listener is bound to `bound`.
-    pub fn address(&self, bound: SocketAddr) -> String {
-        match &self.advertise {
-            Some(address) => address.clone(),
-            None if bound.ip().is_unspecified() => format!("{}:{}", machine_name(), bound.port()),
-            None => bound.to_string(),
-        }
-    }
-}
-
-/// Why a node cannot start with these settings.
-#[derive(Debug, thiserror::Error)]
-pub enum ConfigError {
-    /// One setting is wrong.
-    #[error(
-        "{setting} cannot be {value:?}: give {expected} (--{flag}, TENSORKEEL_{variable}, or {setting} in the file)",
-        flag = setting.replace('_', "-"),
-        variable = setting.to_uppercase()
-    )]
-    Value {
-        /// Its name in the file.
-        setting: &'static str,
-        /// What was given.
-        value: String,
-        /// What would do.
-        expected: &'static str,
-    },
-    /// The file cannot be read, or is not a table of known settings.
-    #[error("cannot use the settings in {}: {reason}", path.display())]
-    File {
-        /// The file.
-        path: PathBuf,
-        /// What is wrong with it.
-        reason: String,
-    },
-}
 
 /// Settings as they were given.
 #[derive(Debug, Clone, Default, clap::Args, Deserialize)]
@@ -262,39 +164,31 @@ impl Settings {
             },
         )?;
 
-        let http = setting!(http, "an IP address and port, such as 127.0.0.1:7421", |text| text.parse().ok());
-        let public = setting!(http_public, "true or false", |text| text.parse().ok()).unwrap_or(false);
+        let memory = setting!(memory, "a size of at least 1MiB, such as 300GB", |text| size(text, 1 << 20));
+        let http = setting!(http, "an IP address and port, such as 127.0.0.1:7421", parsed);
+        let public = setting!(http_public, "true or false", parsed).unwrap_or(false);
 
         Ok(Config {
             http: http.map(|listen| HttpConfig { listen, public }),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
             rack: setting!(rack, "1 to 512 bytes of text", |text| Name::new(text).ok()),
-            listen: setting!(listen, "an IP address and port, such as 0.0.0.0:7420", |text| text
-                .parse()
-                .ok())
-            .unwrap_or(SocketAddr::from(([0; 4], 7420))),
+            listen: setting!(listen, "an IP address and port, such as 0.0.0.0:7420", parsed)
+                .unwrap_or(SocketAddr::from(([0; 4], 7420))),
             advertise: setting!(advertise, "a host and port, such as gpu-17:7420", |text| {
                 is_address(text).then(|| text.to_owned())
             }),
             socket,
             access: Access {
-                group: setting!(socket_group, "a group's number, such as 1000", |text| text.parse().ok()),
-                admin_group: setting!(admin_group, "a group's number, such as 1000", |text| text
-                    .parse()
-                    .ok()),
+                group: setting!(socket_group, "a group's number, such as 1000", parsed),
+                admin_group: setting!(admin_group, "a group's number, such as 1000", parsed),
                 quota_bytes: setting!(engine_quota, "a size, such as 100GB", |text| size(text, 1)),
             },
             certs: self.certs.or(file.certs),
             etcd_certs: self.etcd_certs.or(file.etcd_certs),
-            encrypt_payloads: setting!(encrypt_payloads, "true or false", |text| text.parse().ok())
-                .unwrap_or(false),
-            insecure: setting!(insecure, "true or false", |text| text.parse().ok()).unwrap_or(false),
+            encrypt_payloads: setting!(encrypt_payloads, "true or false", parsed).unwrap_or(false),
+            insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir: self.data_dir.or(file.data_dir).unwrap_or_else(|| default_data_dir(&name)),
-            memory_bytes: setting!(memory, "a size of at least 1MiB, such as 300GB", |text| size(
-                text,
-                1 << 20
-            ))
-            .unwrap_or(1 << 30),
+            memory_bytes: memory.unwrap_or(1 << 30),
             etcd_endpoints,
             etcd_prefix: self
                 .etcd_prefix
@@ -316,7 +210,7 @@ impl Settings {
                 .unwrap_or(SpareCopies::WhenIdle),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
                 .unwrap_or(Duration::from_mins(10)),
-            allow_faults: setting!(allow_faults, "true or false", |text| text.parse().ok()).unwrap_or(false),
+            allow_faults: setting!(allow_faults, "true or false", parsed).unwrap_or(false),
             upkeep: Upkeep {
                 repair_after: setting!(repair_after, "100ms to a year, such as 30s", period)
                     .unwrap_or(Duration::from_secs(30)),
@@ -334,6 +228,33 @@ impl Settings {
         let text = std::fs::read_to_string(path).map_err(|cause| error(cause.to_string()))?;
         toml::from_str(&text).map_err(|cause| error(cause.to_string()))
     }
+}
+
+/// Why a node cannot start with these settings.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// One setting is wrong.
+    #[error(
+        "{setting} cannot be {value:?}: give {expected} (--{flag}, TENSORKEEL_{variable}, or {setting} in the file)",
+        flag = setting.replace('_', "-"),
+        variable = setting.to_uppercase()
+    )]
+    Value {
+        /// Its name in the file.
+        setting: &'static str,
+        /// What was given.
+        value: String,
+        /// What would do.
+        expected: &'static str,
+    },
+    /// The file cannot be read, or is not a table of known settings.
+    #[error("cannot use the settings in {}: {reason}", path.display())]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
 }
 
 fn check<T>(
@@ -355,6 +276,10 @@ fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D:
     }))
 }
 
+fn parsed<T: FromStr>(text: &str) -> Option<T> {
+    text.parse().ok()
+}
+
 fn size(text: &str, at_least: u64) -> Option<u64> {
     text.parse::<ByteSize>().ok().map(|size| size.0).filter(|&bytes| bytes >= at_least)
 }
@@ -368,11 +293,6 @@ fn is_address(text: &str) -> bool {
     text.rsplit_once(':').is_some_and(|(host, port)| {
         !host.is_empty() && !host.contains(['/', '@']) && port.parse::<u16>().is_ok_and(|port| port > 0)
     })
-}
-
-fn machine_name() -> String {
-    let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    if name.is_empty() { "localhost".into() } else { name }
 }
 
 fn default_data_dir(name: &Name) -> PathBuf {
@@ -416,13 +336,5 @@ mod tests {
             let message = with_file(file, Settings::default()).unwrap_err().to_string();
             assert!(message.contains(setting) && message.contains(fix), "{message}");
         }
-    }
-
-    #[test]
-    fn peers_are_never_told_to_connect_to_every_interface() {
-        let config = Settings::default().resolve().unwrap();
-
-        assert_eq!(config.address("0.0.0.0:7420".parse().unwrap()), format!("{}:7420", machine_name()));
-        assert_eq!(config.address("127.0.0.1:4000".parse().unwrap()), "127.0.0.1:4000");
     }
 }

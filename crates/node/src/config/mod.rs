@@ -1,0 +1,105 @@
+//! What a node starts with. `settings` gathers and checks it, and `security` reads the certificates that it names.
+
+mod security;
+mod settings;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tensorkeel_core::Name;
+
+pub use self::settings::{ConfigError, Settings};
+use crate::engines::Access;
+use crate::{HttpConfig, SpareCopies};
+
+/// Everything that a node needs to start, checked. [`Settings`] describes each field.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Config {
+    /// Unique in the cluster, and the same across restarts.
+    pub name: Name,
+    /// The failure domain.
+    pub host: Name,
+    /// The hosts that may fail together.
+    pub rack: Option<Name>,
+    /// Where to listen for peers.
+    pub listen: SocketAddr,
+    /// Where peers connect, if not there. See [`Config::address`].
+    pub advertise: Option<String>,
+    /// Metrics, health, the API and the page, if they are served.
+    pub http: Option<HttpConfig>,
+    /// Where engines connect. Its directory may not exist yet.
+    pub socket: PathBuf,
+    /// Who may connect there, and what they may do.
+    pub access: Access,
+    /// The directory of the node's certificates.
+    pub certs: Option<PathBuf>,
+    /// The directory of those for etcd, if they are others.
+    pub etcd_certs: Option<PathBuf>,
+    /// Whether payloads stay inside TLS.
+    pub encrypt_payloads: bool,
+    /// Whether it may listen beyond loopback without certificates.
+    pub insecure: bool,
+    /// The node's disk. It may not exist yet.
+    pub data_dir: PathBuf,
+    /// The size of the arena.
+    pub memory_bytes: u64,
+    /// The members of the metadata store.
+    pub etcd_endpoints: Vec<String>,
+    /// The prefix of the cluster's keys there.
+    pub etcd_prefix: String,
+    /// Shards are founded once this many hosts have joined.
+    pub initial_hosts: u32,
+    /// How long a silent owner keeps its shards.
+    pub lease: Duration,
+    /// The limit on traffic with peers, each way.
+    pub link_bytes_per_s: Option<u64>,
+    /// When spare copies are fetched unasked.
+    pub spare_copies: SpareCopies,
+    /// How long a session of which nothing is left stays in the directory.
+    pub forget_lost_after: Duration,
+    /// Whether engines may inject faults.
+    pub allow_faults: bool,
+    /// How saved weights are looked after.
+    pub upkeep: Upkeep,
+}
+
+/// The pace at which a node looks after saved weights. [`Settings`] describes each field.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Upkeep {
+    /// How long a holder may be silent before its copies are made anew.
+    pub repair_after: Duration,
+    /// The least time between two readings of one saved file.
+    pub scrub_interval: Duration,
+    /// How long an upload may make no progress before it is deleted.
+    pub abandon_after: Duration,
+}
+
+impl Config {
+    /// The address to give peers, once the listener is bound to `bound`.
+    pub fn address(&self, bound: SocketAddr) -> String {
+        match &self.advertise {
+            Some(address) => address.clone(),
+            None if bound.ip().is_unspecified() => format!("{}:{}", machine_name(), bound.port()),
+            None => bound.to_string(),
+        }
+    }
+}
+
+fn machine_name() -> String {
+    let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    if name.is_empty() { "localhost".into() } else { name }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_are_never_told_to_connect_to_every_interface() {
+        let config = Settings::default().resolve().unwrap();
+
+        assert_eq!(config.address("0.0.0.0:7420".parse().unwrap()), format!("{}:7420", machine_name()));
+        assert_eq!(config.address("127.0.0.1:4000".parse().unwrap()), "127.0.0.1:4000");
+    }
+}

@@ -1,0 +1,50 @@
+//! Reads a node's certificates, and keeps a node without any off the network.
+
+use std::time::SystemTime;
+
+use tensorkeel_transport::{Payloads, Security};
+use tensorkeel_trust::Credentials;
+use tracing::warn;
+
+use super::Config;
+use crate::NodeError;
+
+impl Config {
+    /// How the node proves itself to its peers, if it does.
+    pub(crate) fn peer_security(&self) -> Result<Option<Security>, NodeError> {
+        let Some(dir) = &self.certs else {
+            let is_exposed = !self.listen.ip().to_canonical().is_loopback();
+            if self.encrypt_payloads {
+                return Err(NodeError::NothingToEncryptWith);
+            } else if is_exposed && !self.insecure {
+                return Err(NodeError::Exposed(self.listen));
+            } else if is_exposed {
+                warn!(listen = %self.listen, "no certificates: whoever reaches this port can read and change everything");
+            }
+            return Ok(None);
+        };
+        let payloads = if self.encrypt_payloads { Payloads::Encrypted } else { Payloads::Clear };
+        let security = Security::new(&Credentials::load(dir)?, payloads);
+        security
+            .map(Some)
+            .map_err(NodeError::doing(format!("use {} as a node's certificates", dir.display())))
+    }
+
+    /// Fails as a node would that could not, or may not, talk to its peers with these settings.
+    pub fn check_security(&self) -> Result<(), NodeError> {
+        self.peer_security().map(drop)
+    }
+
+    /// When the first of the node's certificates expires, if it has any.
+    pub fn certificate_expiry(&self) -> Result<Option<SystemTime>, NodeError> {
+        let expiry = |dir| Ok(Credentials::load(dir)?.expiry());
+        let dirs = [&self.certs, &self.etcd_certs].into_iter().filter_map(Option::as_deref);
+        Ok(dirs.map(expiry).collect::<Result<Vec<_>, NodeError>>()?.into_iter().min())
+    }
+
+    /// How the node proves itself to etcd, if it does.
+    pub fn etcd_credentials(&self) -> Result<Option<Credentials>, NodeError> {
+        let dir = self.etcd_certs.as_deref().or(self.certs.as_deref());
+        Ok(dir.map(Credentials::load).transpose()?)
+    }
+}
