@@ -140,14 +140,14 @@ impl Endpoint {
     }
 
     async fn reconnect(self: Arc<Self>, timeout: Duration) -> Result<Arc<Connection>> {
-        let turn = self.reconnecting.clone().lock_owned().await;
+        let reconnecting = self.reconnecting.clone().lock_owned().await;
         if let Some(connection) = self.unbroken() {
             return Ok(connection);
         }
         // Mapping a large arena can outlast a short timeout. The attempt therefore outlives its caller,
         // or an engine that only makes such calls would start over for ever.
         let attempt = tokio::spawn(async move {
-            let (_turn, deadline) = (turn, Deadline::after(timeout.max(DEFAULT_TIMEOUT)));
+            let (_reconnecting, deadline) = (reconnecting, Deadline::after(timeout.max(DEFAULT_TIMEOUT)));
             let connection =
                 deadline.bound("reconnecting", Connection::open(&self.path, self.paging)).await??;
             let old = std::mem::replace(&mut *self.current.lock(), connection.clone());

@@ -114,7 +114,8 @@ impl Session {
         let deadline = self.client.deadline();
         let session = self.shared.id.clone();
         let unsent = Unsent::new(session.namespace.clone(), blocks)?;
-        let _turn = deadline.bound("an earlier change was under way", self.shared.changing.lock()).await?;
+        let _changing =
+            deadline.bound("an earlier change was under way", self.shared.changing.lock()).await?;
         let handle = self.handle();
         let (at, truncate) = match position {
             Position::End => (handle.len, false),
