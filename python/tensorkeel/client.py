@@ -7,7 +7,8 @@ from tensorkeel import _native
 from tensorkeel._handles import ClientHandle
 from tensorkeel._types import OnProgress, Source, StrPath
 from tensorkeel.cache import Cache
-from tensorkeel.policy import Load, Proposal, encode
+from tensorkeel.load import Load
+from tensorkeel.proposals import Proposal, encode
 from tensorkeel.weights import Weights
 
 

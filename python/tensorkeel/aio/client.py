@@ -9,7 +9,8 @@ from tensorkeel._types import OnProgress, Source, StrPath
 from tensorkeel.aio._loop import complete
 from tensorkeel.aio.cache import Cache
 from tensorkeel.aio.weights import Weights
-from tensorkeel.policy import Load, Proposal, encode
+from tensorkeel.load import Load
+from tensorkeel.proposals import Proposal, encode
 
 
 class Client(ClientHandle):
