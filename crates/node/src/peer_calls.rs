@@ -73,11 +73,12 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
         self.last_id.update(|id| id + 1);
         let (id, (inbox, mut messages)) = (self.last_id.get(), mpsc::unbounded_channel());
         self.waiting.borrow_mut().insert(id, Waiter { callee, inbox });
+        let _forget = Forget(self, id);
         // The callee gives up a little sooner, so that its more exact answer usually arrives in time.
         let timeout = deadline.saturating_duration_since(Instant::now()).mul_f32(0.95);
         self.send(callee, Message::Ask(id, timeout, question));
         let mut unanswered = 0;
-        let answer = loop {
+        loop {
             match timeout_at(deadline.min(Instant::now() + PROBE_INTERVAL), messages.recv()).await {
                 Ok(Some(Message::Answer(_, answer))) => break Some(answer),
                 Ok(Some(_)) => unanswered = 0,
@@ -87,12 +88,58 @@ impl<Q: Serialize + DeserializeOwned + 'static, A: Serialize + DeserializeOwned 
                 }
                 Ok(None) | Err(_) => break None,
             }
-        };
-        self.waiting.borrow_mut().remove(&id);
-        answer
+        }
     }
 
     fn send(&self, to: NodeId, message: Message<Q, A>) {
         self.links.send(to, self.channel, &message);
+    }
+}
+
+/// Closes a call however its caller leaves. The callee's link may last for months, and would keep it as long.
+struct Forget<'a, Q, A>(&'a Calls<Q, A>, u64);
+
+impl<Q, A> Drop for Forget<'_, Q, A> {
+    fn drop(&mut self) {
+        self.0.waiting.borrow_mut().remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeKey};
+    use tensorkeel_transport::Listener;
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_its_caller_abandons_leaves_nothing_behind() {
+        let story = async {
+            let listener = Listener::bind("127.0.0.1:0").unwrap();
+            let (name, address) = (Name::new("alone").unwrap(), listener.local_addr().unwrap().to_string());
+            let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
+            let member = Member {
+                id,
+                host: name.clone(),
+                name,
+                address,
+                draining: false,
+                stopping: false,
+                rack: None,
+            };
+            let links = listener.start(&member, ClusterId(1), None).unwrap().links;
+            let calls = Calls::<(), ()>::new(links, Channel::Inspect);
+            calls.serve(|(), _| std::future::pending());
+
+            let mut call = Box::pin(calls.call(id, (), Instant::now() + MAX_TIMEOUT));
+            assert!(call.as_mut().now_or_never().is_none());
+            assert_eq!(calls.waiting.borrow().len(), 1);
+            drop(call);
+
+            assert!(calls.waiting.borrow().is_empty());
+        };
+        LocalSet::new().run_until(story).await;
     }
 }
