@@ -1,6 +1,6 @@
 //! Keeps spare copies with idle memory, bandwidth and processors. [`tensorkeel_protocol::spares`] decides which.
 //!
-//! Nothing here is on a turn's path, and nothing runs until a session has grown by a megabyte.
+//! An append only counts its bytes here, and sends offers for each megabyte or more. No turn waits for an answer.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
