@@ -19,6 +19,9 @@ engines' adapters. *Seen* means that the test, or a script, failed before the fi
 | `drain` believed what the node had last read of its uploads. If that watch was down just as the node became a holder, it returned a copy short | yes | A node says that it is drained only after reading the records of all its files | `a_drain_waits_for_a_copy_that_…` |
 | A home knew only the holders of the time of its `open`. If it had no room then, it missed blocks that a drain passed to a third host | yes | Before a miss it asks the directory for others, for 100 ms at most, and not at all if that shard is already keeping it waiting | `a_home_that_had_no_room_finds_…` |
 
+A later reading, of a turn's way through the code, found one more. A call to a peer whose caller left, as when a listing of sessions fails for another shard,
+stayed in memory until that link broke. A guard now removes it, and `a_call_that_its_caller_abandons_…` fails without the guard.
+
 ## A shard in pieces
 
 A node of 2 GiB held 2,000 MiB of 32 sessions, appended at random in turns of four 2 MiB blocks. Then it loaded one shard of 235 MiB.
