@@ -37,7 +37,22 @@ A node that the cluster already knows now serves at once, and faults its arena i
 the restarted host's turns of the next three seconds waited 0.6 s in all instead of 12.8 s, the longest 140 ms instead of 1,257, and the tail fell from 447 to 292 ms.
 
 **The quiet machine did not confirm that.** Whole runs of `failover` had tails of 149, 158 and 126 ms, where an earlier commit had 129, 150 and 146 on another machine. We did not run the two side by side there.
-And it may have a cost: when five nodes of 1.4 GiB restarted at once on a busy machine, each stalled for 0.1 to 0.5 s, and two resolves missed. This is the likely cause, but that is not proved.
+
+**It had a cost.** When five nodes of 1.4 GiB restarted at once on a busy machine, each stalled for 0.1 to 0.5 s, and two resolves missed. We repeated that under turns of 6 MiB, asked each node for its
+status every 2 ms, and sampled the kernel stack of its control thread whenever an answer was late. Nine samples in ten were in `mmap` or `mprotect`, waiting for the lock on the process's mappings. Every
+`madvise` holds that for reading, and the faulting threads overlapped, and were preempted while they held it. With all 32 cores to run on there was no stall, so these are on four, of a busy machine.
+Each row is the longest wait of each of five nodes in each of four restarts, with a debug build:
+
+| faulted in by | longest waits | was done after |
+|---|---|---|
+| nobody | 9 to 22 ms, and a third fewer turns | |
+| four threads (twice) | 19 to 326 ms | 0.6 to 1.7 s |
+| four threads that touch pages instead of populating them, and still collapse | 24 to 97 ms | 0.6 to 1.2 s |
+| four child processes, which have locks of their own | 5 to 18 ms | 0.8 to 1.4 s |
+| **one thread** | 8 to 19 ms | 0.9 to 1.3 s |
+
+Child processes did not gain enough to pay for a `fork`. With cores to spare, one thread takes 1.2 s for 1.5 GiB where five took 0.1 to 0.3 s, but writes of 256 MiB every 60 ms meanwhile were no slower.
+Where no huge page can be had, one thread still causes waits of 20 to 80 ms, against 35 to 150. Populating 64 KiB at a time did not cure that. All but the last row were throwaway patches.
 
 A new node still waits, since nobody is waiting for it, and so it finds out at its start if the machine has too little memory. A range that is being sent just when it should be collapsed stays on small pages.
 

@@ -12,12 +12,12 @@ use crate::region::{Advice, HUGE_PAGE_BYTES, Region};
 /// An arena gets a thread for each this many bytes, so that small nodes start none.
 const BYTES_PER_THREAD: usize = 256 << 20;
 /// More threads would only contend for the file's locks.
-const MAX_THREADS: usize = 8;
+pub(crate) const MAX_THREADS: usize = 8;
 /// A collapse fails for a moment while somebody else refers to one of its pages.
 const COLLAPSE_ATTEMPTS: usize = 4;
 
-/// Allocates and maps all of `arena`. Fails only if the system has too little memory.
-pub(crate) fn prefault(arena: &Region) -> io::Result<()> {
+/// Allocates and maps all of `arena`, on up to `max_threads`. Fails only if the system has too little memory.
+pub(crate) fn prefault(arena: &Region, max_threads: usize) -> io::Result<()> {
     let next = AtomicUsize::new(0);
     let work = || loop {
         match next.fetch_add(HUGE_PAGE_BYTES, Ordering::Relaxed) {
@@ -26,7 +26,7 @@ pub(crate) fn prefault(arena: &Region) -> io::Result<()> {
         }
     };
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let threads = (arena.len() / BYTES_PER_THREAD).min(cores).min(MAX_THREADS);
+    let threads = (arena.len() / BYTES_PER_THREAD).min(cores).min(max_threads);
     thread::scope(|scope| {
         let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
         work()?;

@@ -11,7 +11,7 @@ use tensorkeel_core::{Namespace, RunId};
 
 use crate::census::Census;
 use crate::extents::Extents;
-use crate::prefault::prefault;
+use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
 use crate::run::Resident;
 use crate::space::{GRANULE_BYTES, Space};
@@ -56,7 +56,7 @@ impl Store {
     /// Allocates an arena and faults all of it in, which takes a moment for each GiB.
     pub fn new(capacity_bytes: u64) -> io::Result<Self> {
         let store = Self::unbacked(capacity_bytes)?;
-        store.prefault().map(|()| store)
+        prefault(&store.0.arena, MAX_THREADS).map(|()| store)
     }
 
     /// As [`Self::new`], but at once. Until [`Self::prefault`] has ended, whoever touches a page first waits for it.
@@ -75,8 +75,11 @@ impl Store {
     }
 
     /// Faults all of the arena in. It changes no byte, so the store may be in use meanwhile.
+    ///
+    /// It uses only this thread. Each step holds the lock on the process's mappings, and several threads would keep
+    /// that for so long that any other thread which starts one or grows its heap would stall.
     pub fn prefault(&self) -> io::Result<()> {
-        prefault(&self.0.arena)
+        prefault(&self.0.arena, 1)
     }
 
     /// Sets aside memory for blocks of these lengths, for all of them or for none.

@@ -196,3 +196,16 @@ fn blocks_that_are_written_while_the_arena_is_faulted_in_keep_their_bytes() {
         assert!(mapping.block(run.span(0, 1), 0).unwrap().data == bytes(index), "block {index}");
     }
 }
+
+#[test]
+fn an_arena_that_is_in_use_is_faulted_in_by_the_calling_thread_alone() {
+    let store = Store::unbacked(512 << 20).unwrap();
+    // A thread inherits the name of the one that starts it.
+    let caller = thread::Builder::new().name("faulting".into()).spawn(move || store.prefault()).unwrap();
+    while !caller.is_finished() {
+        let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("comm")).ok());
+        assert!(names.filter(|name| name == "faulting\n").count() <= 1);
+    }
+    caller.join().unwrap().unwrap();
+}
