@@ -84,6 +84,7 @@ async fn serve(
     let transport = listener.secured(security).start(&joined.member, joined.cluster, config.link_bytes_per_s);
     let transport = transport.map_err(NodeError::doing("accept peers"))?;
     let (links, clock) = (transport.links.clone(), Clock::start());
+    spawn_local(links.clone().complete_mesh());
     let settings = Settings {
         me,
         lease: config.lease,

@@ -78,15 +78,22 @@ impl Endpoint {
         }
     }
 
+    /// Whether `id` is the latest life of its node that is known here.
+    pub(crate) fn is_current(&self, id: NodeId) -> bool {
+        matches!(self.locate(id), Whereabouts::At(_))
+    }
+
+    /// The latest life of every other node that has an address.
+    pub(crate) fn others(&self) -> Vec<NodeId> {
+        let addresses = self.addresses.read();
+        let known = addresses.iter().map(|(&key, &(incarnation, _))| NodeId { key, incarnation });
+        known.filter(|&id| id != self.id).collect()
+    }
+
     /// The nearest others that are `fit`, after `node` and before it on the ring. It talks to those all the time.
     pub(crate) fn neighbours(&self, node: NodeId, fit: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let known: Vec<_> = self
-            .addresses
-            .read()
-            .iter()
-            .map(|(&key, &(incarnation, _))| NodeId { key, incarnation })
-            .collect();
-        let others = || known.iter().copied().filter(|&id| id.key != node.key && id != self.id && fit(id));
+        let known = self.others();
+        let others = || known.iter().copied().filter(|&id| id.key != node.key && fit(id));
         let distance = |id: &NodeId| id.key.0.wrapping_sub(node.key.0);
         others().min_by_key(distance).into_iter().chain(others().max_by_key(distance)).collect()
     }

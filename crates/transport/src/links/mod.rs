@@ -7,8 +7,10 @@
 //!
 //! An idle link has no buffer and no timer. Finding out that a peer has gone quiet is up to the caller.
 //! A link that the network will not carry goes through a third member: see `routes`.
+//! With TLS, a busy node makes its links ahead of need: see `mesh`.
 
 mod connection;
+mod mesh;
 mod peer;
 mod routes;
 
@@ -58,6 +60,7 @@ pub struct Links {
     to_self: RefCell<Vec<u8>>,
     deferred: Notify,
     address_learned: Notify,
+    peer_added: Notify,
     /// Shared by all the handshakes on the control thread.
     pub(crate) turns: Turns,
 }
@@ -123,6 +126,7 @@ impl Links {
             to_self: RefCell::default(),
             deferred: Notify::new(),
             address_learned: Notify::new(),
+            peer_added: Notify::new(),
             turns: Turns::default(),
         });
         spawn_local(links.clone().run_deferred());
@@ -310,7 +314,11 @@ impl Links {
     }
 
     fn peer(&self, id: NodeId) -> Rc<Peer> {
-        self.peers.borrow_mut().entry(id).or_insert_with(|| Rc::new(Peer::new(id))).clone()
+        let add = || {
+            self.peer_added.notify_one();
+            Rc::new(Peer::new(id))
+        };
+        self.peers.borrow_mut().entry(id).or_insert_with(add).clone()
     }
 
     fn next_serial(&self) -> Serial {

@@ -149,7 +149,7 @@ impl Links {
                 again
             }
             Some(_) => 0,
-            None if self.endpoint.is_cut_from(peer.id) && self.is_current(peer) => again,
+            None if self.endpoint.is_cut_from(peer.id) && self.endpoint.is_current(peer.id) => again,
             None => peer.unacknowledged_for().map_or(0, |quiet| if quiet < SWEEP { 1 } else { again }),
         }
     }
@@ -221,10 +221,6 @@ impl Links {
         let near = self.endpoint.neighbours(to.id, |id| is_fit(&id));
         let any = linked.choose_multiple(&mut rand::rng(), 3).map(|peer| peer.id);
         recent(0).into_iter().chain(near).chain(recent(1)).chain(any).collect()
-    }
-
-    fn is_current(&self, peer: &Peer) -> bool {
-        matches!(self.endpoint.locate(peer.id), Whereabouts::At(_))
     }
 }
 

@@ -193,3 +193,33 @@ fn a_deaf_node_hears_neither_messages_nor_the_end_of_their_link() {
         assert_eq!(a.next().await, Event::Down(b.id(), Down::Reset));
     });
 }
+
+#[test]
+fn a_secured_node_that_has_needed_half_of_its_links_makes_the_rest() {
+    let dir = tempfile::tempdir().unwrap();
+    on_control_thread(async {
+        let network = Network::secured(dir.path(), Payloads::Clear);
+        let [mut a, mut b, mut c, d, mut e] = ["a", "b", "c", "d", "e"].map(|name| network.start(name));
+        [&b, &c, &d, &e].into_iter().for_each(|other| a.links.set_member(&other.member));
+        let meshing = tokio::task::spawn_local(a.links.clone().complete_mesh());
+        let is_linked = |a: &Node, other: &Node| a.links.pulse(other.id()) != 0;
+
+        for _ in 0..100 {
+            a.say(b.id(), "ping");
+            b.hears(a.id(), "ping").await;
+            b.say(a.id(), "pong");
+            a.hears(b.id(), "pong").await;
+        }
+        assert!([&c, &d, &e].into_iter().all(|other| !is_linked(&a, other)));
+
+        a.say(c.id(), "that makes half");
+        c.hears(a.id(), "that makes half").await;
+        meshing.await.unwrap();
+        while !is_linked(&a, &d) || !is_linked(&a, &e) {
+            tokio::task::yield_now().await;
+        }
+        e.say(a.id(), "over the link that was waiting");
+        a.hears(e.id(), "over the link that was waiting").await;
+        assert!(e.events.try_recv().is_err());
+    });
+}
