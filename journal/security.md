@@ -11,7 +11,29 @@ no special assembly. Naming P-256 brought it to 330–430 µs, of which the two 
 
 Reasoned, not built: resumption helps only a second connection between one pair, and the first ones are the many. Remembering verified certificates would save
 one check in two, but only where nodes share a key. Dialling every peer at start would take the cost off the turns, at 80,000 links for 400
-hosts whether needed or not. That is the first thing to try if the tail suffers.
+hosts whether needed or not. The tail did suffer, and a [form of that](#links-made-ahead) was built.
+
+## Links made ahead
+
+With security on, `harbor`'s tail was 19% longer, against a goal of 10%. There were two suspects, the handshakes and the cost of each record.
+
+**Handshakes.** The kernel's count of connections showed about 5,500 new links after the set-up, of 80,000 in all, still trickling in when the trace ended. That is as many as there are
+turns in the slowest 1%, and each adds two ends' handshakes to a turn of about 1.6 ms. So a node that has needed links to half of the members now dials the rest, one every 20 ms (`links::mesh`).
+It at most doubles a node's links, and an idle cluster dials nothing. No link is then made in the timed part.
+
+| `harbor`, seeds 1, 2, 3, in turn on one idle machine | `tail_ms` | `p99_ms` | the tail's open, ms | nodes' cores |
+|---|---|---|---|---|
+| secure, links on demand (54f7831) | 5.91, 4.03, 3.99 | 4.50, 3.42, 3.43 | 1.23, 1.27, 1.31 | 12.7, 12.0, 12.1 |
+| **secure, links made ahead** | **3.94, 3.55, 3.47** | 3.35, 3.10, 2.97 | 1.01, 0.94, 0.88 | 12.3, 11.6, 11.2 |
+| not secure | 4.60, 6.23, 3.75 | 3.16, 2.87, 2.72 | 0.87, 0.80, 0.74 | 11.1, 10.4, 10.0 |
+
+Security is not a gain. Each run without it met a stall of 33 to 59 ms, which a tail of 3 ms cannot absorb, and in seed 1's round the vCPUs waited for their host. `p99_ms` is the steadier guide: 6 to 9% more.
+
+- Starting at a quarter of the members, one every 50 ms, was tried first. It ended only just before the timed part, and by our count `harbor-1000` would pass a quarter in mid-run and make 350,000 links that it never uses.
+- Without TLS it changed nothing over loopback (2.81 and 2.73 ms, one run each), so it is off there. On a network with dead links it might find them before a turn does. That was not measured.
+
+**Records.** Profiles of both, side by side, put the remaining 6 to 8% of processor time in rustls's bookkeeping and its allocations, and only a third of it in AES and GHASH. It is spread over twenty functions, as cache misses would be: each of 160,000
+ends is cold when its message comes. Taking the keys out of rustls and sealing records ourselves might save half. That would be home-made cryptography for 0.4 cores in 400 hosts, so it was not built.
 
 ## Idle links
 

@@ -1,7 +1,7 @@
 //! Serves engines' requests about sessions, by joining the directory, the local copies and the fetcher.
 //!
-//! Only `resolve` is answered from the local copy and its holders alone. Everything else is confirmed by the session's owner
-//! and a backup, and the reply is applied to the local copy before anything that arrived after it.
+//! Only `resolve` is answered from the local copy and its holders alone. Everything else is confirmed by the session's
+//! owner and a backup, and the reply is applied to the local copy before anything that arrived after it.
 
 mod append;
 mod by_key;
