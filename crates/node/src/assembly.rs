@@ -101,7 +101,9 @@ async fn serve(
     let weights = Weights::start(&config, clock, &transport, room.clone(), saves.clone());
     let fetcher = Fetcher::new(&transport, room.clone());
     let known = directory.clone();
-    fetcher.trust(move |node| known.machine().topology().shards().all(|config| config.owner != node));
+    fetcher.recognise_deposed(move |node| {
+        known.machine().topology().shards().all(|config| config.owner != node)
+    });
     let sessions = Sessions::start(me, clock, directory.clone(), fetcher.clone(), &room);
     let sharing =
         Sharing::start(links.clone(), directory.clone(), fetcher.clone(), sessions.clone(), room.clone());

@@ -23,7 +23,7 @@ use tracing::debug;
 
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
-use crate::tls::{Queue, Turns};
+use crate::tls::{Handshakes, Queue};
 use crate::{Urgency, socket};
 
 /// No progress for this long is a stall. TCP repairs a single loss sooner, and a fetch gives up later.
@@ -42,7 +42,7 @@ const STACK_BYTES: usize = 128 << 10;
 /// A connection that leads to `to`, and the first of `helpers` that could make one.
 pub(crate) async fn through_any(
     endpoint: &Endpoint,
-    turns: &Turns,
+    handshakes: &Handshakes,
     helpers: impl IntoIterator<Item = NodeId>,
     to: NodeId,
 ) -> io::Result<(TcpStream, NodeId)> {
@@ -51,7 +51,7 @@ pub(crate) async fn through_any(
     let attempt = |(rank, helper): (u32, _)| {
         Box::pin(async move {
             sleep(HEAD_START * rank).await;
-            through(endpoint, turns, helper, to).await.map(|socket| (socket, helper))
+            through(endpoint, handshakes, helper, to).await.map(|socket| (socket, helper))
         })
     };
     let attempts: Vec<_> = (0..).zip(helpers).map(attempt).collect();
@@ -62,15 +62,20 @@ pub(crate) async fn through_any(
     found.inspect_err(|error| debug!(peer = ?to, %error, "found no helper"))
 }
 
-async fn through(endpoint: &Endpoint, turns: &Turns, helper: NodeId, to: NodeId) -> io::Result<TcpStream> {
+async fn through(
+    endpoint: &Endpoint,
+    handshakes: &Handshakes,
+    helper: NodeId,
+    to: NodeId,
+) -> io::Result<TcpStream> {
     let ask = async {
         let mut socket = reach(endpoint, helper).await?;
         let hello = Hello::encode(endpoint, helper, Purpose::Detour(to));
         let answer = match &endpoint.security {
             Some(security) => {
-                let mut tls = security.call(&socket, turns).await?;
+                let mut tls = security.call(&socket, handshakes).await?;
                 tls.seal(&hello)?;
-                tls.admit(&socket, &Queue::default(), turns).await?
+                tls.admit(&socket, &Queue::default(), handshakes).await?
             }
             None => {
                 socket.write_all(&hello).await?;

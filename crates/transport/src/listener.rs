@@ -129,7 +129,7 @@ async fn greet(
     let mut tls = endpoint.security.as_ref().map(|security| security.callee(&opening)).transpose()?;
     let hello = match &mut tls {
         None => handshake::read_first_frame(&mut socket, opening).await?,
-        Some(tls) => match tls.admit(&socket, seat.queue(), &transport.links.turns).await {
+        Some(tls) => match tls.admit(&socket, seat.queue(), &transport.links.handshakes).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 seat.complain(&error);
                 return dismiss(socket, tls.unsent()).await;

@@ -133,7 +133,7 @@ impl Fetcher {
     }
 
     /// Tells it how to know that the cluster has replaced a node, so that it need not find that out again.
-    pub fn trust(&self, is_deposed: impl Fn(NodeId) -> bool + 'static) {
+    pub fn recognise_deposed(&self, is_deposed: impl Fn(NodeId) -> bool + 'static) {
         self.is_deposed.get_or_init(|| Box::new(is_deposed));
     }
 

@@ -129,7 +129,7 @@ impl Connection {
         };
         // Nothing is unacknowledged while the callee's turn lasts, so TCP would never notice its machine die.
         let mut tls =
-            timeout(UNACKNOWLEDGED_TIMEOUT, security.call(&path.socket, &self.links.turns)).await??;
+            timeout(UNACKNOWLEDGED_TIMEOUT, security.call(&path.socket, &self.links.handshakes)).await??;
         // It needs a record of its own, which is all that the callee's listener reads.
         tls.seal(&hello)?;
         Ok((path, Some(tls)))

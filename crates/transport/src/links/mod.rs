@@ -37,7 +37,7 @@ use self::peer::Peer;
 use self::routes::Routes;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Serial};
-use crate::tls::{Tls, Turns};
+use crate::tls::{Handshakes, Tls};
 
 /// The longest message. It is also how much may wait for one peer before its link is reset.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -62,7 +62,7 @@ pub struct Links {
     address_learned: Notify,
     peer_added: Notify,
     /// Shared by all the handshakes on the control thread.
-    pub(crate) turns: Turns,
+    pub(crate) handshakes: Handshakes,
 }
 
 type Subscriber = Rc<dyn Fn(NodeId, &[u8]) -> Result<(), FrameError>>;
@@ -127,7 +127,7 @@ impl Links {
             deferred: Notify::new(),
             address_learned: Notify::new(),
             peer_added: Notify::new(),
-            turns: Turns::default(),
+            handshakes: Handshakes::default(),
         });
         spawn_local(links.clone().run_deferred());
         links.start_routing();

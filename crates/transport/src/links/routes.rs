@@ -200,7 +200,7 @@ impl Links {
 
     async fn search(&self, peer: &Peer) -> io::Result<Path> {
         let _search = Search::begin(&self.routes.searches).ok_or(io::ErrorKind::HostUnreachable)?;
-        let found = detour::through_any(&self.endpoint, &self.turns, self.helpers(peer), peer.id).await;
+        let found = detour::through_any(&self.endpoint, &self.handshakes, self.helpers(peer), peer.id).await;
         found.map(|(socket, helper)| Path { socket, via: Some(helper) })
     }
 

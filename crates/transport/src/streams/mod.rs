@@ -29,7 +29,7 @@ use crate::Urgency;
 use crate::detour::{self, STALL};
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::socket::{self, CONNECT_TIMEOUT};
-use crate::tls::{Tls, Turns};
+use crate::tls::{Handshakes, Tls};
 
 const MAX_POOLED_STREAMS: usize = 512;
 /// Well under the time after which the callee closes an idle stream, so that the two never race.
@@ -159,12 +159,12 @@ impl Streams {
         via: Option<NodeId>,
         patience: Duration,
     ) -> io::Result<(TcpStream, Option<NodeId>)> {
-        let (endpoint, turns) = (&self.0.endpoint, Turns::default());
+        let (endpoint, handshakes) = (&self.0.endpoint, Handshakes::default());
         let near = [to, endpoint.id].into_iter().flat_map(|end| endpoint.neighbours(end, |id| id != to));
         let race = async {
             tokio::select! {
                 Ok(socket) = socket::connect(address), if via.is_none() => Ok((socket, None)),
-                Ok((socket, helper)) = detour::through_any(endpoint, &turns, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
+                Ok((socket, helper)) = detour::through_any(endpoint, &handshakes, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
                 else => Err(io::Error::from(io::ErrorKind::TimedOut)),
             }
         };

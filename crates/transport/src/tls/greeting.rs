@@ -1,7 +1,7 @@
 //! The TLS handshake and the first frame, which are read record by record so that nothing beyond them is.
 //!
 //! A handshake costs as much as a hundred messages, and anybody can start one. On the control thread they
-//! therefore take [`Turns`], with all other work in between, so that no number of them delays a lease.
+//! therefore take turns, with all other work in between, so that no number of them delays a lease.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -23,9 +23,9 @@ const READ_BYTES: usize = 4096;
 const MAX_GREETING_BYTES: usize = 32 << 10;
 const RECORD_HEADER_BYTES: usize = 5;
 
-/// The right to spend the control thread's time on a handshake. It remembers when that was last done.
+/// Gives the control thread's time to one handshake after another. It remembers when that was last done.
 #[derive(Default)]
-pub(crate) struct Turns(Mutex<Option<Instant>>);
+pub(crate) struct Handshakes(Mutex<Option<Instant>>);
 
 /// Callers from one address wait here first, so that together they have one place in line for a turn.
 pub(crate) type Queue = Mutex<()>;
@@ -38,7 +38,7 @@ pub(super) struct Cursor {
     in_greeting: usize,
 }
 
-impl Turns {
+impl Handshakes {
     async fn take<T>(&self, work: impl FnOnce() -> T) -> T {
         let mut last = self.0.lock().await;
         if last.is_some_and(|last| last.elapsed() < BREATHER) {
@@ -52,13 +52,13 @@ impl Turns {
 
 impl Security {
     /// Makes sure of the callee. The caller's own proof is left unsent, to share a packet with what follows.
-    pub(crate) async fn call(&self, socket: &TcpStream, turns: &Turns) -> io::Result<Box<Tls>> {
-        let mut tls = turns.take(|| self.caller()).await?;
+    pub(crate) async fn call(&self, socket: &TcpStream, handshakes: &Handshakes) -> io::Result<Box<Tls>> {
+        let mut tls = handshakes.take(|| self.caller()).await?;
         let mut clear = Vec::new();
         while tls.is_handshaking() {
             tls.flush(socket).await?;
             socket.readable().await?;
-            turns.take(|| tls.absorb(socket, &mut clear, |tls, _| !tls.is_handshaking())).await?;
+            handshakes.take(|| tls.absorb(socket, &mut clear, |tls, _| !tls.is_handshaking())).await?;
         }
         Ok(tls)
     }
@@ -70,14 +70,14 @@ impl Tls {
         &mut self,
         socket: &TcpStream,
         queue: &Queue,
-        turns: &Turns,
+        handshakes: &Handshakes,
     ) -> io::Result<Vec<u8>> {
         let mut clear = Vec::new();
         while clear.is_empty() {
             self.flush(socket).await?;
             socket.readable().await?;
             let _place = queue.lock().await;
-            turns.take(|| self.absorb(socket, &mut clear, |_, clear| !clear.is_empty())).await?;
+            handshakes.take(|| self.absorb(socket, &mut clear, |_, clear| !clear.is_empty())).await?;
         }
         self.first_frame(&clear)
     }
@@ -173,10 +173,10 @@ mod tests {
     #[tokio::test]
     async fn other_work_never_waits_for_a_crowd_of_handshakes() {
         let story = async {
-            let (turns, done) = (Rc::new(Turns::default()), Rc::new(Cell::new(0)));
+            let (handshakes, done) = (Rc::new(Handshakes::default()), Rc::new(Cell::new(0)));
             for _ in 0..1000 {
-                let (turns, done) = (turns.clone(), done.clone());
-                spawn_local(async move { turns.take(|| done.update(|done| done + 1)).await });
+                let (handshakes, done) = (handshakes.clone(), done.clone());
+                spawn_local(async move { handshakes.take(|| done.update(|done| done + 1)).await });
             }
             while done.get() < 1000 {
                 let before = done.get();

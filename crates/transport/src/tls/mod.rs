@@ -19,7 +19,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tensorkeel_trust::{Credentials, MEMBER_NAME};
 
-pub(crate) use self::greeting::{Queue, Turns};
+pub(crate) use self::greeting::{Handshakes, Queue};
 use self::session::Side;
 pub(crate) use self::session::Tls;
 use crate::handshake::invalid_data;
