@@ -36,7 +36,7 @@ At load 6 the run still collapses, and it is memory that gives way, not the proc
 are still there while others arrive. Each that arrives holds what it has fetched so far, so several can keep one another from finishing, and some turns try again for 15 s or more.
 
 **A wrong guess** was that the replayer's pins, kept while it retries an append, make the deadlock. Letting go of them made it no better (28 s against 19, scaled down on four cores). What it needs is admission: a fetch
-should wait until all of it has room. That is not built. Nothing in a node sheds load.
+should wait until all of it has room. That proved to be only a part: see [overload.md](overload.md).
 
 ## `failover`
 

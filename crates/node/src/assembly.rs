@@ -156,6 +156,7 @@ async fn serve(
         sharing: sharing.clone(),
         gauges: steering.gauges.clone(),
         relief: steering.relief.clone(),
+        admission: steering.admission.clone(),
     };
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name },

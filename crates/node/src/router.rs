@@ -11,7 +11,7 @@ use crate::engines::{Engine, Service};
 use crate::inspect::{Activity, Inspector};
 use crate::saves::Saves;
 use crate::sharing::Sharing;
-use crate::steering::Steering;
+use crate::steering::{Need, Steering};
 use crate::turns::Turns;
 use crate::weights::Weights;
 
@@ -34,7 +34,7 @@ impl Service for Router {
     }
 
     async fn make_way(&self, bytes: u64, deadline: Instant) {
-        self.steering.relief.make_way(bytes, deadline).await;
+        self.steering.admission.admit(Need::Append(bytes), deadline).await;
     }
 }
 

@@ -7,14 +7,14 @@
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{Append, Handle, Response, SessionRequest};
-use tensorkeel_core::{Result, SessionId};
+use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::copies::Role;
 use tokio::time::Instant;
 
 use crate::engines::Engine;
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::sharing::Sharing;
-use crate::steering::{Gauges, Relief};
+use crate::steering::{Admission, Gauges, Grant, Need, Relief};
 
 pub(crate) struct Turns {
     pub(crate) sessions: Rc<Sessions>,
@@ -23,6 +23,7 @@ pub(crate) struct Turns {
     pub(crate) sharing: Rc<Sharing>,
     pub(crate) gauges: Rc<Gauges>,
     pub(crate) relief: Rc<Relief>,
+    pub(crate) admission: Rc<Admission>,
 }
 
 impl Turns {
@@ -45,7 +46,10 @@ impl Turns {
             SessionRequest::Read(session) => {
                 sessions.read(engine, &session, deadline).await.map(Response::View)
             }
-            SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
+            SessionRequest::Fork(fork) => {
+                self.admission.admit(Need::Start, deadline).await;
+                sessions.fork(fork, deadline).await.map(Response::Session)
+            }
             SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
             SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),
             SessionRequest::Move { session, to } => {
@@ -58,15 +62,35 @@ impl Turns {
     }
 
     async fn open(&self, session: SessionId, deadline: Instant) -> Result<Handle> {
-        let was_here = self.sessions.role(&session) == Some(Role::Home);
-        let handle =
-            self.sessions.open(&session, |bytes| self.relief.make_way(bytes, deadline), deadline).await?;
+        let role = self.sessions.role(&session);
+        let was_here = role == Some(Role::Home);
+        // An open makes the former home keep its copy where it is. If every call waited after that, nodes
+        // would fill with copies that wait for room on one another. So only the first does, which saves it a lookup.
+        let waits_first = self.admission.is_crowded() && matches!(role, None | Some(Role::Spare));
+        let grant = if waits_first { self.await_turn(&session, deadline).await? } else { None };
+        let make_way = async |bytes| {
+            drop(grant);
+            if !waits_first {
+                self.admission.admit(Need::Fetch(bytes), deadline).await;
+            }
+        };
+        let handle = self.sessions.open(&session, make_way, deadline).await?;
         if !was_here && handle.epoch != handle.incarnation {
             self.gauges.pull();
             self.gauges.housed(&session);
             self.sessions.note_pull(session);
         }
         Ok(handle)
+    }
+
+    /// All of the session counts, because a spare of it counts as room.
+    async fn await_turn(&self, session: &SessionId, deadline: Instant) -> Result<Option<Grant>> {
+        let need = match self.sessions.look_up(session, deadline).await {
+            Ok(record) => Need::Fetch(record.runs.iter().map(|run| u64::from(run.bytes)).sum()),
+            Err(Error::Miss(_)) => Need::Start,
+            Err(error) => return Err(error),
+        };
+        Ok(self.admission.admit(need, deadline).await)
     }
 
     async fn append(&self, engine: &Engine, append: Append, deadline: Instant) -> Result<Handle> {

@@ -2,11 +2,13 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::{RunRef, SessionId};
 use tensorkeel_memory::Run;
-use tensorkeel_protocol::copies::{Copies, SessionCopy};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::state::Holder;
 use tensorkeel_transport::Urgency;
 
@@ -17,6 +19,8 @@ use crate::fetch::{Arrival, FetchError, Fetcher, Want};
 
 /// The most holders that are asked for one run. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
+/// An engine that has kept a view for this long is not about to let go of it.
+const LINGER: Duration = Duration::from_secs(5);
 
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
@@ -28,7 +32,7 @@ pub(crate) struct Holdings {
     /// The spares that are kept on purpose, and not just left over.
     pub(super) earmarks: RefCell<HashMap<SessionId, Earmark>>,
     pub(super) watcher: OnceCell<Watcher>,
-    users: RefCell<HashMap<SessionId, usize>>,
+    users: RefCell<HashMap<SessionId, Users>>,
     pub(super) fetcher: Rc<Fetcher>,
 }
 
@@ -45,6 +49,15 @@ pub(super) struct Earmark {
     pub(super) runs: usize,
     /// The higher, the sooner it goes.
     pub(super) rank: usize,
+}
+
+/// Those who use one session.
+#[derive(Default)]
+struct Users {
+    count: usize,
+    /// The most that one of them has pinned, which outlasts the copy.
+    pinned_bytes: u64,
+    pinned_at: Time,
 }
 
 /// Keeps a session from being evicted while it is being fetched or read, which would free nothing.
@@ -159,6 +172,16 @@ impl Holdings {
         awaited.map(|held| u64::from(held.run.bytes)).sum()
     }
 
+    /// What engines have pinned of sessions that are no longer at home here, and that no other node needs from here.
+    pub(super) fn leaving_bytes(&self) -> u64 {
+        let (users, copies, now) = (self.users.borrow(), self.copies.borrow(), self.clock.now());
+        let leaving = users.iter().filter(|(id, users)| {
+            now.since(users.pinned_at) < LINGER
+                && copies.get(id).is_none_or(|copy| copy.role() == Role::Spare)
+        });
+        leaving.map(|(_, users)| users.pinned_bytes).sum()
+    }
+
     pub(super) fn is_in_use(&self, session: &SessionId) -> bool {
         self.users.borrow().contains_key(session) || self.turnstile.is_busy(session)
     }
@@ -190,8 +213,16 @@ impl From<Arrival> for Bytes {
 
 impl InUse {
     fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
-        *holdings.users.borrow_mut().entry(session.clone()).or_default() += 1;
+        holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
         Self { holdings: holdings.clone(), session: session.clone() }
+    }
+
+    /// This user is an engine, which keeps `bytes` of the session until it lets go.
+    pub(super) fn pins(&self, bytes: u64) {
+        if let Some(users) = self.holdings.users.borrow_mut().get_mut(&self.session) {
+            users.pinned_bytes = users.pinned_bytes.max(bytes);
+            users.pinned_at = self.holdings.clock.now();
+        }
     }
 }
 
@@ -199,7 +230,7 @@ impl Drop for InUse {
     fn drop(&mut self) {
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some(count @ 2..) => *count -= 1,
+            Some(Users { count: count @ 2.., .. }) => *count -= 1,
             _ => drop(users.remove(&self.session)),
         }
     }

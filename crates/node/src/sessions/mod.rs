@@ -96,6 +96,11 @@ impl Sessions {
         self.holdings.incoming_bytes()
     }
 
+    /// How much memory is about to come free, because only views of sessions that have left or were freed hold it.
+    pub(crate) fn leaving_bytes(&self) -> u64 {
+        self.holdings.leaving_bytes()
+    }
+
     /// `make_way` is told how many bytes are absent, and is waited for before they are fetched.
     pub(crate) async fn open<F: Future<Output = ()>>(
         self: &Rc<Self>,

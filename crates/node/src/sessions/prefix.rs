@@ -73,6 +73,7 @@ impl Prefix {
     pub(super) fn into_view(self, engine: &Engine, wanted: u32) -> Result<View> {
         let rest = wanted.saturating_sub(self.blocks);
         let (missed, arriving) = if self.continues { (0, rest) } else { (rest, 0) };
+        self.in_use.pins(self.runs.iter().map(|(part, _)| u64::from(part.bytes)).sum());
         let parts = self.runs.into_iter().map(|(part, run)| (run, 0..part.blocks));
         Ok(View { missed, arriving, ..engine.view(parts, self.in_use)? })
     }

@@ -26,7 +26,7 @@ use crate::saves::Saves;
 use crate::sessions::Sessions;
 use crate::sharing::Sharing;
 use crate::steering::orders::{Order, Orders};
-use crate::steering::survey::Survey;
+use crate::steering::survey::{Survey, Vacancy};
 
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -234,10 +234,10 @@ impl Drain {
     /// Puts first the earliest heir that has ample room for `bytes`, or else the roomiest.
     async fn prefer_room(&self, heirs: &mut [NodeId], bytes: u64) {
         let rooms = self.survey.ask(heirs).await;
-        let Some(&(roomiest, most)) = rooms.first() else { return };
+        let Some(&(roomiest, Vacancy { bytes: most, .. })) = rooms.first() else { return };
         // Its sessions would soon have to leave again if it had much less left than another has.
         let is_ample =
-            |heir: &&NodeId| rooms.iter().any(|(node, room)| node == *heir && *room >= bytes + most / 2);
+            |heir: &&NodeId| rooms.iter().any(|(node, room)| node == *heir && room.bytes >= bytes + most / 2);
         let best = *heirs.iter().find(is_ample).unwrap_or(&roomiest);
         heirs.sort_by_key(|heir| *heir != best);
     }

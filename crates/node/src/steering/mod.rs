@@ -1,6 +1,7 @@
 //! Everything that changes where sessions and shards live without an engine asking: policies, drains, operators'
 //! rules, and the clearing away of what dead hosts left. None of it is on a turn's path, and none of it adds protocol.
 
+mod admission;
 mod drain;
 mod gauges;
 mod operator;
@@ -19,6 +20,7 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 
+pub(crate) use self::admission::{Admission, Grant, Need};
 use self::drain::Drain;
 pub(crate) use self::gauges::Gauges;
 use self::operator::Operator;
@@ -47,6 +49,7 @@ pub(crate) struct Steering {
     pub(crate) operator: Rc<Operator>,
     pub(crate) drain: Rc<Drain>,
     pub(crate) relief: Rc<Relief>,
+    pub(crate) admission: Rc<Admission>,
 }
 
 /// The parts that are steered.
@@ -89,6 +92,7 @@ impl Steering {
         .start();
         let survey = Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone());
         let relief = Relief::start(room.clone(), orders.clone(), survey.clone(), rules.clone());
+        let admission = Admission::new(sessions.clone(), relief.clone());
         let drain = Drain::start(
             me,
             directory.clone(),
@@ -125,6 +129,6 @@ impl Steering {
             allowed.until_allowed(WEIGHTS).await;
             restore.await;
         });
-        Self { rules, gauges, policies, operator, drain, relief }
+        Self { rules, gauges, policies, operator, drain, relief, admission }
     }
 }

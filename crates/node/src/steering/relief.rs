@@ -11,27 +11,31 @@ use tensorkeel_core::{NodeId, SessionId};
 
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::room::{Claim, Room, Tier};
 use crate::sessions::Sessions;
+use crate::steering::admission::Prospect;
 use crate::steering::orders::{Order, Orders};
 use crate::steering::rules::Rulebook;
-use crate::steering::survey::Survey;
+use crate::steering::survey::{Survey, Vacancy};
 
 /// The name under which operators switch it.
 pub(crate) const MEMORY: &str = "memory";
 pub(crate) const MEMORY_PURPOSE: &str =
     "moves idle sessions off a nearly full host, instead of evicting them";
 
-/// The fraction of the memory that is kept ready, so that turns seldom wait for a move. They do once half of it is gone.
+/// The fraction of the memory that is kept ready, so that turns seldom wait for a move.
 const MARGIN_DIVISOR: u64 = 16;
 /// Counting the room takes a search, so it is done each time that this fraction of the memory has been taken.
 const STEP_DIVISOR: u64 = 128;
-/// How long a turn waits for other sessions to leave.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// A cluster is roomy once its nodes have this many margins vacant on average.
+const ROOMY_MARGINS: u64 = 3;
+/// And stays so down to this many, because a backlog of turns takes memory itself.
+const STILL_ROOMY_MARGINS: u64 = 2;
 const MOVE_PATIENCE: Duration = Duration::from_secs(10);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
+const PAUSE_WHEN_ROOMY: Duration = Duration::from_millis(20);
 /// How many sessions are considered before other nodes are asked again for their room.
 const SESSIONS_PER_PASS: usize = 32;
 
@@ -43,15 +47,18 @@ pub(crate) struct Relief {
     survey: Rc<Survey>,
     rules: Rc<Rulebook>,
     capacity_bytes: u64,
-    /// What the turns that are waiting will take.
-    expected_bytes: Cell<u64>,
+    /// What the calls that are waiting add to the margin, or take from it.
+    demand_bytes: Cell<i64>,
     /// The room is about to be counted, or has been found short.
     is_at_work: Cell<bool>,
-    /// The last pass moved nothing, so the next is not worth waiting for.
+    /// The last pass moved nothing.
     is_stuck: Cell<bool>,
+    /// At the last pass the cluster had memory to spare, or was about to have.
+    is_roomy: Cell<bool>,
+    /// At the last pass enough of that was still to come for a wait to be worth it, even with no move to make.
+    is_behind: Cell<bool>,
+    moves: Cell<u64>,
     wanted: Notify,
-    /// A session has left, or a pass has ended.
-    progress: Notify,
 }
 
 impl Relief {
@@ -69,10 +76,12 @@ impl Relief {
             survey,
             rules,
             is_at_work: Cell::new(false),
-            expected_bytes: Cell::new(0),
+            demand_bytes: Cell::new(0),
             is_stuck: Cell::new(false),
+            is_roomy: Cell::new(false),
+            is_behind: Cell::new(false),
+            moves: Cell::new(0),
             wanted: Notify::new(),
-            progress: Notify::new(),
         });
         spawn_local(this.clone().run());
         this
@@ -84,29 +93,55 @@ impl Relief {
         uncounted.update(|uncounted| uncounted + bytes);
         if uncounted.get() >= self.capacity_bytes / STEP_DIVISOR {
             uncounted.set(0);
-            self.is_at_work.set(true);
-            self.wanted.notify_one();
+            self.wake();
         }
-        self.is_at_work.get()
+        self.is_at_work.get() || self.is_stuck.get()
     }
 
-    /// Waits, if that is likely to help, until taking `bytes` would evict no session.
-    pub(crate) async fn make_way(&self, bytes: u64, deadline: Instant) {
-        if !self.grew(bytes) || self.is_stuck.get() || bytes > self.capacity_bytes - self.margin() {
-            return;
+    /// Says how much more than the margin to clear, for as long as calls are waiting.
+    pub(super) fn demand(&self, bytes: Option<i64>) {
+        self.demand_bytes.set(bytes.unwrap_or(0));
+        if bytes.is_some() {
+            self.wake();
         }
-        self.expected_bytes.update(|expected| expected + bytes);
-        let cleared = async {
-            while !self.is_stuck.get() && self.lacks(self.margin() / 2) {
-                self.is_at_work.set(true);
-                self.wanted.notify_one();
-                self.progress.notified().await;
-            }
-        };
-        if timeout_at(deadline.min(Instant::now() + PATIENCE), cleared).await.is_err() {
-            tracing::warn!(bytes, "idle sessions are leaving too slowly, and may be evicted");
+    }
+
+    /// What the last look at the other nodes showed.
+    pub(super) fn prospect(&self) -> Prospect {
+        match (self.is_stuck.get(), self.is_roomy.get()) {
+            (false, false) => Prospect::Tight,
+            (false, true) => Prospect::Roomy,
+            (true, true) if self.is_behind.get() => Prospect::Roomy,
+            (true, _) => Prospect::Full,
         }
-        self.expected_bytes.update(|expected| expected - bytes);
+    }
+
+    /// How many sessions have been moved away.
+    pub(super) fn moves(&self) -> u64 {
+        self.moves.get()
+    }
+
+    /// Whether `bytes` would fit beside the margin if every session left.
+    pub(super) fn could_ever_clear(&self, bytes: u64) -> bool {
+        bytes <= self.capacity_bytes - self.margin()
+    }
+
+    /// How much of `bytes` could be had only by evicting an idle session, once all that is on its way has come.
+    pub(super) fn lacking(&self, bytes: u64) -> u64 {
+        if !self.rules.allows(MEMORY) {
+            return 0;
+        }
+        self.room.lacking(self.sessions.incoming_bytes() + bytes, Claim { up_to: Tier::Put, session: None })
+    }
+
+    /// The room that it tries to keep ready.
+    pub(super) fn margin(&self) -> u64 {
+        self.capacity_bytes / MARGIN_DIVISOR
+    }
+
+    fn wake(&self) {
+        self.is_at_work.set(true);
+        self.wanted.notify_one();
     }
 
     async fn run(self: Rc<Self>) {
@@ -115,38 +150,33 @@ impl Relief {
             self.is_stuck.update(|is_stuck| is_stuck && self.lacks(self.margin()));
             while self.lacks(self.margin()) {
                 self.is_stuck.set(!self.pass().await);
-                self.progress.notify_waiters();
                 if self.is_stuck.get() {
-                    sleep(PAUSE_AFTER_FAILURE).await;
+                    let is_full = self.prospect() == Prospect::Full;
+                    sleep(if is_full { PAUSE_WHEN_FULL } else { PAUSE_WHEN_ROOMY }).await;
                     break;
                 }
             }
             self.is_at_work.set(false);
-            self.progress.notify_waiters();
         }
     }
 
     /// Returns whether any session has left, or none needs to any more.
     async fn pass(&self) -> bool {
-        let idle = self.sessions.idlest_homes(SESSIONS_PER_PASS);
-        if idle.is_empty() {
-            return false;
-        }
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
+        self.take_stock(&rooms);
         // An heir that is left short passes another session on, which is worth it only if eviction is near here.
         let heirs_margin = self.margin() / if self.lacks(self.margin() / 2) { 2 } else { 1 };
-        for session in idle {
-            let Some((heir, room)) = rooms.iter_mut().max_by_key(|(_, room)| *room) else { break };
+        for session in self.sessions.idlest_homes(SESSIONS_PER_PASS) {
+            let Some((heir, room)) = rooms.iter_mut().max_by_key(|(_, room)| room.bytes) else { break };
             let bytes = self.sessions.bytes(&session);
-            if *room < bytes + heirs_margin {
+            if room.bytes < bytes + heirs_margin {
                 continue;
             }
             if !self.lacks(self.margin()) {
                 return true;
             }
-            *room -= bytes;
+            room.bytes -= bytes;
             has_moved |= self.send_away(&session, *heir).await;
-            self.progress.notify_waiters();
         }
         if !has_moved && !self.is_stuck.get() {
             tracing::info!(?rooms, "nearly full, and no other node takes an idle session");
@@ -154,10 +184,22 @@ impl Relief {
         has_moved
     }
 
+    /// Judges the cluster by these nodes and this one, which has no room itself.
+    fn take_stock(&self, rooms: &[(NodeId, Vacancy)]) {
+        let mean = |bytes: u64| bytes / (rooms.len() as u64 + 1);
+        let vacant: u64 = rooms.iter().map(|(_, room)| room.bytes).sum();
+        let leaving =
+            rooms.iter().map(|(_, room)| room.leaving_bytes).sum::<u64>() + self.sessions.leaving_bytes();
+        let margins = if self.is_roomy.get() { STILL_ROOMY_MARGINS } else { ROOMY_MARGINS };
+        self.is_roomy.set(mean(vacant + leaving) >= margins * self.margin());
+        self.is_behind.set(mean(leaving) >= self.margin() / 4);
+    }
+
     async fn send_away(&self, session: &SessionId, heir: NodeId) -> bool {
         let order = Order::Inherit(session.clone(), self.sessions.bequest(session));
         let has_left = self.orders.give(heir, order, Instant::now() + MOVE_PATIENCE).await == Some(Ok(()));
         if has_left {
+            self.moves.update(|moves| moves + 1);
             self.sessions.await_release(session).await;
         }
         has_left
@@ -165,12 +207,6 @@ impl Relief {
 
     /// Whether taking `bytes` after all that is expected would evict an idle session.
     fn lacks(&self, bytes: u64) -> bool {
-        let claim = Claim { up_to: Tier::Put, session: None };
-        let expected = self.expected_bytes.get() + self.sessions.incoming_bytes();
-        self.rules.allows(MEMORY) && !self.room.could_make(expected + bytes, claim)
-    }
-
-    fn margin(&self) -> u64 {
-        self.capacity_bytes / MARGIN_DIVISOR
+        bytes.checked_add_signed(self.demand_bytes.get()).is_some_and(|bytes| self.lacking(bytes) > 0)
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Member, NodeId};
 use tensorkeel_transport::{Channel, Links, Urgency};
 use tokio::time::Instant;
@@ -27,8 +28,17 @@ const PASSED_OVER: Duration = Duration::from_secs(1);
 pub(crate) struct Survey {
     me: NodeId,
     directory: Rc<Directory>,
-    calls: Rc<Calls<(), u64>>,
+    calls: Rc<Calls<(), Vacancy>>,
     silent_since: RefCell<HashMap<NodeId, Instant>>,
+}
+
+/// One node's answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Vacancy {
+    /// What it could take now.
+    pub(crate) bytes: u64,
+    /// What it could take besides, once the sessions that have left it are let go of.
+    pub(crate) leaving_bytes: u64,
 }
 
 impl Survey {
@@ -42,7 +52,8 @@ impl Survey {
         calls.serve(move |(), _| {
             let all = room.store().usage().capacity_bytes;
             let room = all - room.lacking(all, Urgency::Background.into());
-            std::future::ready(Ok(room.saturating_sub(sessions.incoming_bytes())))
+            let bytes = room.saturating_sub(sessions.incoming_bytes());
+            std::future::ready(Ok(Vacancy { bytes, leaving_bytes: sessions.leaving_bytes() }))
         });
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })
     }
@@ -56,8 +67,8 @@ impl Survey {
         heirs
     }
 
-    /// Those of the first few of `nodes` that answer, each with its room in bytes, the roomiest first.
-    pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, u64)> {
+    /// Those of the first few of `nodes` that answer, each with its room, the roomiest first.
+    pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, Vacancy)> {
         let deadline = Instant::now() + PATIENCE;
         self.silent_since.borrow_mut().retain(|_, since| since.elapsed() < PASSED_OVER);
         let asked =
@@ -69,7 +80,7 @@ impl Survey {
         };
         let answers = join_all(asked.map(ask)).await;
         let mut rooms: Vec<_> = answers.into_iter().flatten().collect();
-        rooms.sort_by_key(|(_, room)| Reverse(*room));
+        rooms.sort_by_key(|(_, room)| Reverse(room.bytes));
         rooms
     }
 }

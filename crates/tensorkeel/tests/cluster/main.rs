@@ -1,5 +1,6 @@
 //! Tests on real processes, as modules of one binary so that it is linked once.
 
+mod admission;
 mod bench;
 mod check;
 mod command;

@@ -1,0 +1,131 @@
+use super::Need::{Append, Fetch, Start};
+use super::*;
+
+const MARGIN: u64 = 400;
+const MS: Duration = Duration::from_millis(1);
+
+/// A line and its clock.
+struct Scene {
+    line: Line<&'static str>,
+    now: Instant,
+}
+
+impl Scene {
+    fn with(calls: &[(&'static str, Need)]) -> Self {
+        let mut scene = Self { line: Line::new(MARGIN), now: Instant::now() };
+        calls.iter().for_each(|&(call, need)| scene.join(call, need));
+        scene
+    }
+
+    fn join(&mut self, call: &'static str, need: Need) {
+        self.line.join(self.now, call, need, self.now + Duration::from_secs(30));
+    }
+
+    /// Who goes ahead `after` the last round.
+    fn round(&mut self, after: Duration, outlook: Outlook) -> Vec<&'static str> {
+        self.now += after;
+        self.line.admit(self.now, outlook).into_iter().map(|(call, _)| call).collect()
+    }
+}
+
+fn memory(room_bytes: u64, leaving_bytes: u64) -> Outlook {
+    Outlook { room_bytes, leaving_bytes, prospect: Prospect::Roomy, moves: 0 }
+}
+
+#[test]
+fn a_fetch_waits_until_all_of_it_has_room_and_leaves_some_for_appends() {
+    let mut scene = Scene::with(&[("fetch", Fetch(500))]);
+    assert!(scene.round(MS, memory(100, 900)).is_empty());
+    assert!(scene.round(MS, memory(699, 301)).is_empty());
+    assert_eq!(scene.round(MS, memory(700, 300)), ["fetch"]);
+}
+
+#[test]
+fn large_fetches_go_in_the_order_of_arrival_and_never_share_room() {
+    let mut scene = Scene::with(&[("first", Fetch(900)), ("second", Fetch(100)), ("third", Fetch(100))]);
+    assert!(scene.round(MS, memory(1000, 1000)).is_empty());
+    assert_eq!(scene.round(MS, memory(1200, 800)), ["first", "second"]);
+}
+
+#[test]
+fn small_calls_pass_large_ones_and_new_sessions_come_last() {
+    let mut scene =
+        Scene::with(&[("new", Start), ("large", Fetch(2000)), ("append", Append(90)), ("small", Fetch(50))]);
+    assert_eq!(scene.round(MS, memory(1000, 3000)), ["append", "small"]);
+    assert_eq!(scene.round(MS, memory(2200, 1600)), ["large"]);
+    assert_eq!(scene.round(MS, memory(800, 1000)), ["new"]);
+}
+
+#[test]
+fn nobody_waits_in_a_cluster_that_is_simply_full() {
+    let mut scene = Scene::with(&[("fetch", Fetch(500)), ("append", Append(10)), ("new", Start)]);
+    let full = Outlook { prospect: Prospect::Full, ..memory(0, 1000) };
+    assert_eq!(scene.round(MS, full), ["append", "fetch", "new"]);
+}
+
+#[test]
+fn in_one_that_is_nearly_full_waits_are_short_and_new_sessions_have_none() {
+    let mut scene = Scene::with(&[("fetch", Fetch(500)), ("new", Start)]);
+    let moved = |moves| Outlook { prospect: Prospect::Tight, moves, ..memory(0, 1000) };
+    assert_eq!(scene.round(MS, moved(0)), ["new"]);
+    assert_eq!(scene.round(SHORT_PATIENCE, moved(1)), ["fetch"]);
+}
+
+#[test]
+fn new_sessions_wait_while_the_engines_are_behind() {
+    let mut scene = Scene::with(&[("new", Start)]);
+    assert!(scene.round(MS, memory(500, MARGIN)).is_empty());
+    assert_eq!(scene.round(MS, memory(500, MARGIN - 1)), ["new"]);
+}
+
+#[test]
+fn a_call_waits_for_heirs_for_as_long_as_they_take_sessions() {
+    let mut scene = Scene::with(&[("fetch", Fetch(500))]);
+    let moved = |moves| Outlook { moves, ..memory(0, 0) };
+    assert!((0..4).all(|moves| scene.round(STALL - MS, moved(moves)).is_empty()));
+    assert_eq!(scene.round(STALL, moved(3)), ["fetch"]);
+}
+
+#[test]
+fn memory_that_never_comes_free_is_waited_for_only_once() {
+    let mut scene = Scene::with(&[("first", Fetch(500)), ("new", Start)]);
+    assert!(scene.round(MS, memory(0, 2000)).is_empty());
+    assert_eq!(scene.round(STALL, memory(0, 2000)), ["first", "new"]);
+    scene.join("second", Fetch(500));
+    assert_eq!(scene.round(MS, memory(0, 2000)), ["second"]);
+
+    scene.join("once some has", Fetch(500));
+    assert!(scene.round(MS, memory(100, 1900)).is_empty());
+}
+
+#[test]
+fn the_time_in_which_nobody_waited_is_no_stall() {
+    let mut scene = Scene::with(&[("early", Append(10))]);
+    assert_eq!(scene.round(MS, memory(1000, 1000)), ["early"]);
+    scene.join("late", Fetch(500));
+    assert!(scene.round(STALL, memory(0, 1000)).is_empty());
+}
+
+#[test]
+fn a_wait_is_bounded_however_much_moves() {
+    let mut scene = Scene::with(&[("patient", Fetch(500))]);
+    scene.line.join(scene.now, "hurried", Fetch(500), scene.now + 100 * MS);
+    assert!(scene.round(49 * MS, memory(0, 2000)).is_empty());
+    assert_eq!(scene.round(MS, memory(0, 1900)), ["hurried"]);
+    assert_eq!(scene.round(PATIENCE, memory(0, 1800)), ["patient"]);
+}
+
+#[test]
+fn a_call_that_was_given_up_holds_up_nobody() {
+    let mut scene = Scene::with(&[("gone", Fetch(900)), ("next", Fetch(100))]);
+    scene.line.retain(|call| *call != "gone");
+    assert_eq!(scene.round(MS, memory(300, 1000)), ["next"]);
+}
+
+#[test]
+fn sessions_are_moved_only_for_the_next_fetch_and_for_room_that_does_not_come() {
+    let mut scene = Scene::with(&[("next", Fetch(900)), ("later", Fetch(700)), ("append", Append(10))]);
+    assert!(scene.round(MS, memory(0, 600)).is_empty());
+    assert_eq!(scene.line.demand_bytes(scene.now), 310);
+    assert_eq!(scene.line.demand_bytes(scene.now + LULL), 910);
+}

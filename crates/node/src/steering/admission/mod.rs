@@ -1,0 +1,102 @@
+//! Makes calls wait for memory that is about to come free, so that overload lengthens queues instead of losing sessions.
+//!
+//! When engines fall behind, much of a node's memory is held by their views of sessions that have left it or were
+//! freed. To evict an idle session then is to lose an only copy for want of a moment's wait. `line` decides who waits,
+//! and [`Relief`] is asked for the room that will not come by itself. While there is room, nobody waits.
+
+mod line;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::line::Need;
+pub(super) use self::line::Prospect;
+use self::line::{Line, Outlook};
+use crate::sessions::Sessions;
+use crate::steering::Relief;
+
+/// Memory comes free in too many places for each to say so.
+const POLL: Duration = Duration::from_millis(2);
+
+/// The way in for opens, forks and reservations.
+pub(crate) struct Admission {
+    sessions: Rc<Sessions>,
+    relief: Rc<Relief>,
+    line: RefCell<Line<oneshot::Sender<Grant>>>,
+    granted_bytes: Rc<Cell<u64>>,
+    is_polling: Cell<bool>,
+}
+
+/// Keeps a call's room from being promised to another. Drop it once the memory is taken, or its fetch begins.
+pub(crate) struct Grant {
+    bytes: u64,
+    granted_bytes: Rc<Cell<u64>>,
+}
+
+impl Admission {
+    pub(crate) fn new(sessions: Rc<Sessions>, relief: Rc<Relief>) -> Rc<Self> {
+        let line = RefCell::new(Line::new(relief.margin()));
+        Rc::new(Self { sessions, relief, line, granted_bytes: Rc::default(), is_polling: Cell::new(false) })
+    }
+
+    /// Whether any call is waiting.
+    pub(crate) fn is_crowded(&self) -> bool {
+        !self.line.borrow().is_empty()
+    }
+
+    /// Waits, for as long as that is likely to help, until `need` would evict no session. It never refuses.
+    pub(crate) async fn admit(self: &Rc<Self>, need: Need, deadline: Instant) -> Option<Grant> {
+        let may_wait = match need {
+            Need::Start => self.is_crowded(),
+            Need::Append(bytes) | Need::Fetch(bytes) => {
+                (self.relief.grew(bytes) || self.is_crowded()) && self.relief.could_ever_clear(bytes)
+            }
+        };
+        if !may_wait || need == Need::Fetch(0) || self.relief.prospect() == Prospect::Full {
+            return None;
+        }
+        let (grant, granted) = oneshot::channel();
+        self.line.borrow_mut().join(Instant::now().into_std(), grant, need, deadline.into_std());
+        self.round();
+        if self.is_crowded() && !self.is_polling.replace(true) {
+            spawn_local(self.clone().poll_while_crowded());
+        }
+        granted.await.ok()
+    }
+
+    async fn poll_while_crowded(self: Rc<Self>) {
+        while self.is_crowded() {
+            sleep(POLL).await;
+            self.round();
+        }
+        self.is_polling.set(false);
+    }
+
+    fn round(&self) {
+        let (now, mut line) = (Instant::now().into_std(), self.line.borrow_mut());
+        line.retain(|call| !call.is_closed());
+        let enough = line.enough_bytes();
+        let outlook = Outlook {
+            room_bytes: enough.saturating_sub(self.relief.lacking(enough + self.granted_bytes.get())),
+            leaving_bytes: self.sessions.leaving_bytes(),
+            prospect: self.relief.prospect(),
+            moves: self.relief.moves(),
+        };
+        for (call, need) in line.admit(now, outlook) {
+            self.granted_bytes.update(|granted| granted + need.bytes());
+            drop(call.send(Grant { bytes: need.bytes(), granted_bytes: self.granted_bytes.clone() }));
+        }
+        self.relief.demand((!line.is_empty()).then(|| line.demand_bytes(now)));
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.granted_bytes.update(|granted| granted - self.bytes);
+    }
+}
