@@ -101,12 +101,7 @@ async fn serve(
     let weights = Weights::start(&config, clock, &transport, room.clone(), saves.clone());
     let fetcher = Fetcher::new(&transport, room.clone());
     let known = directory.clone();
-    fetcher.recognise_deposed(move |node| {
-        let machine = known.machine();
-        // One that drains has given its shards away, and may still have the only copy of what is being fetched.
-        let is_draining = machine.topology().member(node.key).is_some_and(|it| it.id == node && it.draining);
-        !is_draining && machine.topology().shards().all(|config| config.owner != node)
-    });
+    fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));
     let sessions = Sessions::start(me, clock, directory.clone(), fetcher.clone(), &room);
     let sharing =
         Sharing::start(links.clone(), directory.clone(), fetcher.clone(), sessions.clone(), room.clone());

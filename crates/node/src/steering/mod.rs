@@ -1,5 +1,6 @@
 //! Everything that changes where sessions and shards live without an engine asking: policies, drains, operators'
-//! rules, and the clearing away of what dead hosts left. None of it is on a turn's path, and none of it adds protocol.
+//! rules, and the clearing away of what dead hosts left. None of it adds protocol. A turn meets only `admission`,
+//! and waits there only on a nearly full node.
 
 mod admission;
 mod drain;

@@ -12,6 +12,8 @@ pub struct Topology {
     /// The last life of each node that an operator has declared dead. That goes for the earlier ones too.
     forgotten: BTreeMap<NodeKey, Incarnation>,
     shards: BTreeMap<ShardId, ShardConfig>,
+    /// The last life of each node that was seen to lose a shard.
+    former_owners: BTreeMap<NodeKey, Incarnation>,
 }
 
 impl Topology {
@@ -37,6 +39,15 @@ impl Topology {
     pub fn is_proved_dead(&self, node: NodeId) -> bool {
         self.member(node.key).is_some_and(|member| member.id.incarnation > node.incarnation)
             || self.forgotten.get(&node.key).is_some_and(|last| *last >= node.incarnation)
+    }
+
+    /// Whether others seem to have found `node` silent: it has lost all of its shards. That is a hint and no proof.
+    ///
+    /// One that has yet to be given any, or that drains, owns none either, and may have the only copy of a session.
+    pub fn is_deposed(&self, node: NodeId) -> bool {
+        self.former_owners.get(&node.key) == Some(&node.incarnation)
+            && self.member(node.key).is_none_or(|member| member.id != node || !member.draining)
+            && self.shards().all(|config| config.owner != node)
     }
 
     /// Every shard, in order.
@@ -103,8 +114,12 @@ impl Topology {
     /// Returns whether `config` is news.
     pub(super) fn learn_config(&mut self, config: &ShardConfig) -> bool {
         let is_news = self.shard(config.shard).is_none_or(|known| known.token.epoch < config.token.epoch);
-        if is_news {
-            self.shards.insert(config.shard, config.clone());
+        if is_news
+            && let Some(ShardConfig { owner, .. }) = self.shards.insert(config.shard, config.clone())
+            && owner != config.owner
+        {
+            let last = self.former_owners.entry(owner.key).or_insert(owner.incarnation);
+            *last = owner.incarnation.max(*last);
         }
         is_news
     }
@@ -156,6 +171,25 @@ mod tests {
         assert_eq!(topology.members().len(), 0);
         topology.learn_member(member(life(3)));
         assert_eq!(topology.members().len(), 1);
+    }
+
+    #[test]
+    fn only_a_node_that_has_lost_its_last_shard_without_draining_is_deposed() {
+        let heir = NodeId { key: NodeKey(8), incarnation: Incarnation(1) };
+        let mut topology = Topology::default();
+        [life(1), heir].into_iter().for_each(|id| topology.learn_member(member(id)));
+        [config(0, 9, 1, 1), config(10, u32::MAX, 1, 2)].iter().for_each(|it| _ = topology.learn_config(it));
+        assert!(!topology.is_deposed(life(1)) && !topology.is_deposed(heir));
+
+        topology.learn_config(&ShardConfig { owner: heir, ..config(0, 9, 2, 3) });
+        assert!(!topology.is_deposed(life(1)));
+        topology.learn_config(&ShardConfig { owner: heir, ..config(10, u32::MAX, 2, 4) });
+        assert!(topology.is_deposed(life(1)));
+
+        topology.learn_member(Member { draining: true, ..member(life(1)) });
+        assert!(!topology.is_deposed(life(1)));
+        topology.learn_member(member(life(2)));
+        assert!(!topology.is_deposed(life(2)));
     }
 
     #[test]
