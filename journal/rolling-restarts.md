@@ -33,3 +33,11 @@ A move needs no new protocol, and what it leaves behind is a spare, so a session
 - The drain asked "have you a quarter of your memory to spare?", and took any holder if nobody had. It now asks for the number.
 
 Turns on a host that is stopping wait up to 3 s. That is the replayer's router, which redirects only a second after the node has gone.
+
+## A source without shards was given up too soon
+
+`a_rolling_restart_under_load_misses_no_block` failed once on a crowded machine, with 161 of 170 blocks, and then passed 87 times. A fetch waits half a second for a silent source, but only 0.1 s for one that
+the cluster has deposed, and it took every node that owned no shard for that. In a rolling restart two kinds of healthy node own none: the one that drains, and the one that has just come back.
+
+Stopping the test's nodes at random for 150 ms, which is too short for a takeover, brought the same failure in 8 runs of 60. Now a node counts as deposed only if this life of it was seen to lose a shard and it
+does not drain (`Topology::is_deposed`). Under the same stops the unchanged test then passed 60 runs of 60.
