@@ -40,6 +40,11 @@ impl Extents {
         self.free_bytes
     }
 
+    /// How much of what is free lies in holes that are shorter than `len`. It takes time for each of those.
+    pub(crate) fn bytes_in_holes_under(&self, len: u64) -> u64 {
+        self.by_len.range(..(len, 0)).map(|&(hole_len, _)| hole_len).sum()
+    }
+
     /// Allocates from the smallest hole that is large enough, and the lowest of those.
     pub(crate) fn take(&mut self, len: u64, placement: Placement) -> Option<u64> {
         let &(hole_len, hole) = self.by_len.range((len, 0)..).next()?;

@@ -119,6 +119,11 @@ impl Store {
         }
     }
 
+    /// How much is free, but in holes that are too small for a block of `len` bytes.
+    pub fn stranded_bytes(&self, len: u32) -> u64 {
+        self.0.state.lock().space.arena.bytes_in_holes_under(len.into())
+    }
+
     /// The payload of the runs of `namespace`.
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
         let digest = namespace.digest();

@@ -20,9 +20,19 @@ const QUOTA_SLACK_DIVISOR: u64 = 64;
 /// The one way to reserve memory in a node.
 pub struct Room {
     store: Store,
+    capacity_bytes: u64,
     evictors: RefCell<Vec<Weak<dyn Evictor>>>,
     evicted_bytes: Cell<u64>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
+    largest: Cell<Largest>,
+}
+
+/// The largest block that was asked for lately. It is forgotten once an arena's worth or two have followed it.
+#[derive(Clone, Copy, Default)]
+struct Largest {
+    len: u32,
+    earlier_len: u32,
+    asked_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -90,6 +100,16 @@ impl<'a> Claim<'a> {
     }
 }
 
+impl Largest {
+    fn after(self, lens: &[u32], bytes: u64, capacity_bytes: u64) -> Self {
+        let len = lens.iter().copied().fold(self.len, u32::max);
+        match self.asked_bytes + bytes {
+            asked_bytes if asked_bytes < capacity_bytes => Self { len, asked_bytes, ..self },
+            _ => Self { earlier_len: len, ..Self::default() },
+        }
+    }
+}
+
 impl Drop for Allowance {
     fn drop(&mut self) {
         if let Some((allowed, bytes)) = &self.0 {
@@ -101,7 +121,8 @@ impl Drop for Allowance {
 impl Room {
     /// Manages `store`.
     pub fn new(store: Store) -> Self {
-        Self { store, evictors: RefCell::default(), evicted_bytes: Cell::new(0), quotas: RefCell::default() }
+        let (evictors, evicted_bytes, quotas, largest) = Default::default();
+        Self { capacity_bytes: store.usage().capacity_bytes, store, evictors, evicted_bytes, quotas, largest }
     }
 
     /// The memory itself.
@@ -123,6 +144,7 @@ impl Room {
     /// Sets aside memory for blocks of these lengths, or answers `Full`.
     pub fn reserve<'a>(&self, lens: &[u32], claim: impl Into<Claim<'a>>) -> Result<Draft> {
         let bytes = lens.iter().map(|&len| u64::from(len)).sum();
+        self.largest.update(|largest| largest.after(lens, bytes, self.capacity_bytes));
         self.make(bytes, claim.into(), |store| store.reserve(lens))
     }
 
@@ -198,6 +220,14 @@ impl Room {
             .fold(bytes.saturating_sub(self.free_bytes()), |lacking, (tier, evictor)| {
                 lacking.saturating_sub(evictor.evictable_bytes(tier, claim, lacking))
             })
+    }
+
+    /// How much is free, but of no use to the largest blocks of late. Whoever plans ahead must not count on it.
+    ///
+    /// Blocks never move, so mixed sizes can leave a fifth of the arena like this. Equal ones leave nothing.
+    pub fn stranded_bytes(&self) -> u64 {
+        let Largest { len, earlier_len, .. } = self.largest.get();
+        self.store.stranded_bytes(len.max(earlier_len))
     }
 
     /// Whom to ask for room, in order.

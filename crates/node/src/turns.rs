@@ -44,7 +44,8 @@ impl Turns {
                 .await
                 .map(Response::View),
             SessionRequest::Read(session) => {
-                sessions.read(engine, &session, deadline).await.map(Response::View)
+                let make_way = |bytes| self.admission.admit(Need::Fetch(bytes), deadline);
+                sessions.read(engine, &session, make_way, deadline).await.map(Response::View)
             }
             SessionRequest::Fork(fork) => {
                 self.admission.admit(Need::Start, deadline).await;

@@ -17,11 +17,13 @@ mod testimony;
 mod turnstile;
 mod upkeep;
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use by_key::{LocalCopy, Part};
+use futures::FutureExt;
 use holdings::{Bytes, Holdings};
 pub(crate) use moves::Moves;
 pub use spares::SpareCopies;
@@ -110,11 +112,16 @@ impl Sessions {
     ) -> Result<Handle> {
         let pass = self.enter(session, deadline).await?;
         let (reply, _pass) = self.commit(pass, SessionOp::Open, Vec::new(), deadline).await?;
+        make_way(self.absent_bytes(session)).await;
+        self.opened(session, &reply)
+    }
+
+    /// How much of the local copy is neither here nor on its way.
+    fn absent_bytes(&self, session: &SessionId) -> u64 {
         let absent = self.holdings.with_copy(session, |copy| {
             copy.runs().iter().filter(|held| held.bytes.is_none()).map(|held| u64::from(held.run.bytes)).sum()
         });
-        make_way(absent.unwrap_or(0)).await;
-        self.opened(session, &reply)
+        absent.unwrap_or(0)
     }
 
     /// The handle that the reply to an open or a fork gives.
@@ -157,18 +164,42 @@ impl Sessions {
         prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, view))
     }
 
-    pub(crate) async fn read(&self, engine: &Engine, session: &SessionId, deadline: Instant) -> Result<View> {
+    /// `make_way` is as for [`Self::open`]. What it gives is kept until the fetch has begun.
+    pub(crate) async fn read<F: Future>(
+        &self,
+        engine: &Engine,
+        session: &SessionId,
+        make_way: impl FnOnce(u64) -> F,
+        deadline: Instant,
+    ) -> Result<View> {
+        let (mut len, mut stale) = self.list_or_recall(session, deadline).await?;
+        let mut waiting = pin!(make_way(if stale { 0 } else { self.absent_bytes(session) }));
+        let way = match waiting.as_mut().now_or_never() {
+            Some(way) => way,
+            None => {
+                let way = waiting.await;
+                // The copy may have changed meanwhile, and its first `len` blocks be a list that never was.
+                (len, stale) = self.list_or_recall(session, deadline).await?;
+                way
+            }
+        };
+        let gathered = self.holdings.gather(session, len, Urgency::Turn);
+        drop(way);
+        let prefix = gathered.wait(session, len, deadline).await?;
+        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
+    }
+
+    /// How many blocks the session has, and whether that is only the local copy's word.
+    async fn list_or_recall(&self, session: &SessionId, deadline: Instant) -> Result<(u32, bool)> {
         let local_len = || self.holdings.with_copy(session, |copy| copy.handle().len);
         let now = Instant::now();
         let patience = CONFIRM_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
         let listing = self.list(session, if local_len().is_some() { now + patience } else { deadline }).await;
-        let (len, stale) = match (listing, local_len()) {
-            (Ok(listing), _) => (listing.len, false),
-            (Err(Error::Unavailable(_)), Some(len)) => (len, true),
-            (Err(error), _) => return Err(error),
-        };
-        let prefix = self.holdings.gather(session, len, Urgency::Turn).wait(session, len, deadline).await?;
-        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
+        match (listing, local_len()) {
+            (Ok(listing), _) => Ok((listing.len, false)),
+            (Err(Error::Unavailable(_)), Some(len)) => Ok((len, true)),
+            (Err(error), _) => Err(error),
+        }
     }
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {

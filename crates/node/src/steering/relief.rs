@@ -131,7 +131,8 @@ impl Relief {
         if !self.rules.allows(MEMORY) {
             return 0;
         }
-        self.room.lacking(self.sessions.incoming_bytes() + bytes, Claim { up_to: Tier::Put, session: None })
+        let unusable = self.sessions.incoming_bytes() + self.room.stranded_bytes();
+        self.room.lacking(unusable + bytes, Claim { up_to: Tier::Put, session: None })
     }
 
     /// The room that it tries to keep ready.

@@ -51,8 +51,8 @@ impl Survey {
         let (me, calls) = (links.id(), Calls::new(links, Channel::Survey));
         calls.serve(move |(), _| {
             let all = room.store().usage().capacity_bytes;
-            let room = all - room.lacking(all, Urgency::Background.into());
-            let bytes = room.saturating_sub(sessions.incoming_bytes());
+            let unusable = sessions.incoming_bytes() + room.stranded_bytes();
+            let bytes = (all - room.lacking(all, Urgency::Background.into())).saturating_sub(unusable);
             std::future::ready(Ok(Vacancy { bytes, leaving_bytes: sessions.leaving_bytes() }))
         });
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })

@@ -53,6 +53,43 @@ async fn idle_sessions_make_way_for_a_large_one_that_is_opened_on_their_host() -
 }
 
 #[tokio::test]
+async fn idle_sessions_make_way_for_a_large_one_that_is_read_on_their_host() -> Result<()> {
+    let cluster = crowded(1).await?;
+    cluster.caches[1].open("large").await?.append(blocks(50..56, MIB)).await?;
+
+    assert_eq!(numbers(&cluster.caches[0].read("large").await?), Vec::from_iter(50..56));
+
+    assert_eq!(numbers(&cluster.caches[2].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_small() -> Result<()> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
+    let (cache, names) = (&cluster.caches[0], (0..7).map(|number| format!("idle-{number}")));
+    let between = cache.open("between").await?;
+    for name in names.clone() {
+        let idle = cache.open(&name).await?;
+        for number in 0..4 {
+            idle.append(blocks(number..number + 1, MIB / 2)).await?;
+            between.append(blocks(100..101, MIB / 2)).await?;
+        }
+    }
+    cache.free("between").await?;
+    cluster.switch_relief(true).await?;
+
+    let busy = cache.open("busy").await?;
+    for number in 50..58 {
+        busy.append(blocks(number..number + 1, MIB)).await?;
+    }
+
+    for name in names {
+        assert_eq!(numbers(&cluster.caches[1].read(&name).await?), [0, 1, 2, 3], "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn nothing_moves_when_every_host_is_full() -> Result<()> {
     let cluster = crowded(3).await?;
 
