@@ -66,14 +66,12 @@ async fn idle_sessions_make_way_for_a_large_one_that_is_read_on_their_host() -> 
 #[tokio::test]
 async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_small() -> Result<()> {
     let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
-    let (cache, names) = (&cluster.caches[0], (0..7).map(|number| format!("idle-{number}")));
+    let cache = &cluster.caches[0];
     let between = cache.open("between").await?;
-    for name in names.clone() {
-        let idle = cache.open(&name).await?;
-        for number in 0..4 {
-            idle.append(blocks(number..number + 1, MIB / 2)).await?;
-            between.append(blocks(100..101, MIB / 2)).await?;
-        }
+    for number in 0..28 {
+        let idle = cache.open(&format!("idle-{}", number / 4)).await?;
+        idle.append(blocks(number..number + 1, MIB / 2)).await?;
+        between.append(blocks(100 + number..101 + number, MIB / 2)).await?;
     }
     cache.free("between").await?;
     cluster.switch_relief(true).await?;
@@ -83,8 +81,9 @@ async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_sm
         busy.append(blocks(number..number + 1, MIB)).await?;
     }
 
-    for name in names {
-        assert_eq!(numbers(&cluster.caches[1].read(&name).await?), [0, 1, 2, 3], "{name}");
+    for number in 0..7 {
+        let found = numbers(&cluster.caches[1].read(&format!("idle-{number}")).await?);
+        assert_eq!(found, Vec::from_iter(4 * number..4 * number + 4));
     }
     Ok(())
 }
