@@ -230,6 +230,16 @@ impl Room {
         self.store.stranded_bytes(len.max(earlier_len))
     }
 
+    /// Evicts what `claim` allows until `bytes` are free and not stranded.
+    pub fn clear(&self, bytes: u64, claim: Claim) {
+        let is_short = || self.free_bytes() < bytes || self.free_bytes() < bytes + self.stranded_bytes();
+        let before = self.free_bytes();
+        for (tier, evictor) in self.sources(claim) {
+            while is_short() && evictor.evict(tier, claim) {}
+        }
+        self.evicted_bytes.update(|evicted| evicted + self.free_bytes().saturating_sub(before));
+    }
+
     /// Whom to ask for room, in order.
     fn sources(&self, claim: Claim) -> Vec<(Tier, Rc<dyn Evictor>)> {
         let evictors = self.evictors.borrow();

@@ -48,7 +48,10 @@ impl Router {
         match request {
             Request::Session(request) => self.turns.serve(engine, request, deadline).await,
             Request::Models(request) => self.saves.serve(request, deadline).await,
-            Request::Keys(request) => self.sharing.serve(engine, request, deadline).await,
+            Request::Keys(request) => {
+                let make_way = |bytes| self.steering.admission.admit(Need::Fetch(bytes), deadline);
+                self.sharing.serve(engine, request, make_way, deadline).await
+            }
             Request::Policy(request) => {
                 self.steering.policies.serve(request, deadline).await.map(Response::Policy)
             }

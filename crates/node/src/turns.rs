@@ -34,6 +34,7 @@ impl Turns {
         deadline: Instant,
     ) -> Result<Response> {
         let (sessions, done) = (&self.sessions, |()| Response::Done);
+        let make_way = |bytes| self.admission.admit(Need::Fetch(bytes), deadline);
         match request {
             SessionRequest::Open(session) => self.open(session, deadline).await.map(Response::Session),
             SessionRequest::Append(append) => {
@@ -44,12 +45,11 @@ impl Turns {
                 .await
                 .map(Response::View),
             SessionRequest::Read(session) => {
-                let make_way = |bytes| self.admission.admit(Need::Fetch(bytes), deadline);
                 sessions.read(engine, &session, make_way, deadline).await.map(Response::View)
             }
             SessionRequest::Fork(fork) => {
                 self.admission.admit(Need::Start, deadline).await;
-                sessions.fork(fork, deadline).await.map(Response::Session)
+                sessions.fork(fork, make_way, deadline).await.map(Response::Session)
             }
             SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
             SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),

@@ -112,14 +112,15 @@ impl Sessions {
     ) -> Result<Handle> {
         let pass = self.enter(session, deadline).await?;
         let (reply, _pass) = self.commit(pass, SessionOp::Open, Vec::new(), deadline).await?;
-        make_way(self.absent_bytes(session)).await;
+        make_way(self.absent_bytes(session, u32::MAX)).await;
         self.opened(session, &reply)
     }
 
-    /// How much of the local copy is neither here nor on its way.
-    fn absent_bytes(&self, session: &SessionId) -> u64 {
+    /// How much of the local copy's first `blocks` blocks is neither here nor on its way.
+    pub(crate) fn absent_bytes(&self, session: &SessionId, blocks: u32) -> u64 {
         let absent = self.holdings.with_copy(session, |copy| {
-            copy.runs().iter().filter(|held| held.bytes.is_none()).map(|held| u64::from(held.run.bytes)).sum()
+            let needed = copy.runs().iter().zip(copy.prefix(blocks));
+            needed.filter(|(held, _)| held.bytes.is_none()).map(|(held, _)| u64::from(held.run.bytes)).sum()
         });
         absent.unwrap_or(0)
     }
@@ -173,16 +174,11 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<View> {
         let (mut len, mut stale) = self.list_or_recall(session, deadline).await?;
-        let mut waiting = pin!(make_way(if stale { 0 } else { self.absent_bytes(session) }));
-        let way = match waiting.as_mut().now_or_never() {
-            Some(way) => way,
-            None => {
-                let way = waiting.await;
-                // The copy may have changed meanwhile, and its first `len` blocks be a list that never was.
-                (len, stale) = self.list_or_recall(session, deadline).await?;
-                way
-            }
-        };
+        let (way, has_waited) =
+            noting_a_wait(make_way(if stale { 0 } else { self.absent_bytes(session, len) })).await;
+        if has_waited {
+            (len, stale) = self.list_or_recall(session, deadline).await?;
+        }
         let gathered = self.holdings.gather(session, len, Urgency::Turn);
         drop(way);
         let prefix = gathered.wait(session, len, deadline).await?;
@@ -286,5 +282,14 @@ impl Sessions {
             (reply, pass)
         };
         self.directory.commit(slot, command, deadline, apply).await
+    }
+}
+
+/// Whoever has waited since listing a session must list it again: the copy's first blocks may now be a list that never was.
+async fn noting_a_wait<F: Future>(future: F) -> (F::Output, bool) {
+    let mut future = pin!(future);
+    match future.as_mut().now_or_never() {
+        Some(output) => (output, false),
+        None => (future.await, true),
     }
 }

@@ -96,17 +96,21 @@ impl Sharing {
         this
     }
 
-    pub(crate) async fn serve(
+    /// `make_way` is told how many bytes a resolve lacks, and is waited for before they are fetched.
+    pub(crate) async fn serve<F: Future>(
         &self,
         engine: &Engine,
         request: KeyRequest,
+        make_way: impl FnOnce(u64) -> F,
         deadline: Instant,
     ) -> Result<Response> {
         Ok(match request {
             KeyRequest::Put(namespace, new) => {
                 Response::Versions(self.put(engine, &namespace, new, deadline).await?)
             }
-            KeyRequest::Resolve(query) => Response::View(self.resolve(engine, &query, deadline).await?),
+            KeyRequest::Resolve(query) => {
+                Response::View(self.resolve(engine, &query, make_way, deadline).await?)
+            }
             KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
         })
     }

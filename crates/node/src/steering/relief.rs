@@ -131,8 +131,14 @@ impl Relief {
         if !self.rules.allows(MEMORY) {
             return 0;
         }
-        let unusable = self.sessions.incoming_bytes() + self.room.stranded_bytes();
-        self.room.lacking(unusable + bytes, Claim { up_to: Tier::Put, session: None })
+        let (bytes, claim) =
+            (self.sessions.incoming_bytes() + bytes, Claim { up_to: Tier::Put, session: None });
+        // In a fragmented arena spares give less room than they take, and only evicting them shows how much.
+        let is_fragmented = self.room.stranded_bytes() > self.capacity_bytes / STEP_DIVISOR;
+        if is_fragmented && !self.sessions.idlest_homes(1).is_empty() {
+            self.room.clear(bytes, claim);
+        }
+        self.room.lacking(bytes + self.room.stranded_bytes(), claim)
     }
 
     /// The room that it tries to keep ready.

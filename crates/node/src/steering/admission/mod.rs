@@ -23,7 +23,7 @@ use crate::steering::Relief;
 /// Memory comes free in too many places for each to say so.
 const POLL: Duration = Duration::from_millis(2);
 
-/// The way in for opens, reads, forks and reservations.
+/// The way in for every call that takes memory for cache blocks.
 pub(crate) struct Admission {
     sessions: Rc<Sessions>,
     relief: Rc<Relief>,
