@@ -34,3 +34,4 @@ middle of an entry parsed as a header: safe, but a block that does not exist. Ma
 
 **Known limit.** Nothing is ever moved, because engines hold addresses. With very mixed sizes a large block can be refused while
 enough bytes are free in small holes. Eviction has to go on until the reservation succeeds, not until enough bytes are free.
+What that did to the memory policy is in [overload.md](overload.md#room-that-was-counted-and-not-there).

@@ -28,6 +28,7 @@ It at most doubles a node's links, and an idle cluster dials nothing. No link is
 | not secure | 4.60, 6.23, 3.75 | 3.16, 2.87, 2.72 | 0.87, 0.80, 0.74 | 11.1, 10.4, 10.0 |
 
 Security is not a gain. Each run without it met a stall of 33 to 59 ms, which a tail of 3 ms cannot absorb, and in seed 1's round the vCPUs waited for their host. `p99_ms` is the steadier guide: 6 to 9% more.
+A later set at b06c456, on a more disturbed machine, had tails of 10.3, 4.9 and 3.8 ms with security against 7.7, 5.3 and 4.3, and `p99_ms` 17% to 120% more. There too every run without it stalled, which is not explained.
 
 - Starting at a quarter of the members, one every 50 ms, was tried first. It ended only just before the timed part, and by our count `harbor-1000` would pass a quarter in mid-run and make 350,000 links that it never uses.
 - Without TLS it changed nothing over loopback (2.81 and 2.73 ms, one run each), so it is off there. On a network with dead links it might find them before a turn does. That was not measured.

@@ -44,5 +44,5 @@ Two thirds of the tail is the rule that a failed host's turns are redirected onl
 
 - Recomputing missed blocks was 31 ms of the tail, and is 17 with standbys.
 - Fetching was 29 ms, much of it half a second spent by each host in finding out for itself that the paused host is silent. But its backups had found that out long before and taken its shards, which every node
-  can see. A silent source that owns no shard is now given up after 100 ms (db1611d), and fetching is 17 to 19 ms.
+  can see. A silent source that has lost its shards is now given up after 100 ms (db1611d), and fetching is 17 to 19 ms.
 - A bystander waits at most 250 to 350 ms, which is one lease. `simulator.md` has the lease against needless takeovers.
