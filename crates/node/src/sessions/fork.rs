@@ -30,13 +30,14 @@ impl Sessions {
             }
         };
         let mut blocks = count().await?;
+        let kept = self.keep(&parent);
         let (way, has_waited) = noting_a_wait(make_way(self.absent_bytes(&parent, blocks))).await;
         if has_waited {
             blocks = count().await?;
         }
         // The bytes are held here before the child commits, so no free of the parent can take them away.
         let gathered = self.holdings.gather(&parent, blocks, Urgency::Turn);
-        drop(way);
+        drop((way, kept));
         let prefix = gathered.wait(&parent, blocks, deadline).await?;
         if prefix.blocks < blocks {
             return Err(Error::Miss(format!(

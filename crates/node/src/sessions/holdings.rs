@@ -212,7 +212,7 @@ impl From<Arrival> for Bytes {
 }
 
 impl InUse {
-    fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
+    pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
         holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
         Self { holdings: holdings.clone(), session: session.clone() }
     }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 pub(crate) use by_key::{LocalCopy, Part};
 use futures::FutureExt;
-use holdings::{Bytes, Holdings};
+use holdings::{Bytes, Holdings, InUse};
 pub(crate) use moves::Moves;
 pub use spares::SpareCopies;
 pub(crate) use spares::Spares;
@@ -116,6 +116,11 @@ impl Sessions {
         self.opened(session, &reply)
     }
 
+    /// Keeps the local copy from eviction, or the room that is made for the rest of it could be its own.
+    pub(crate) fn keep(&self, session: &SessionId) -> InUse {
+        InUse::new(&self.holdings, session)
+    }
+
     /// How much of the local copy's first `blocks` blocks is neither here nor on its way.
     pub(crate) fn absent_bytes(&self, session: &SessionId, blocks: u32) -> u64 {
         let absent = self.holdings.with_copy(session, |copy| {
@@ -174,6 +179,7 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<View> {
         let (mut len, mut stale) = self.list_or_recall(session, deadline).await?;
+        let _kept = self.keep(session);
         let (way, has_waited) =
             noting_a_wait(make_way(if stale { 0 } else { self.absent_bytes(session, len) })).await;
         if has_waited {

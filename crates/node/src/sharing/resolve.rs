@@ -29,10 +29,14 @@ impl Sharing {
         deadline: Instant,
     ) -> Result<View> {
         let trail = self.search(query, true, deadline).await;
+        let mut kept = Vec::new();
         let absent = trail.places.iter().map(|(_, place)| match place {
             Place::Here(_) => 0,
             Place::Listed(record) => u64::from(record.len),
-            Place::Session(session, end) => self.sessions.absent_bytes(session, *end),
+            Place::Session(session, end) => {
+                kept.push(self.sessions.keep(session));
+                self.sessions.absent_bytes(session, *end)
+            }
         });
         // Whatever changes meanwhile can only shorten the answer, since each block is held against its key.
         make_way(absent.sum()).await;

@@ -63,8 +63,8 @@ async fn idle_sessions_make_way_for_a_large_one_that_is_read_on_their_host() -> 
     Ok(())
 }
 
-#[tokio::test]
-async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_small() -> Result<()> {
+/// Host 0 has `idle-0` to `idle-6`, of 2 MiB each. Of its 18 MiB that are free, 14 are in holes of half a MiB.
+async fn fragmented() -> Result<Fixture> {
     let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
     let cache = &cluster.caches[0];
     let between = cache.open("between").await?;
@@ -74,9 +74,28 @@ async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_sm
         between.append(blocks(100 + number..101 + number, MIB / 2)).await?;
     }
     cache.free("between").await?;
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn a_read_does_not_lose_its_own_spare_to_the_room_that_is_made_for_it() -> Result<()> {
+    let cluster = fragmented().await?;
+    let session = cluster.caches[1].open("read").await?;
+    session.append(blocks(50..53, MIB)).await?;
+    drop(cluster.caches[0].read("read").await?);
+    session.append(blocks(53..54, MIB)).await?;
     cluster.switch_relief(true).await?;
 
-    let busy = cache.open("busy").await?;
+    assert_eq!(numbers(&cluster.caches[0].read("read").await?), [50, 51, 52, 53]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_small() -> Result<()> {
+    let cluster = fragmented().await?;
+    cluster.switch_relief(true).await?;
+
+    let busy = cluster.caches[0].open("busy").await?;
     for number in 50..58 {
         busy.append(blocks(number..number + 1, MIB)).await?;
     }
