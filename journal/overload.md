@@ -76,6 +76,27 @@ At full size, seed 1. *Before* is a build with LTO here.
 No call of the later runs ended in `Full`. Elsewhere `tail_ms` went, before and after: `turns-capped` 413 and 421 to 419 and 422, the first 30 s of `failover` 292 to 273, 12 s of `coding` 34 to 11, which is noise, and
 `conversation` at load 12 stayed at 121.
 
+## Room that was counted and not there
+
+The independent check overfilled one of five hosts, with blocks of 32 B to 3 MiB, and restarted them in turn. The others had room, so no block should have been missed. Our benchmarks each have one size of block, and had never shown this.
+
+| misses in three minutes, one seed | with restarts | a minute without any fault |
+|---|---|---|
+| b06c456 | 728 | 334 |
+| free bytes in holes under the largest recent block do not count as room; reads wait in the line (941b481) | 104 | 15 |
+| in a fragmented arena, spares are evicted until the room is really there; forks and resolves by key wait too (5d3f6d4) | 51 | 11 |
+| a call keeps its own copy while room is made for it (c191a3f) | 0 | 2 |
+
+- **Every eviction came with more bytes free than were asked for**, mostly a fifth of the arena. A block needs one hole, but relief and the line counted bytes, and so never woke.
+- **Subtracting the small holes was not enough.** Spares still counted in full, and evicting them mostly made more small holes. Nothing short of evicting them says how much room they give. With equal blocks no hole is too small, so none of this happens.
+- **That fix had a bug of its own.** Counting now evicted, and could evict the very spare that a read had just listed. The read then missed everything, and the next one was whole.
+- **Reads took their memory unasked**, and evicted only copies to make spares. A read that has waited lists the session again, since the first blocks of a changed copy may be a list that never was.
+- Our first test of small holes passed without the fix. Its blocks were all alike, so they were stored once and made no holes.
+
+**It is not clean yet.** Besides those 2, four minutes of the same with blocks of one size had 6 reports at c191a3f: see [the checks](../docs/checks.md#the-last-check).
+
+Not built: letting a reservation fail short of evicting a session, wait, and try again. That needs no counting and covers every path, but a fetch reserves in the middle of its plan, which has no way to wait.
+
 ## What is left
 
 - **Capacity is set by the processors**, and on these short runs it lay between loads 8 and 9 both before and after. Near it, the tail is the fastest sessions' turns queuing behind one another.

@@ -37,3 +37,15 @@ switches them off for the arena too, so it was not adopted.
 
 etcd's use creeps by a page every few minutes although its keys stay the same, probably as compaction leaves its tree's pages part empty. After the last fix a soak had 386 keys
 throughout. That one was meant to run for 54 minutes and show a plateau. It ended at minute 23, when the shared machine ran out of memory and the kernel killed the replayer.
+
+## An hour shows no end
+
+At b06c456 a soak of 60 minutes had medians of 17,571, 19,084 and 20,461 KiB in its thirds, on a live heap of 5,923, 5,988 and 5,999. That is 70 KiB a minute, and hardly slowing. Nearly all of it lies in mimalloc's own mapping.
+etcd's use stayed between 132 and 140 KiB, and its file went from 172 to 184. Two more settings of the allocator were tried, for 30 minutes each at 941b481, and both **failed**:
+
+| `MIMALLOC_` | resident, KiB |
+|---|---|
+| `PAGE_FULL_RETAIN=-1`, `PAGE_MAX_CANDIDATES=64`: keep full pages, and look further for a well-filled one | 17,160, 18,112, 19,101 |
+| `PAGE_MAX_CANDIDATES=64`, `GENERIC_COLLECT=500`, `MINIMAL_PURGE_SIZE=64`: collect often, and return small ranges | 14,454, 14,858, 15,994 |
+
+So it is not whole pages that lie unused. Counting the pages of each size class, or a soak with the system's allocator, is the next thing to do.

@@ -40,7 +40,10 @@ class Cache(CacheHandle):
         self._native.free(name, timeout).wait()
 
     def home(self, name: str, *, timeout: float | None = None) -> str:
-        """The name of the node where the session lives. `Miss` if there is no such session."""
+        """The name of the node where the session lives.
+
+        `Miss` if there is no such session, or if its home has been forgotten and nobody has opened it since.
+        """
         return self._native.home(name, timeout).wait()
 
     def move(self, name: str, to: str, *, timeout: float | None = None) -> None:

@@ -61,7 +61,7 @@ impl Cache {
         self.client.command(Request::Session(SessionRequest::Free(self.session_id(name)?))).await
     }
 
-    /// The name of the node where the session lives.
+    /// The name of the node where the session lives. It is a miss if there is none, or that node has been forgotten.
     pub async fn home(&self, name: &str) -> Result<Name> {
         let request = Request::Session(SessionRequest::Home(self.session_id(name)?));
         answered!(self.client.call(request, Effect::Reads).await?, Response::Node(home) => home)
