@@ -11,7 +11,7 @@ use crate::engines::{Engine, Service};
 use crate::inspect::{Activity, Inspector};
 use crate::saves::Saves;
 use crate::sharing::Sharing;
-use crate::steering::{Need, Steering};
+use crate::steering::Steering;
 use crate::turns::Turns;
 use crate::weights::Weights;
 
@@ -32,10 +32,6 @@ impl Service for Router {
         self.inspector.activity.end(call, &result);
         result
     }
-
-    async fn make_way(&self, bytes: u64, deadline: Instant) {
-        self.steering.admission.admit(Need::Append(bytes), deadline).await;
-    }
 }
 
 impl Router {
@@ -48,10 +44,7 @@ impl Router {
         match request {
             Request::Session(request) => self.turns.serve(engine, request, deadline).await,
             Request::Models(request) => self.saves.serve(request, deadline).await,
-            Request::Keys(request) => {
-                let make_way = |bytes| self.steering.admission.admit(Need::Fetch(bytes), deadline);
-                self.sharing.serve(engine, request, make_way, deadline).await
-            }
+            Request::Keys(request) => self.sharing.serve(engine, request, deadline).await,
             Request::Policy(request) => {
                 self.steering.policies.serve(request, deadline).await.map(Response::Policy)
             }

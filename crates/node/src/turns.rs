@@ -34,7 +34,6 @@ impl Turns {
         deadline: Instant,
     ) -> Result<Response> {
         let (sessions, done) = (&self.sessions, |()| Response::Done);
-        let make_way = |bytes| self.admission.admit(Need::Fetch(bytes), deadline);
         match request {
             SessionRequest::Open(session) => self.open(session, deadline).await.map(Response::Session),
             SessionRequest::Append(append) => {
@@ -45,11 +44,11 @@ impl Turns {
                 .await
                 .map(Response::View),
             SessionRequest::Read(session) => {
-                sessions.read(engine, &session, make_way, deadline).await.map(Response::View)
+                sessions.read(engine, &session, deadline).await.map(Response::View)
             }
             SessionRequest::Fork(fork) => {
                 self.admission.admit(Need::Start, deadline).await;
-                sessions.fork(fork, make_way, deadline).await.map(Response::Session)
+                sessions.fork(fork, deadline).await.map(Response::Session)
             }
             SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
             SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),

@@ -126,11 +126,10 @@ impl<S: Service> Connection<S> {
         session: Option<&SessionId>,
         deadline: Instant,
     ) -> Result<Response> {
-        self.service.make_way(lens.iter().copied().map(u64::from).sum(), deadline).await;
-        let deadline = deadline.min(Instant::now() + FULL_GRACE);
+        let grace = deadline.min(Instant::now() + FULL_GRACE);
         loop {
-            match self.engine.reserve(lens, session) {
-                Err(Error::Full(_)) if Instant::now() + FULL_POLL < deadline => sleep(FULL_POLL).await,
+            match self.engine.reserve(lens, session, deadline).await {
+                Err(Error::Full(_)) if Instant::now() + FULL_POLL < grace => sleep(FULL_POLL).await,
                 outcome => return outcome,
             }
         }

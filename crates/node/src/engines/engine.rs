@@ -11,6 +11,7 @@ use tensorkeel_core::engine::{
 };
 use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_runs};
 use tensorkeel_memory::{Draft, Run};
+use tokio::time::Instant;
 
 use super::account::{Charge, Seat};
 use crate::room::{Claim, Room};
@@ -75,21 +76,27 @@ impl Engine {
     ///
     /// Inline bytes are checked against their versions. A draft's are too many for the control thread: the
     /// client hashed them where they lie, and each transfer and the scrubber do so again.
-    pub fn take_payload(
+    pub async fn take_payload(
         &self,
         namespace: &Namespace,
         new: NewBlocks,
         session: Option<&SessionId>,
+        deadline: Instant,
     ) -> Result<Vec<Run>> {
-        let mut draft = self.draft_of(namespace, &new, session)?;
+        let mut draft = self.draft_of(namespace, &new, session, deadline).await?;
         split_into_runs(&new.blocks)
             .map(|run| Ok(draft.take_front(run.len()).seal(namespace, run)?))
             .collect()
     }
 
     /// As [`Self::take_payload`], with each block a run of its own.
-    pub fn take_blocks(&self, namespace: &Namespace, new: NewBlocks) -> Result<Vec<Run>> {
-        let mut draft = self.draft_of(namespace, &new, None)?;
+    pub async fn take_blocks(
+        &self,
+        namespace: &Namespace,
+        new: NewBlocks,
+        deadline: Instant,
+    ) -> Result<Vec<Run>> {
+        let mut draft = self.draft_of(namespace, &new, None, deadline).await?;
         new.blocks.chunks(1).map(|block| Ok(draft.take_front(1).seal(namespace, block)?)).collect()
     }
 
@@ -97,14 +104,19 @@ impl Engine {
         if request.is_administrative() { self.seat.caller.check_admin() } else { Ok(()) }
     }
 
-    pub(super) fn reserve(&self, lens: &[u32], session: Option<&SessionId>) -> Result<Response> {
+    pub(super) async fn reserve(
+        &self,
+        lens: &[u32],
+        session: Option<&SessionId>,
+        deadline: Instant,
+    ) -> Result<Response> {
         check_lens(lens)?;
         if self.grants.borrow().drafts.len() >= MAX_DRAFTS {
             return Err(Error::Full(format!("this engine holds {MAX_DRAFTS} reservations")));
         }
         // First, so that nothing is evicted for an engine that may not have the room.
         let charge = self.seat.charge(lens.iter().copied().map(u64::from).sum())?;
-        let draft = self.room.reserve(lens, Claim::for_turn(session))?;
+        let draft = self.room.reserve(lens, Claim::for_turn(session), Some(deadline)).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         Ok(Response::Reserved { draft: id, offsets })
@@ -124,11 +136,21 @@ impl Engine {
         self.grants.take()
     }
 
-    fn draft_of(&self, namespace: &Namespace, new: &NewBlocks, session: Option<&SessionId>) -> Result<Draft> {
+    async fn draft_of(
+        &self,
+        namespace: &Namespace,
+        new: &NewBlocks,
+        session: Option<&SessionId>,
+        deadline: Instant,
+    ) -> Result<Draft> {
         let lens: Vec<u32> = new.blocks.iter().map(|block| block.len).collect();
         let draft = match &new.payload {
             Payload::Draft(id) => self.take_draft(*id, &lens)?,
-            Payload::Inline(bytes) => self.copy_in(namespace, &new.blocks, &lens, bytes, session)?,
+            Payload::Inline(bytes) => {
+                check_inline(&lens, bytes)?;
+                let draft = self.room.reserve(&lens, Claim::for_turn(session), Some(deadline)).await?;
+                copy_in(draft, namespace, &new.blocks, bytes)?
+            }
         };
         self.room.admit(namespace, lens.into_iter().map(u64::from).sum(), Claim::for_turn(session))?;
         Ok(draft)
@@ -140,35 +162,6 @@ impl Engine {
             Some(_) => Err(Error::Invalid("the blocks do not have the lengths that were reserved".into())),
             None => Err(Error::Invalid(format!("reservation {} does not exist, or was used up", id.0))),
         }
-    }
-
-    fn copy_in(
-        &self,
-        namespace: &Namespace,
-        blocks: &[BlockInfo],
-        lens: &[u32],
-        mut bytes: &[u8],
-        session: Option<&SessionId>,
-    ) -> Result<Draft> {
-        check_lens(lens)?;
-        let (expected, sent) = (lens.iter().map(|&len| len as usize).sum::<usize>(), bytes.len());
-        if sent != expected {
-            return Err(Error::Invalid(format!("the blocks have {expected} bytes, but {sent} were sent")));
-        }
-        if sent > MAX_INLINE_BYTES {
-            return Err(Error::Invalid(format!("more than {MAX_INLINE_BYTES} bytes need a reservation")));
-        }
-        let (mut draft, namespace) = (self.room.reserve(lens, Claim::for_turn(session))?, namespace.digest());
-        for (copy, block) in draft.blocks_mut().zip(blocks) {
-            copy.copy_from_slice(bytes.split_off(..copy.len()).expect("the lengths add up"));
-            if Version::under(namespace, block.key.as_bytes(), copy) != block.version {
-                return Err(Error::Invalid(format!(
-                    "the bytes that were sent are not version {}",
-                    block.version
-                )));
-            }
-        }
-        Ok(draft)
     }
 
     fn next_id(&self) -> u64 {
@@ -187,6 +180,32 @@ impl Drop for Pin {
     fn drop(&mut self) {
         self.count.update(|pins| pins - 1);
     }
+}
+
+fn copy_in(mut draft: Draft, namespace: &Namespace, blocks: &[BlockInfo], mut bytes: &[u8]) -> Result<Draft> {
+    let namespace = namespace.digest();
+    for (copy, block) in draft.blocks_mut().zip(blocks) {
+        copy.copy_from_slice(bytes.split_off(..copy.len()).expect("the lengths add up"));
+        if Version::under(namespace, block.key.as_bytes(), copy) != block.version {
+            return Err(Error::Invalid(format!(
+                "the bytes that were sent are not version {}",
+                block.version
+            )));
+        }
+    }
+    Ok(draft)
+}
+
+fn check_inline(lens: &[u32], bytes: &[u8]) -> Result<()> {
+    check_lens(lens)?;
+    let (expected, sent) = (lens.iter().map(|&len| len as usize).sum::<usize>(), bytes.len());
+    if sent != expected {
+        return Err(Error::Invalid(format!("the blocks have {expected} bytes, but {sent} were sent")));
+    }
+    if sent > MAX_INLINE_BYTES {
+        return Err(Error::Invalid(format!("more than {MAX_INLINE_BYTES} bytes need a reservation")));
+    }
+    Ok(())
 }
 
 fn check_lens(lens: &[u32]) -> Result<()> {

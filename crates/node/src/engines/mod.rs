@@ -60,11 +60,6 @@ pub trait Service: 'static {
         request: Request,
         deadline: Instant,
     ) -> impl Future<Output = Result<Response>>;
-
-    /// Comes before a `Reserve` of `bytes`, and may spend until `deadline` on sparing it an eviction.
-    fn make_way(&self, _bytes: u64, _deadline: Instant) -> impl Future<Output = ()> {
-        async {}
-    }
 }
 
 impl Engines {

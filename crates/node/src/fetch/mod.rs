@@ -27,6 +27,7 @@ use std::thread::available_parallelism;
 use std::time::Instant;
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use smallvec::SmallVec;
 use tensorkeel_core::{Namespace, NodeId, RunId, RunRef};
 use tensorkeel_memory::Run;
@@ -161,11 +162,20 @@ impl Fetcher {
             return self.plan.borrow_mut().described(from, run, blocks);
         }
         let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, run, &blocks) else { return };
-        let outcome = match Cargo::reserve(&self.room, run, namespace, blocks.into(), urgency) {
-            Some(cargo) => cargo.fill_from(&bytes),
-            None => Outcome::Full,
-        };
-        self.conclude(from, run, outcome);
+        let this = self.rc();
+        self.drive(async move {
+            let cargo = Cargo::reserve(&this.room, run, namespace, blocks.into(), urgency).await;
+            this.conclude(from, run, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
+        });
+    }
+
+    /// Runs `step` at once. Only if it has to wait for room does it become a task.
+    fn drive(&self, step: impl Future<Output = ()> + 'static) {
+        let mut step = Box::pin(step);
+        if step.as_mut().now_or_never().is_none() {
+            let this = self.rc();
+            spawn_local(step.map(move |()| this.act()));
+        }
     }
 
     fn conclude(&self, source: NodeId, run: RunId, outcome: Outcome) {
@@ -201,7 +211,7 @@ impl Fetcher {
                     self.links.send(source, Channel::Fetch, &Message::Describe { runs, with_bytes });
                 }
                 Action::Ping(source) => self.links.send(source, Channel::Fetch, &Message::Ping),
-                Action::Start(order) => self.start(order),
+                Action::Start(order) => self.drive(self.rc().start(order)),
                 Action::Cancel(id) => self.transfers.borrow().get(&id).into_iter().for_each(|it| it.cancel()),
                 Action::Miss(run) => self.settle(run, Err(FetchError::Missing)),
             }
@@ -211,20 +221,21 @@ impl Fetcher {
         }
     }
 
-    /// Reserves only now, so that the first bytes wait for no more eviction than they need.
-    fn start(&self, Order { id, source, urgency, is_wide, runs }: Order) {
-        let mut load = Vec::with_capacity(runs.len());
+    /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
+    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, runs }: Order) {
+        let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(runs.len()));
+        self.transfers.borrow_mut().insert(id, remote.clone());
         for (run, namespace, blocks) in runs {
-            match Cargo::reserve(&self.room, run, namespace, blocks, urgency) {
+            match Cargo::reserve(&self.room, run, namespace, blocks, urgency).await {
                 Some(cargo) => load.push(cargo),
                 None => self.settle(run, Err(FetchError::Full)),
             }
         }
         if load.is_empty() {
+            self.transfers.borrow_mut().remove(&id);
             return self.plan.borrow_mut().ended(Instant::now(), id, None);
         }
-        let (remote, streams, this) = (Arc::new(Remote::default()), self.streams.clone(), self.rc());
-        self.transfers.borrow_mut().insert(id, remote.clone());
+        let (streams, this) = (self.streams.clone(), self.clone());
         let guard = remote.cancel_on_drop();
         let (done, moving) = oneshot::channel();
         let job = move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote)));

@@ -89,7 +89,7 @@ pub(super) fn run(
 }
 
 impl Cargo {
-    pub(super) fn reserve(
+    pub(super) async fn reserve(
         room: &Room,
         id: RunId,
         namespace: Namespace,
@@ -99,7 +99,7 @@ impl Cargo {
         let lens: Vec<_> = blocks.iter().map(|block| block.len).collect();
         let _allowance =
             room.admit(&namespace, lens.iter().copied().map(u64::from).sum(), urgency.into()).ok()?;
-        let draft = room.reserve(&lens, urgency).ok()?;
+        let draft = room.reserve(&lens, urgency.into(), None).await.ok()?;
         Some(Self { id, namespace, blocks, draft, _allowance })
     }
 

@@ -22,8 +22,9 @@ impl Sessions {
     ) -> Result<Handle> {
         let Append { session, handle, at, truncate, new } = append;
         let blocks = new.blocks.len() as u32;
-        let runs = engine.take_payload(&session.namespace, new, Some(&session))?;
+        // First, so that no later append passes this one while it waits for room.
         let mut pass = self.enter(&session, deadline).await?;
+        let runs = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
         if at > len {
             return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}")));

@@ -8,37 +8,24 @@ use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tensorkeel_transport::Urgency;
 use tokio::time::Instant;
 
+use super::Sessions;
 use super::prefix::versions;
-use super::{Sessions, noting_a_wait};
 
 impl Sessions {
-    /// `make_way` is as for [`Self::read`].
-    pub(crate) async fn fork<F: Future>(
-        self: &Rc<Self>,
-        fork: Fork,
-        make_way: impl FnOnce(u64) -> F,
-        deadline: Instant,
-    ) -> Result<Handle> {
+    pub(crate) async fn fork(self: &Rc<Self>, fork: Fork, deadline: Instant) -> Result<Handle> {
         let Fork { parent, child, blocks, versions: wanted } = fork;
         // Versions say exactly what is meant, so a local copy that has them needs no confirmation. That keeps
         // a popular prompt from loading its owner.
-        let count = async || match &wanted {
-            Some(wanted) if self.local_versions(&parent).starts_with(wanted) => Ok(wanted.len() as u32),
+        let blocks = match &wanted {
+            Some(wanted) if self.local_versions(&parent).starts_with(wanted) => wanted.len() as u32,
             _ => {
                 let len = self.list(&parent, deadline).await?.len;
-                Ok::<_, Error>(wanted.as_ref().map(|wanted| wanted.len() as u32).or(blocks).unwrap_or(len))
+                wanted.as_ref().map(|wanted| wanted.len() as u32).or(blocks).unwrap_or(len)
             }
         };
-        let mut blocks = count().await?;
-        let kept = self.keep(&parent);
-        let (way, has_waited) = noting_a_wait(make_way(self.absent_bytes(&parent, blocks))).await;
-        if has_waited {
-            blocks = count().await?;
-        }
         // The bytes are held here before the child commits, so no free of the parent can take them away.
-        let gathered = self.holdings.gather(&parent, blocks, Urgency::Turn);
-        drop((way, kept));
-        let prefix = gathered.wait(&parent, blocks, deadline).await?;
+        let prefix =
+            self.holdings.gather(&parent, blocks, Urgency::Turn).wait(&parent, blocks, deadline).await?;
         if prefix.blocks < blocks {
             return Err(Error::Miss(format!(
                 "only {} of {blocks} blocks of {parent} can be had",

@@ -17,13 +17,11 @@ mod testimony;
 mod turnstile;
 mod upkeep;
 
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use by_key::{LocalCopy, Part};
-use futures::FutureExt;
 use holdings::{Bytes, Holdings, InUse};
 pub(crate) use moves::Moves;
 pub use spares::SpareCopies;
@@ -112,20 +110,19 @@ impl Sessions {
     ) -> Result<Handle> {
         let pass = self.enter(session, deadline).await?;
         let (reply, _pass) = self.commit(pass, SessionOp::Open, Vec::new(), deadline).await?;
-        make_way(self.absent_bytes(session, u32::MAX)).await;
+        make_way(self.absent_bytes(session)).await;
         self.opened(session, &reply)
     }
 
-    /// Keeps the local copy from eviction, or the room that is made for the rest of it could be its own.
+    /// Keeps the local copy from eviction.
     pub(crate) fn keep(&self, session: &SessionId) -> InUse {
         InUse::new(&self.holdings, session)
     }
 
-    /// How much of the local copy's first `blocks` blocks is neither here nor on its way.
-    pub(crate) fn absent_bytes(&self, session: &SessionId, blocks: u32) -> u64 {
+    /// How much of the local copy is neither here nor on its way.
+    fn absent_bytes(&self, session: &SessionId) -> u64 {
         let absent = self.holdings.with_copy(session, |copy| {
-            let needed = copy.runs().iter().zip(copy.prefix(blocks));
-            needed.filter(|(held, _)| held.bytes.is_none()).map(|(held, _)| u64::from(held.run.bytes)).sum()
+            copy.runs().iter().filter(|held| held.bytes.is_none()).map(|held| u64::from(held.run.bytes)).sum()
         });
         absent.unwrap_or(0)
     }
@@ -160,6 +157,9 @@ impl Sessions {
             let gathered = self.holdings.gather(session, listed.min(limit), Urgency::Turn);
             Ok::<_, Error>((gathered.wait(session, at_least, deadline).await?, wanted.min(limit)))
         };
+        if handle.len.min(limit) > 0 && self.role(session).is_none() {
+            Box::pin(self.list_again(session, deadline)).await;
+        }
         let (mut prefix, mut wanted) = attempt().await?;
         if let Some(asked) = &prefix.asked_in_vain
             && Box::pin(self.find_new_source(session, prefix.blocks, asked, deadline)).await
@@ -170,38 +170,18 @@ impl Sessions {
         prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, view))
     }
 
-    /// `make_way` is as for [`Self::open`]. What it gives is kept until the fetch has begun.
-    pub(crate) async fn read<F: Future>(
-        &self,
-        engine: &Engine,
-        session: &SessionId,
-        make_way: impl FnOnce(u64) -> F,
-        deadline: Instant,
-    ) -> Result<View> {
-        let (mut len, mut stale) = self.list_or_recall(session, deadline).await?;
-        let _kept = self.keep(session);
-        let (way, has_waited) =
-            noting_a_wait(make_way(if stale { 0 } else { self.absent_bytes(session, len) })).await;
-        if has_waited {
-            (len, stale) = self.list_or_recall(session, deadline).await?;
-        }
-        let gathered = self.holdings.gather(session, len, Urgency::Turn);
-        drop(way);
-        let prefix = gathered.wait(session, len, deadline).await?;
-        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
-    }
-
-    /// How many blocks the session has, and whether that is only the local copy's word.
-    async fn list_or_recall(&self, session: &SessionId, deadline: Instant) -> Result<(u32, bool)> {
+    pub(crate) async fn read(&self, engine: &Engine, session: &SessionId, deadline: Instant) -> Result<View> {
         let local_len = || self.holdings.with_copy(session, |copy| copy.handle().len);
         let now = Instant::now();
         let patience = CONFIRM_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
         let listing = self.list(session, if local_len().is_some() { now + patience } else { deadline }).await;
-        match (listing, local_len()) {
-            (Ok(listing), _) => Ok((listing.len, false)),
-            (Err(Error::Unavailable(_)), Some(len)) => Ok((len, true)),
-            (Err(error), _) => Err(error),
-        }
+        let (len, stale) = match (listing, local_len()) {
+            (Ok(listing), _) => (listing.len, false),
+            (Err(Error::Unavailable(_)), Some(len)) => (len, true),
+            (Err(error), _) => return Err(error),
+        };
+        let prefix = self.holdings.gather(session, len, Urgency::Turn).wait(session, len, deadline).await?;
+        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
     }
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {
@@ -288,14 +268,5 @@ impl Sessions {
             (reply, pass)
         };
         self.directory.commit(slot, command, deadline, apply).await
-    }
-}
-
-/// Whoever has waited since listing a session must list it again: the copy's first blocks may now be a list that never was.
-async fn noting_a_wait<F: Future>(future: F) -> (F::Output, bool) {
-    let mut future = pin!(future);
-    match future.as_mut().now_or_never() {
-        Some(output) => (output, false),
-        None => (future.await, true),
     }
 }

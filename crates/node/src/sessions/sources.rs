@@ -1,4 +1,4 @@
-//! Looks for new holders before a resolve reports a miss.
+//! Looks for new holders, or for a session whose copy is gone, before a resolve reports a miss.
 //!
 //! A copy knows the holders that there were when it was listed. A drain may have passed the blocks on since, or
 //! another host may have taken a spare. Only the directory knows, and a miss is better than waiting long for it.
@@ -27,17 +27,28 @@ impl Sessions {
         asked: &[NodeId],
         deadline: Instant,
     ) -> bool {
-        let patience =
-            PATIENCE.saturating_sub(self.directory.machine().stalled_for(self.now(), session.slot()));
-        if !patience.is_zero() {
-            let now = Instant::now();
-            let until = now + patience.min(deadline.saturating_duration_since(now) / 2);
+        if let Some(until) = self.patience_for(session, deadline) {
             drop(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await);
         }
         let is_new =
             |node| !asked.contains(&node) && !self.directory.machine().topology().is_proved_dead(node);
         self.holdings.with_copy(session, |copy| copy.sources(position + 1).take(MAX_SOURCES).any(is_new))
             == Some(true)
+    }
+
+    /// A handle can outlast its copy: a policy or a drain moves the session, and the spare is then evicted.
+    pub(super) async fn list_again(&self, session: &SessionId, deadline: Instant) {
+        if let Some(until) = self.patience_for(session, deadline) {
+            drop(self.list(session, until).await);
+        }
+    }
+
+    /// Until when the directory is waited for, if at all.
+    fn patience_for(&self, session: &SessionId, deadline: Instant) -> Option<Instant> {
+        let patience =
+            PATIENCE.saturating_sub(self.directory.machine().stalled_for(self.now(), session.slot()));
+        let now = Instant::now();
+        (!patience.is_zero()).then(|| now + patience.min(deadline.saturating_duration_since(now) / 2))
     }
 
     /// It takes nothing but hints from the reply, and so need not wait at the turnstile.

@@ -213,7 +213,7 @@ impl Spares {
     async fn fetch(&self, session: &SessionId, bytes: u64) -> Result<()> {
         let holdings = &self.sessions.holdings;
         let here = || holdings.with_copy(session, holding).flatten().unwrap_or_default().bytes;
-        let step = MAX_STEP_BYTES.min((self.room.store().usage().capacity_bytes as f64 * SLACK) as u64);
+        let step = MAX_STEP_BYTES.min((self.room.capacity_bytes() as f64 * SLACK) as u64);
         self.await_leisure().await;
         let listing = self.sessions.list(session, Instant::now() + LIST_PATIENCE).await?;
         let runs = |bytes| covering(listing.runs.iter().copied(), bytes);

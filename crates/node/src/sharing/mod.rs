@@ -67,8 +67,7 @@ impl Sharing {
         sessions: Rc<Sessions>,
         room: Rc<Room>,
     ) -> Rc<Self> {
-        let (shelf, peers) =
-            (Rc::new(Shelf::new(room.store().usage().capacity_bytes)), Peers::new(links.clone()));
+        let (shelf, peers) = (Rc::new(Shelf::new(room.capacity_bytes())), Peers::new(links.clone()));
         room.add_evictor(&shelf);
         let ledger = Ledger::start(shelf.clone(), directory.clone(), peers.clone());
         let (anchors, hints) = (Anchors::new(directory.clone(), peers.clone()), RefCell::default());
@@ -96,21 +95,17 @@ impl Sharing {
         this
     }
 
-    /// `make_way` is told how many bytes a resolve lacks, and is waited for before they are fetched.
-    pub(crate) async fn serve<F: Future>(
+    pub(crate) async fn serve(
         &self,
         engine: &Engine,
         request: KeyRequest,
-        make_way: impl FnOnce(u64) -> F,
         deadline: Instant,
     ) -> Result<Response> {
         Ok(match request {
             KeyRequest::Put(namespace, new) => {
                 Response::Versions(self.put(engine, &namespace, new, deadline).await?)
             }
-            KeyRequest::Resolve(query) => {
-                Response::View(self.resolve(engine, &query, make_way, deadline).await?)
-            }
+            KeyRequest::Resolve(query) => Response::View(self.resolve(engine, &query, deadline).await?),
             KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
         })
     }

@@ -104,6 +104,6 @@ impl Sharing {
     }
 
     fn slack_bytes(&self) -> u64 {
-        self.room.store().usage().capacity_bytes / SLACK_DIVISOR
+        self.room.capacity_bytes() / SLACK_DIVISOR
     }
 }

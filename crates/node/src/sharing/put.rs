@@ -42,7 +42,7 @@ impl Sharing {
         new: NewBlocks,
         deadline: Instant,
     ) -> Result<Vec<Version>> {
-        let runs = engine.take_blocks(namespace, new)?;
+        let runs = engine.take_blocks(namespace, new, deadline).await?;
         let keys: Vec<_> = runs.iter().map(|run| KeyId::of(namespace, run.key(0))).collect();
         let mut versions: Vec<_> = runs.iter().map(|run| run.version(0)).collect();
         let contender = |(place, run)| Contender { place, key: keys[place], run, ousts: Vec::new() };

@@ -21,25 +21,14 @@ use crate::sessions::Part;
 const HOLDER_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Sharing {
-    pub(super) async fn resolve<F: Future>(
-        &self,
-        engine: &Engine,
-        query: &Query,
-        make_way: impl FnOnce(u64) -> F,
-        deadline: Instant,
-    ) -> Result<View> {
+    pub(super) async fn resolve(&self, engine: &Engine, query: &Query, deadline: Instant) -> Result<View> {
         let trail = self.search(query, true, deadline).await;
-        let mut kept = Vec::new();
-        let absent = trail.places.iter().map(|(_, place)| match place {
-            Place::Here(_) => 0,
-            Place::Listed(record) => u64::from(record.len),
-            Place::Session(session, end) => {
-                kept.push(self.sessions.keep(session));
-                self.sessions.absent_bytes(session, *end)
-            }
-        });
-        // Whatever changes meanwhile can only shorten the answer, since each block is held against its key.
-        make_way(absent.sum()).await;
+        // Or the room for the first blocks could be made by evicting the copies that have the later ones.
+        let keep = |(_, place): &(_, Place)| match place {
+            Place::Session(session, _) => Some(self.sessions.keep(session)),
+            _ => None,
+        };
+        let _kept: Vec<_> = trail.places.iter().filter_map(keep).collect();
         let wants = trail.listed().map(|(_, record)| want(record)).collect();
         let mut arrivals = self.fetcher.fetch(&query.namespace, wants, Urgency::Turn).into_iter();
         let (mut parts, mut sessions, mut copies, mut len) = (Vec::new(), Vec::new(), Vec::new(), 0);

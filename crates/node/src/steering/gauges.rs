@@ -6,7 +6,6 @@ use std::rc::Rc;
 use tensorkeel_core::SessionId;
 use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::policy::{Meter, Report, Whereabouts};
-use tensorkeel_transport::Urgency;
 
 use crate::clock::Clock;
 use crate::directory::Directory;
@@ -65,7 +64,6 @@ impl Gauges {
     }
 
     pub(crate) fn room_bytes(&self) -> u64 {
-        let enough = self.room.store().usage().capacity_bytes / ROOM_DIVISOR;
-        enough - self.room.lacking(enough, Urgency::Background.into())
+        self.room.vacant_bytes(self.room.capacity_bytes() / ROOM_DIVISOR)
     }
 }

@@ -94,6 +94,7 @@ impl Steering {
         let survey = Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone());
         let relief = Relief::start(room.clone(), orders.clone(), survey.clone(), rules.clone());
         let admission = Admission::new(sessions.clone(), relief.clone());
+        room.set_rescuer(&admission);
         let drain = Drain::start(
             me,
             directory.clone(),

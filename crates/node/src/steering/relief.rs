@@ -46,7 +46,6 @@ pub(crate) struct Relief {
     orders: Rc<Orders>,
     survey: Rc<Survey>,
     rules: Rc<Rulebook>,
-    capacity_bytes: u64,
     /// What the calls that are waiting add to the margin, or take from it.
     demand_bytes: Cell<i64>,
     /// The room is about to be counted, or has been found short.
@@ -70,7 +69,6 @@ impl Relief {
     ) -> Rc<Self> {
         let this = Rc::new(Self {
             sessions: orders.sessions.clone(),
-            capacity_bytes: room.store().usage().capacity_bytes,
             room,
             orders,
             survey,
@@ -91,7 +89,7 @@ impl Relief {
     pub(crate) fn grew(&self, bytes: u64) -> bool {
         let uncounted = &self.orders.gauges.uncounted_bytes;
         uncounted.update(|uncounted| uncounted + bytes);
-        if uncounted.get() >= self.capacity_bytes / STEP_DIVISOR {
+        if uncounted.get() >= self.room.capacity_bytes() / STEP_DIVISOR {
             uncounted.set(0);
             self.wake();
         }
@@ -121,9 +119,11 @@ impl Relief {
         self.moves.get()
     }
 
-    /// Whether `bytes` would fit beside the margin if every session left.
-    pub(super) fn could_ever_clear(&self, bytes: u64) -> bool {
-        bytes <= self.capacity_bytes - self.margin()
+    /// Whether waiting for `bytes` may help, as far as the last look at the other nodes showed.
+    pub(super) fn may_clear(&self, bytes: u64) -> bool {
+        self.rules.allows(MEMORY)
+            && bytes <= self.room.capacity_bytes() - self.margin()
+            && self.prospect() != Prospect::Full
     }
 
     /// How much of `bytes` could be had only by evicting an idle session, once all that is on its way has come.
@@ -131,22 +131,17 @@ impl Relief {
         if !self.rules.allows(MEMORY) {
             return 0;
         }
-        let (bytes, claim) =
-            (self.sessions.incoming_bytes() + bytes, Claim { up_to: Tier::Put, session: None });
-        // In a fragmented arena spares give less room than they take, and only evicting them shows how much.
-        let is_fragmented = self.room.stranded_bytes() > self.capacity_bytes / STEP_DIVISOR;
-        if is_fragmented && !self.sessions.idlest_homes(1).is_empty() {
-            self.room.clear(bytes, claim);
-        }
-        self.room.lacking(bytes + self.room.stranded_bytes(), claim)
+        let unusable = self.sessions.incoming_bytes() + self.room.stranded_bytes();
+        self.room.lacking(bytes + unusable, Claim { up_to: Tier::Put, session: None })
     }
 
     /// The room that it tries to keep ready.
     pub(super) fn margin(&self) -> u64 {
-        self.capacity_bytes / MARGIN_DIVISOR
+        self.room.capacity_bytes() / MARGIN_DIVISOR
     }
 
-    fn wake(&self) {
+    /// Has the room counted.
+    pub(super) fn wake(&self) {
         self.is_at_work.set(true);
         self.wanted.notify_one();
     }

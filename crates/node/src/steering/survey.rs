@@ -10,7 +10,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Member, NodeId};
-use tensorkeel_transport::{Channel, Links, Urgency};
+use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
 use crate::directory::Directory;
@@ -50,9 +50,7 @@ impl Survey {
     ) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links, Channel::Survey));
         calls.serve(move |(), _| {
-            let all = room.store().usage().capacity_bytes;
-            let unusable = sessions.incoming_bytes() + room.stranded_bytes();
-            let bytes = (all - room.lacking(all, Urgency::Background.into())).saturating_sub(unusable);
+            let bytes = room.vacant_bytes(room.capacity_bytes()).saturating_sub(sessions.incoming_bytes());
             std::future::ready(Ok(Vacancy { bytes, leaving_bytes: sessions.leaving_bytes() }))
         });
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })

@@ -160,14 +160,14 @@ impl Weights {
         let located = self.saves.locate(&selection.model, &selection.version, deadline).await?;
         let blob = located.upload.manifest;
         let manifest_load =
-            self.spread(b"manifest", &located, || vec![blob]).load(&located, (0..1).into())?;
+            self.spread(b"manifest", &located, || vec![blob]).load(&located, (0..1).into(), deadline).await?;
         self.arrival(&[blob], deadline).await?;
         let manifest = Manifest::decode(&manifest_load.residents()[0].to_vec())?;
 
         let wanted = select(&manifest, selection.shards.as_deref())?;
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();
         let blobs = || manifest.shards().iter().map(|shard| shard.blob).collect();
-        let load = self.spread(b"shards", &located, blobs).load(&located, wanted)?;
+        let load = self.spread(b"shards", &located, blobs).load(&located, wanted, deadline).await?;
         let Located { upload, stale, .. } = located;
         Ok(Opening { version: upload.version, stale, shards, load, _manifest: manifest_load })
     }

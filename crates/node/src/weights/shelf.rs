@@ -16,10 +16,9 @@ use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ChunkHashes};
 use tensorkeel_core::{Error, Result};
 use tensorkeel_memory::{ChunkDraft, Extent};
 use tensorkeel_protocol::fanout::Topic;
-use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 
-use crate::room::Room;
+use crate::room::{Claim, Room};
 
 /// Any thread may look shards up. Only the control thread holds and evicts them.
 #[derive(Debug, Default)]
@@ -69,12 +68,18 @@ impl Shelf {
     }
 
     /// Holds all of `blobs` or none, and finds room for those that are new. The hold keeps their order.
-    pub(super) fn hold(self: &Arc<Self>, room: &Room, topic: Topic, blobs: &[Blob]) -> Result<Hold> {
+    pub(super) fn hold(
+        self: &Arc<Self>,
+        room: &Room,
+        claim: Claim,
+        topic: Topic,
+        blobs: &[Blob],
+    ) -> Result<Hold> {
         // Those that are here are held first, so that they are not evicted to make room for the others.
         let _here = self.hold_residents(topic, blobs.iter().filter_map(|blob| self.get(blob)).collect());
         let new: HashSet<&Blob> = blobs.iter().filter(|blob| self.get(blob).is_none()).collect();
         let wanted_bytes: u64 = new.iter().map(|blob| blob.len).sum();
-        let (capacity_bytes, held_bytes) = (room.store().usage().capacity_bytes, self.0.lock().held_bytes);
+        let (capacity_bytes, held_bytes) = (room.capacity_bytes(), self.0.lock().held_bytes);
         if wanted_bytes > capacity_bytes - held_bytes {
             return Err(Error::Full(format!(
                 "the shards need {wanted_bytes} more bytes, but this node has {capacity_bytes}, of which \
@@ -85,9 +90,8 @@ impl Shelf {
         let mut placed = HashMap::default();
         for &blob in blobs {
             if new.contains(&blob) && !placed.contains_key(&blob) {
-                let extent = room.make(blob.len, Urgency::Turn.into(), |store| {
-                    store.reserve_extent(blob.len, CHUNK_BYTES)
-                })?;
+                let extent =
+                    room.make(blob.len, claim, |store| store.reserve_extent(blob.len, CHUNK_BYTES))?;
                 placed.insert(blob, Arc::new(Resident::new(blob, extent)));
             }
         }

@@ -18,6 +18,7 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
 };
+use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -97,9 +98,17 @@ impl Spread {
     }
 
     /// Finds room for `shards` of the version `located`, and starts to load those that are lacking.
-    pub(super) fn load(self: Rc<Self>, located: &Located, shards: ShardSet) -> Result<Load> {
+    pub(super) async fn load(
+        self: Rc<Self>,
+        located: &Located,
+        shards: ShardSet,
+        deadline: Instant,
+    ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
-        let hold = self.weights.shelf.hold(&self.weights.room, self.topic, &blobs)?;
+        let Weights { shelf, room, .. } = &*self.weights;
+        let bytes = blobs.iter().filter(|blob| shelf.get(blob).is_none()).map(|blob| blob.len).sum();
+        let hold = |claim| shelf.hold(room, claim, self.topic, &blobs);
+        let hold = room.patiently(bytes, Urgency::Turn.into(), Some(deadline), hold).await?;
         let want =
             Rc::new(Want { name: (located.upload.model.clone(), located.upload.version.clone()), shards });
         self.wants.borrow_mut().push(want.clone());

@@ -71,16 +71,13 @@ struct List {
 }
 
 impl Service for List {
-    async fn serve(self: Rc<Self>, engine: &Engine, request: Request, _: Instant) -> Result<Response> {
+    async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let view =
             || engine.view(self.runs.borrow().iter().map(|run| (run.clone(), 0..run.len() as u32)), ());
         match request {
             Request::Session(SessionRequest::Append(append)) => {
-                self.runs.borrow_mut().extend(engine.take_payload(
-                    &append.session.namespace,
-                    append.new,
-                    None,
-                )?);
+                let runs = engine.take_payload(&append.session.namespace, append.new, None, deadline).await?;
+                self.runs.borrow_mut().extend(runs);
             }
             Request::Session(SessionRequest::Read(_)) => return view().map(Response::View),
             Request::Session(SessionRequest::Free(_)) => {

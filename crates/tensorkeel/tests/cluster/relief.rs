@@ -1,6 +1,7 @@
 //! A nearly full host among hosts that have room.
 
 use anyhow::Result;
+use tensorkeel_client::Source;
 use tensorkeel_cluster::ClusterOptions;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
@@ -63,23 +64,75 @@ async fn idle_sessions_make_way_for_a_large_one_that_is_read_on_their_host() -> 
     Ok(())
 }
 
-/// Host 0 has `idle-0` to `idle-6`, of 2 MiB each. Of its 18 MiB that are free, 14 are in holes of half a MiB.
-async fn fragmented() -> Result<Fixture> {
+#[tokio::test]
+async fn a_tiny_append_evicts_nothing_from_a_host_that_a_move_has_filled() -> Result<()> {
+    let cluster = crowded(1).await?;
+    cluster.switch_relief(false).await?;
+    cluster.caches[1].open("last").await?.append(blocks(50..54, MIB)).await?;
+    cluster.caches[1].move_to("last", "host-0").await?;
+    cluster.switch_relief(true).await?;
+
+    cluster.caches[0].open("tiny").await?.append(blocks(60..61, 1000)).await?;
+
+    assert_eq!(numbers(&cluster.caches[2].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_still_resolves_after_its_session_was_moved_away_and_its_copy_evicted() -> Result<()> {
+    let cluster = crowded(0).await?;
+    let first = cluster.caches[0].open("first").await?;
+    first.append(blocks(0..4, MIB)).await?;
+    cluster.caches[0].move_to("first", "host-1").await?;
+    eventually("its copy is a spare", async || Ok(cluster.status(0).await?.spare_sessions == 1)).await?;
+    let busy = cluster.caches[0].open("busy").await?;
+    for number in 50..82 {
+        busy.append(blocks(number..number + 1, MIB)).await?;
+    }
+    cluster.caches[0].free("busy").await?;
+    assert_eq!(cluster.status(0).await?.spare_sessions, 0);
+
+    assert_eq!(numbers(&first.resolve().await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+/// Host 0 has `idle-0` to `idle-6`, of 2 MiB each. Of its 18 MiB that are free, 14 are in holes of one block.
+async fn fragmented(blocks_each: u32) -> Result<Fixture> {
     let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
-    let cache = &cluster.caches[0];
+    let (cache, len) = (&cluster.caches[0], 2 * MIB / blocks_each as usize);
     let between = cache.open("between").await?;
-    for number in 0..28 {
-        let idle = cache.open(&format!("idle-{}", number / 4)).await?;
-        idle.append(blocks(number..number + 1, MIB / 2)).await?;
-        between.append(blocks(100 + number..101 + number, MIB / 2)).await?;
+    for number in 0..7 * blocks_each {
+        let idle = cache.open(&format!("idle-{}", number / blocks_each)).await?;
+        idle.append(blocks(number..number + 1, len)).await?;
+        between.append(blocks(1000 + number..1001 + number, len)).await?;
     }
     cache.free("between").await?;
     Ok(cluster)
 }
 
+async fn assert_that_no_idle_block_is_lost(cluster: &Fixture, blocks_each: u32) -> Result<()> {
+    for number in 0..7 {
+        let found = numbers(&cluster.caches[1].read(&format!("idle-{number}")).await?);
+        assert_eq!(found, Vec::from_iter(blocks_each * number..blocks_each * (number + 1)));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn idle_sessions_make_way_for_weights_which_need_larger_holes_than_any_block() -> Result<()> {
+    let cluster = fragmented(16).await?;
+    cluster.switch_relief(true).await?;
+    let shards = Source::Buffers(vec![("shard".into(), vec![7; 6 * MIB].into())]);
+    cluster.clients[1].publish("smol", "1", shards).await?;
+
+    cluster.clients[0].weights("smol", "1").await?;
+
+    assert_that_no_idle_block_is_lost(&cluster, 16).await
+}
+
 #[tokio::test]
 async fn a_read_does_not_lose_its_own_spare_to_the_room_that_is_made_for_it() -> Result<()> {
-    let cluster = fragmented().await?;
+    let cluster = fragmented(4).await?;
     let session = cluster.caches[1].open("read").await?;
     session.append(blocks(50..53, MIB)).await?;
     drop(cluster.caches[0].read("read").await?);
@@ -92,7 +145,7 @@ async fn a_read_does_not_lose_its_own_spare_to_the_room_that_is_made_for_it() ->
 
 #[tokio::test]
 async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_small() -> Result<()> {
-    let cluster = fragmented().await?;
+    let cluster = fragmented(4).await?;
     cluster.switch_relief(true).await?;
 
     let busy = cluster.caches[0].open("busy").await?;
@@ -100,11 +153,7 @@ async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_sm
         busy.append(blocks(number..number + 1, MIB)).await?;
     }
 
-    for number in 0..7 {
-        let found = numbers(&cluster.caches[1].read(&format!("idle-{number}")).await?);
-        assert_eq!(found, Vec::from_iter(4 * number..4 * number + 4));
-    }
-    Ok(())
+    assert_that_no_idle_block_is_lost(&cluster, 4).await
 }
 
 #[tokio::test]

@@ -3,6 +3,9 @@
 //! When engines fall behind, much of a node's memory is held by their views of sessions that have left it or were
 //! freed. To evict an idle session then is to lose an only copy for want of a moment's wait. `line` decides who waits,
 //! and [`Relief`] is asked for the room that will not come by itself. While there is room, nobody waits.
+//!
+//! Opens wait here beforehand, so that they are served in order. Any other call comes here only as a reservation that
+//! has already failed, to be told for how long to keep trying.
 
 mod line;
 
@@ -10,6 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -17,13 +21,11 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::line::Need;
 pub(super) use self::line::Prospect;
 use self::line::{Line, Outlook};
+use crate::room::{Hope, POLL, Rescuer};
 use crate::sessions::Sessions;
 use crate::steering::Relief;
 
-/// Memory comes free in too many places for each to say so.
-const POLL: Duration = Duration::from_millis(2);
-
-/// The way in for every call that takes memory for cache blocks.
+/// The calls that wait for memory.
 pub(crate) struct Admission {
     sessions: Rc<Sessions>,
     relief: Rc<Relief>,
@@ -52,21 +54,25 @@ impl Admission {
     /// Waits, for as long as that is likely to help, until `need` would evict no session. It never refuses.
     pub(crate) async fn admit(self: &Rc<Self>, need: Need, deadline: Instant) -> Option<Grant> {
         let may_wait = match need {
-            Need::Start => self.is_crowded(),
-            Need::Append(bytes) | Need::Fetch(bytes) => {
-                (self.relief.grew(bytes) || self.is_crowded()) && self.relief.could_ever_clear(bytes)
-            }
+            Need::Fetch(bytes) => (self.relief.grew(bytes) || self.is_crowded()) && bytes > 0,
+            _ => self.is_crowded(),
         };
-        if !may_wait || need == Need::Fetch(0) || self.relief.prospect() == Prospect::Full {
+        // Half of its time, since it has yet to do its work.
+        let longest_wait = || deadline.saturating_duration_since(Instant::now()) / 2;
+        may_wait.then(|| self.join(need, longest_wait()))??.await.ok()
+    }
+
+    fn join(self: &Rc<Self>, need: Need, longest_wait: Duration) -> Option<oneshot::Receiver<Grant>> {
+        if !self.relief.may_clear(need.bytes()) {
             return None;
         }
         let (grant, granted) = oneshot::channel();
-        self.line.borrow_mut().join(Instant::now().into_std(), grant, need, deadline.into_std());
+        self.line.borrow_mut().join(Instant::now().into_std(), grant, need, longest_wait);
         self.round();
         if self.is_crowded() && !self.is_polling.replace(true) {
             spawn_local(self.clone().poll_while_crowded());
         }
-        granted.await.ok()
+        Some(granted)
     }
 
     async fn poll_while_crowded(self: Rc<Self>) {
@@ -92,6 +98,14 @@ impl Admission {
             drop(call.send(Grant { bytes: need.bytes(), granted_bytes: self.granted_bytes.clone() }));
         }
         self.relief.demand((!line.is_empty()).then(|| line.demand_bytes(now)));
+    }
+}
+
+impl Rescuer for Admission {
+    fn rescue(self: Rc<Self>, bytes: u64) -> Option<Hope> {
+        // Even if it is hopeless now, or nothing would ever find out that it is so no longer.
+        self.relief.wake();
+        Some(self.join(Need::Reservation(bytes), Duration::MAX)?.map(drop).boxed_local())
     }
 }
 

@@ -12,6 +12,10 @@ use std::time::{Duration, Instant};
 const STALL: Duration = Duration::from_secs(1);
 /// Once nothing has left for this long, idle sessions are moved away as though nothing would.
 const LULL: Duration = Duration::from_millis(200);
+/// Once a reservation has failed for this long, idle sessions are moved away whatever room is counted.
+const OVERDUE: Duration = Duration::from_millis(50);
+/// More than any node has.
+const ENDLESS_BYTES: i64 = 1 << 60;
 /// The longest wait of one call in a cluster that is [`Prospect::Roomy`].
 const PATIENCE: Duration = Duration::from_secs(5);
 /// And in one that is [`Prospect::Tight`].
@@ -30,8 +34,8 @@ pub(super) struct Line<T> {
 /// What a call is about to take.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Need {
-    /// New blocks. They end a turn, which then lets go of its pins.
-    Append(u64),
+    /// Memory that was asked for in vain. The caller keeps trying by itself, and is let go only to evict.
+    Reservation(u64),
     /// A session that comes from another node.
     Fetch(u64),
     /// A new session. It takes nothing yet, but each one that begins in overload is one more that must be kept.
@@ -65,14 +69,13 @@ struct Waiter<T> {
     call: T,
     need: Need,
     since: Instant,
-    /// Half of its time, since it has yet to do its work.
     longest_wait: Duration,
 }
 
 impl Need {
     pub(super) fn bytes(self) -> u64 {
         match self {
-            Self::Append(bytes) | Self::Fetch(bytes) => bytes,
+            Self::Reservation(bytes) | Self::Fetch(bytes) => bytes,
             Self::Start => 0,
         }
     }
@@ -89,9 +92,8 @@ impl<T> Line<T> {
         self.waiters.is_empty()
     }
 
-    /// Small calls are served first, then large fetches in the order of arrival, and new sessions last.
-    pub(super) fn join(&mut self, now: Instant, call: T, need: Need, deadline: Instant) {
-        let longest_wait = deadline.saturating_duration_since(now) / 2;
+    /// Small fetches are served first, then large ones in the order of arrival, and new sessions last.
+    pub(super) fn join(&mut self, now: Instant, call: T, need: Need, longest_wait: Duration) {
         let place = self.waiters.partition_point(|waiter| self.headroom(waiter.need) <= self.headroom(need));
         self.waiters.insert(place, Waiter { call, need, since: now, longest_wait });
     }
@@ -139,6 +141,11 @@ impl<T> Line<T> {
     /// A move costs as much as a turn's fetch, so none is made for a call whose turn has not come, nor for
     /// room that is coming anyway.
     pub(super) fn demand_bytes(&self, now: Instant) -> i64 {
+        let is_overdue =
+            |waiter: &Waiter<T>| matches!(waiter.need, Need::Reservation(_)) && now >= waiter.since + OVERDUE;
+        if self.waiters.iter().any(is_overdue) {
+            return ENDLESS_BYTES;
+        }
         let first_large = self.waiters.iter().position(|waiter| self.is_large(waiter.need));
         let next = self.waiters.iter().take(first_large.map_or(usize::MAX, |place| place + 1));
         let is_moving = self.quiet_since.is_none_or(|since| now < since + LULL);
@@ -150,13 +157,12 @@ impl<T> Line<T> {
     /// The waiters so far are those ahead of it.
     fn must_wait(&self, need: Need, room_bytes: u64) -> bool {
         let lacks = room_bytes < need.bytes() + self.headroom(need);
+        let is_behind = self.waiters.iter().any(|waiter| matches!(waiter.need, Need::Fetch(_)));
         match need {
+            Need::Reservation(_) => true,
+            Need::Fetch(_) => lacks || (self.is_large(need) && is_behind),
             Need::Start if self.last.prospect != Prospect::Roomy => false,
-            Need::Start => {
-                self.waiters.first().is_some_and(|first| first.need != Need::Start)
-                    || (lacks && self.last.leaving_bytes >= self.margin_bytes)
-            }
-            _ => lacks || (self.is_large(need) && !self.is_empty()),
+            Need::Start => is_behind || (lacks && self.last.leaving_bytes >= self.margin_bytes),
         }
     }
 

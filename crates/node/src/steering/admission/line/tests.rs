@@ -1,4 +1,4 @@
-use super::Need::{Append, Fetch, Start};
+use super::Need::{Fetch, Reservation, Start};
 use super::*;
 
 const MARGIN: u64 = 400;
@@ -18,7 +18,7 @@ impl Scene {
     }
 
     fn join(&mut self, call: &'static str, need: Need) {
-        self.line.join(self.now, call, need, self.now + Duration::from_secs(30));
+        self.line.join(self.now, call, need, Duration::MAX);
     }
 
     /// Who goes ahead `after` the last round.
@@ -48,17 +48,24 @@ fn large_fetches_go_in_the_order_of_arrival_and_never_share_room() {
 }
 
 #[test]
-fn small_calls_pass_large_ones_and_new_sessions_come_last() {
+fn small_fetches_pass_large_ones_and_new_sessions_come_last() {
     let mut scene =
-        Scene::with(&[("new", Start), ("large", Fetch(2000)), ("append", Append(90)), ("small", Fetch(50))]);
-    assert_eq!(scene.round(MS, memory(1000, 3000)), ["append", "small"]);
+        Scene::with(&[("new", Start), ("large", Fetch(2000)), ("tiny", Fetch(10)), ("small", Fetch(50))]);
+    assert_eq!(scene.round(MS, memory(1000, 3000)), ["tiny", "small"]);
     assert_eq!(scene.round(MS, memory(2200, 1600)), ["large"]);
     assert_eq!(scene.round(MS, memory(800, 1000)), ["new"]);
 }
 
 #[test]
+fn a_reservation_is_let_go_only_when_hope_ends_and_holds_up_nobody_who_has_room() {
+    let mut scene = Scene::with(&[("weights", Reservation(5000)), ("large", Fetch(500)), ("new", Start)]);
+    assert_eq!(scene.round(MS, memory(9000, 0)), ["large", "new"]);
+    assert_eq!(scene.round(STALL, memory(9000, 0)), ["weights"]);
+}
+
+#[test]
 fn nobody_waits_in_a_cluster_that_is_simply_full() {
-    let mut scene = Scene::with(&[("fetch", Fetch(500)), ("append", Append(10)), ("new", Start)]);
+    let mut scene = Scene::with(&[("fetch", Fetch(500)), ("append", Reservation(10)), ("new", Start)]);
     let full = Outlook { prospect: Prospect::Full, ..memory(0, 1000) };
     assert_eq!(scene.round(MS, full), ["append", "fetch", "new"]);
 }
@@ -100,7 +107,7 @@ fn memory_that_never_comes_free_is_waited_for_only_once() {
 
 #[test]
 fn the_time_in_which_nobody_waited_is_no_stall() {
-    let mut scene = Scene::with(&[("early", Append(10))]);
+    let mut scene = Scene::with(&[("early", Fetch(10))]);
     assert_eq!(scene.round(MS, memory(1000, 1000)), ["early"]);
     scene.join("late", Fetch(500));
     assert!(scene.round(STALL, memory(0, 1000)).is_empty());
@@ -109,7 +116,7 @@ fn the_time_in_which_nobody_waited_is_no_stall() {
 #[test]
 fn a_wait_is_bounded_however_much_moves() {
     let mut scene = Scene::with(&[("patient", Fetch(500))]);
-    scene.line.join(scene.now, "hurried", Fetch(500), scene.now + 100 * MS);
+    scene.line.join(scene.now, "hurried", Fetch(500), 50 * MS);
     assert!(scene.round(49 * MS, memory(0, 2000)).is_empty());
     assert_eq!(scene.round(MS, memory(0, 1900)), ["hurried"]);
     assert_eq!(scene.round(PATIENCE, memory(0, 1800)), ["patient"]);
@@ -124,8 +131,16 @@ fn a_call_that_was_given_up_holds_up_nobody() {
 
 #[test]
 fn sessions_are_moved_only_for_the_next_fetch_and_for_room_that_does_not_come() {
-    let mut scene = Scene::with(&[("next", Fetch(900)), ("later", Fetch(700)), ("append", Append(10))]);
+    let mut scene = Scene::with(&[("next", Fetch(900)), ("later", Fetch(700)), ("small", Fetch(10))]);
     assert!(scene.round(MS, memory(0, 600)).is_empty());
     assert_eq!(scene.line.demand_bytes(scene.now), 310);
     assert_eq!(scene.line.demand_bytes(scene.now + LULL), 910);
+}
+
+#[test]
+fn a_reservation_that_keeps_failing_is_believed_rather_than_the_count() {
+    let mut scene = Scene::with(&[("weights", Reservation(10))]);
+    assert!(scene.round(MS, memory(1000, 0)).is_empty());
+    assert_eq!(scene.line.demand_bytes(scene.now), 10);
+    assert_eq!(scene.line.demand_bytes(scene.now + OVERDUE), ENDLESS_BYTES);
 }

@@ -3,6 +3,8 @@
 //! Eviction is incremental: a run at a time, and only until the request fits. It only drops references, so
 //! whatever an engine has pinned, a peer is reading or an unconfirmed write needs stays where it is.
 
+mod reprieve;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
@@ -13,6 +15,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use tensorkeel_core::{Error, Namespace, Result, SessionId};
 use tensorkeel_memory::{Draft, Full, Store};
 use tensorkeel_transport::Urgency;
+use tokio::time::Instant;
+
+pub(crate) use self::reprieve::POLL;
+pub use self::reprieve::{Hope, Rescuer};
 
 /// A namespace at its quota gives up this fraction of it at once, since finding its blocks takes a search.
 const QUOTA_SLACK_DIVISOR: u64 = 64;
@@ -22,6 +28,7 @@ pub struct Room {
     store: Store,
     capacity_bytes: u64,
     evictors: RefCell<Vec<Weak<dyn Evictor>>>,
+    rescuer: RefCell<Option<Weak<dyn Rescuer>>>,
     evicted_bytes: Cell<u64>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
     largest: Cell<Largest>,
@@ -121,13 +128,26 @@ impl Drop for Allowance {
 impl Room {
     /// Manages `store`.
     pub fn new(store: Store) -> Self {
-        let (evictors, evicted_bytes, quotas, largest) = Default::default();
-        Self { capacity_bytes: store.usage().capacity_bytes, store, evictors, evicted_bytes, quotas, largest }
+        let (evictors, rescuer, evicted_bytes, quotas, largest) = Default::default();
+        Self {
+            capacity_bytes: store.usage().capacity_bytes,
+            store,
+            evictors,
+            rescuer,
+            evicted_bytes,
+            quotas,
+            largest,
+        }
     }
 
     /// The memory itself.
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// The size of the arena.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
     }
 
     /// How much eviction has freed.
@@ -141,11 +161,12 @@ impl Room {
         self.evictors.borrow_mut().push(Rc::downgrade(&evictor));
     }
 
-    /// Sets aside memory for blocks of these lengths, or answers `Full`.
-    pub fn reserve<'a>(&self, lens: &[u32], claim: impl Into<Claim<'a>>) -> Result<Draft> {
+    /// Sets aside memory for blocks of these lengths, [patiently](Self::patiently), or answers `Full`.
+    pub async fn reserve(&self, lens: &[u32], claim: Claim<'_>, deadline: Option<Instant>) -> Result<Draft> {
         let bytes = lens.iter().map(|&len| u64::from(len)).sum();
         self.largest.update(|largest| largest.after(lens, bytes, self.capacity_bytes));
-        self.make(bytes, claim.into(), |store| store.reserve(lens))
+        self.patiently(bytes, claim, deadline, |claim| self.make(bytes, claim, |store| store.reserve(lens)))
+            .await
     }
 
     /// Replaces the quotas, and evicts what is over them.
@@ -185,7 +206,7 @@ impl Room {
         }
     }
 
-    /// Evicts until `take`, which needs `bytes`, succeeds.
+    /// Evicts until `take`, which needs `bytes`, succeeds. It never waits, so call it [patiently](Self::patiently).
     pub fn make<T>(&self, bytes: u64, claim: Claim, take: impl Fn(&Store) -> Result<T, Full>) -> Result<T> {
         let mut taken = take(&self.store);
         // A request that cannot be met must not cost anybody their blocks.
@@ -230,14 +251,9 @@ impl Room {
         self.store.stranded_bytes(len.max(earlier_len))
     }
 
-    /// Evicts what `claim` allows until `bytes` are free and not stranded.
-    pub fn clear(&self, bytes: u64, claim: Claim) {
-        let is_short = || self.free_bytes() < bytes || self.free_bytes() < bytes + self.stranded_bytes();
-        let before = self.free_bytes();
-        for (tier, evictor) in self.sources(claim) {
-            while is_short() && evictor.evict(tier, claim) {}
-        }
-        self.evicted_bytes.update(|evicted| evicted + self.free_bytes().saturating_sub(before));
+    /// How much a copy that nobody waits for could take, counted up to `enough`.
+    pub fn vacant_bytes(&self, enough: u64) -> u64 {
+        enough.saturating_sub(self.lacking(enough + self.stranded_bytes(), Urgency::Background.into()))
     }
 
     /// Whom to ask for room, in order.
