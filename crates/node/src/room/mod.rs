@@ -3,25 +3,22 @@
 //! Eviction is incremental: a run at a time, and only until the request fits. It only drops references, so
 //! whatever an engine has pinned, a peer is reading or an unconfirmed write needs stays where it is.
 
+mod quotas;
 mod reprieve;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 
-use tensorkeel_core::{Error, Namespace, Result, SessionId};
+use tensorkeel_core::{Namespace, Result, SessionId};
 use tensorkeel_memory::{Draft, Full, Store};
 use tensorkeel_transport::Urgency;
 use tokio::time::Instant;
 
+pub use self::quotas::Allowance;
+use self::quotas::Quota;
 pub(crate) use self::reprieve::POLL;
 pub use self::reprieve::{Hope, Rescuer};
-
-/// A namespace at its quota gives up this fraction of it at once, since finding its blocks takes a search.
-const QUOTA_SLACK_DIVISOR: u64 = 64;
 
 /// The one way to reserve memory in a node.
 pub struct Room {
@@ -41,16 +38,6 @@ struct Largest {
     earlier_len: u32,
     asked_bytes: u64,
 }
-
-#[derive(Clone)]
-struct Quota {
-    bytes: u64,
-    /// The sum of its [`Allowance`]s.
-    allowed: Arc<AtomicU64>,
-}
-
-/// Counts bytes against a quota until it is dropped, which should be once they are sealed or given up.
-pub struct Allowance(Option<(Arc<AtomicU64>, u64)>);
 
 /// What losing something costs, cheapest first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,14 +104,6 @@ impl Largest {
     }
 }
 
-impl Drop for Allowance {
-    fn drop(&mut self) {
-        if let Some((allowed, bytes)) = &self.0 {
-            allowed.fetch_sub(*bytes, SeqCst);
-        }
-    }
-}
-
 impl Room {
     /// Manages `store`.
     pub fn new(store: Store) -> Self {
@@ -167,43 +146,6 @@ impl Room {
         self.largest.update(|largest| largest.after(lens, bytes, self.capacity_bytes));
         self.patiently(bytes, claim, deadline, |claim| self.make(bytes, claim, |store| store.reserve(lens)))
             .await
-    }
-
-    /// Replaces the quotas, and evicts what is over them.
-    pub fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
-        let old = self.quotas.take();
-        let quota = |(namespace, &bytes): (&Namespace, &u64)| {
-            let allowed = old.get(namespace).map(|quota| quota.allowed.clone()).unwrap_or_default();
-            (namespace.clone(), Quota { bytes, allowed })
-        };
-        self.quotas.replace(quotas.iter().map(quota).collect());
-        // What cannot be evicted stays, and keeps new blocks out.
-        quotas.keys().for_each(|namespace| drop(self.admit(namespace, 0, Urgency::Turn.into())));
-    }
-
-    /// Evicts from `namespace` until its quota allows `bytes` more, or answers `Full`.
-    pub fn admit(&self, namespace: &Namespace, bytes: u64, claim: Claim) -> Result<Allowance> {
-        let Some(Quota { bytes: quota, allowed }) = self.quotas.borrow().get(namespace).cloned() else {
-            return Ok(Allowance(None));
-        };
-        // In this order, a run that another thread seals meanwhile is counted twice rather than not at all.
-        let excess = || (allowed.load(SeqCst) + self.store.bytes_in(namespace) + bytes).saturating_sub(quota);
-        let before = self.store.bytes_in(namespace);
-        for (tier, evictor) in self.sources(claim).into_iter().filter(|_| bytes <= quota) {
-            while excess() > 0 && evictor.shed(tier, claim, namespace, excess() + quota / QUOTA_SLACK_DIVISOR)
-            {
-            }
-        }
-        self.evicted_bytes.update(|evicted| evicted + before.saturating_sub(self.store.bytes_in(namespace)));
-        match excess() {
-            0 => {
-                allowed.fetch_add(bytes, SeqCst);
-                Ok(Allowance(Some((allowed, bytes))))
-            }
-            excess => {
-                Err(Error::Full(format!("{namespace} would be {excess} bytes over its quota of {quota}")))
-            }
-        }
     }
 
     /// Evicts until `take`, which needs `bytes`, succeeds. It never waits, so call it [patiently](Self::patiently).

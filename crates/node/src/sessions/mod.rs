@@ -1,6 +1,6 @@
 //! Serves engines' requests about sessions, by joining the directory, the local copies and the fetcher.
 //!
-//! Only `resolve` is answered from the local copy and its holders alone. Everything else is confirmed by the session's
+//! Only `resolve` is answered from the local copy and its holders alone, if they suffice. Everything else is confirmed by the session's
 //! owner and a backup, and the reply is applied to the local copy before anything that arrived after it.
 
 mod append;
