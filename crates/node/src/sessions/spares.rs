@@ -11,7 +11,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Error, NodeId, Result, SessionId};
 use tensorkeel_protocol::copies::{Role, SessionCopy};
-use tensorkeel_protocol::spares::{Holding, Intake, Offer, Outreach, quick_bytes};
+use tensorkeel_protocol::spares::{Budget, Holding, Intake, Offer, Outreach, quick_bytes};
 use tensorkeel_transport::{Channel, Down, Links, Urgency};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -27,6 +27,8 @@ const MAX_FETCHES: usize = 2;
 const LIST_PATIENCE: Duration = Duration::from_secs(2);
 /// The share of memory that is left to whatever comes, so that each append does not evict a planned spare.
 const SLACK: f64 = 0.03;
+/// The part of that share which standbys may keep, once they are here.
+const GRACE: f64 = 0.02;
 /// How much is fetched before looking again whether the machine is busy: a few milliseconds' worth.
 const MAX_STEP_BYTES: u64 = 16 << 20;
 const MIN_WARDS: usize = 64;
@@ -168,10 +170,11 @@ impl Spares {
 
     fn round(self: &Rc<Self>) {
         let holdings = &self.sessions.holdings;
-        let budget = if self.when == SpareCopies::Never { 0 } else { self.budget() };
+        let budget = if self.when == SpareCopies::Never { Budget::default() } else { self.budget() };
         let holding =
             |session: &SessionId| holdings.with_copy(session, holding).unwrap_or(Some(Holding::default()));
-        let plan = self.intake.borrow_mut().plan(budget, holding);
+        let seems_down = |home| self.sessions.directory.machine().topology().is_deposed(home);
+        let plan = self.intake.borrow_mut().plan(budget, holding, seems_down);
         holdings.earmark(plan.keep);
         for (home, session) in plan.decline {
             self.links.send(home, Channel::Spares, &Message::Decline(session));
@@ -181,12 +184,20 @@ impl Spares {
     }
 
     /// The memory that nothing but spares has a claim to.
-    fn budget(&self) -> u64 {
+    fn budget(&self) -> Budget {
         let (usage, copies) = (self.room.store().usage(), self.sessions.holdings.copies.borrow());
         let spares =
             copies.least_recently_used(Role::Spare).filter_map(|session| holding(copies.get(session)?));
         let in_spares: u64 = spares.map(|held| held.bytes - held.shared_bytes).sum();
-        (in_spares + (usage.capacity_bytes as f64 * (1.0 - SLACK)) as u64).saturating_sub(usage.used_bytes)
+        let up_to = |share: f64| {
+            (in_spares + (usage.capacity_bytes as f64 * share) as u64).saturating_sub(usage.used_bytes)
+        };
+        let bytes = up_to(1.0 - SLACK);
+        Budget { bytes, grace_bytes: up_to(1.0 - SLACK + GRACE) - bytes }
+    }
+
+    fn held_bytes(&self, session: &SessionId) -> u64 {
+        self.sessions.holdings.with_copy(session, holding).flatten().unwrap_or_default().bytes
     }
 
     fn start_fetches(self: &Rc<Self>) {
@@ -203,7 +214,7 @@ impl Spares {
         // If the session lives on, its home offers it again when it has grown.
         match self.fetch(&session, bytes).await {
             Ok(()) => self.call_round(),
-            Err(_) => self.intake.borrow_mut().forget(&session),
+            Err(_) => self.intake.borrow_mut().fell_short(&session, self.held_bytes(&session)),
         }
         self.fetching.borrow_mut().remove(&session);
         self.start_fetches();
@@ -212,18 +223,17 @@ impl Spares {
     /// Extends the copy step by step. It pins nothing, so that a turn which needs the room can take it at once.
     async fn fetch(&self, session: &SessionId, bytes: u64) -> Result<()> {
         let holdings = &self.sessions.holdings;
-        let here = || holdings.with_copy(session, holding).flatten().unwrap_or_default().bytes;
         let step = MAX_STEP_BYTES.min((self.room.capacity_bytes() as f64 * SLACK) as u64);
         self.await_leisure().await;
         let listing = self.sessions.list(session, Instant::now() + LIST_PATIENCE).await?;
         let runs = |bytes| covering(listing.runs.iter().copied(), bytes);
-        while let before = here()
+        while let before = self.held_bytes(session)
             && before < bytes
         {
             let blocks = runs(bytes.min(before + step.max(1))).map(|run| run.blocks).sum();
             holdings.gather_from(session, runs(before).count(), blocks, Urgency::Background).unpinned().await;
             holdings.tidy(session);
-            if here() <= before {
+            if self.held_bytes(session) <= before {
                 return Err(Error::Miss(format!("no more of {session} can be had")));
             }
             self.await_leisure().await;

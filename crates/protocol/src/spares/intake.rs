@@ -2,11 +2,16 @@
 //!
 //! Heads come first. The node finds the lowest *level* at which it can keep all but the last `level` bytes of
 //! every session, so that no turn that comes here fetches more than that. The level is somewhat lower for a
-//! session that takes more turns, and so changes host more often. Standbys get the memory that is left.
+//! session that takes more turns, and so changes host more often.
 //!
-//! A standby is given up only once its home has agreed. A home that does not answer has probably failed, and
-//! then this copy is the only one, so it moves to the front.
+//! Standbys get the memory that is left, the largest first. If there is too little for all, a crash then costs
+//! several short recomputations instead of a very long one. Changing one's mind costs a transfer, so a standby that
+//! is here already counts double, and may outgrow the budget a little.
+//!
+//! A standby is given up only once its home has agreed. A home that does not answer, or that others have found
+//! silent, has probably failed. Then this copy is the only one, so it moves to the front.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tensorkeel_core::{NodeId, SessionId};
@@ -26,6 +31,15 @@ pub struct Intake {
     quick_bytes: u64,
     offers: BTreeMap<SessionId, Standing>,
     offers_had: u64,
+}
+
+/// The memory that a node has for spares.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Budget {
+    /// What it may fill.
+    pub bytes: u64,
+    /// How much more the standbys that are here already may take.
+    pub grace_bytes: u64,
 }
 
 /// What a node has of a session already.
@@ -64,13 +78,10 @@ struct Candidate<'a> {
     scale: f64,
 }
 
-/// Ordered by who keeps its place first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy)]
 struct Standby {
     /// False from when this node asks to be relieved until the home answers.
     home_answers: bool,
-    /// Those that were taken on first stay, because changing one's mind costs a transfer.
-    since: u64,
     home: NodeId,
 }
 
@@ -85,18 +96,14 @@ impl Intake {
     pub fn offered(&mut self, home: NodeId, Offer { session, bytes, standby }: Offer) -> bool {
         self.offers_had += 1;
         let replaced = self.offers.remove(&session);
-        let (earlier, pace) = match replaced {
-            Some(Standing { standby, mut pace, .. }) => {
+        let pace = match replaced {
+            Some(Standing { mut pace, .. }) => {
                 pace.turned(self.offers_had);
-                (standby, pace)
+                pace
             }
-            None => (None, Pace::new(self.offers_had)),
+            None => Pace::new(self.offers_had),
         };
-        let standby = standby.then(|| Standby {
-            home_answers: true,
-            since: earlier.map_or(self.offers_had, |it| it.since),
-            home,
-        });
+        let standby = standby.then_some(Standby { home_answers: true, home });
         let stands = standby.is_some() || bytes > self.quick_bytes;
         if stands {
             self.offers.insert(session, Standing { bytes, pace, standby });
@@ -104,13 +111,22 @@ impl Intake {
         stands || replaced.is_some()
     }
 
-    /// The session has been freed or has come home, or cannot be had.
-    pub fn forget(&mut self, session: &SessionId) {
-        self.offers.remove(session);
+    /// No more than `held_bytes` of the session can be had. It has been cut or freed, or its home has failed, and
+    /// so a standby keeps what it has.
+    pub fn fell_short(&mut self, session: &SessionId, held_bytes: u64) {
+        match self.offers.get_mut(session) {
+            Some(standing) if standing.standby.is_some() && held_bytes > 0 => standing.bytes = held_bytes,
+            _ => _ = self.offers.remove(session),
+        }
     }
 
-    /// Divides `budget` bytes among the offers. `holding` gives `None` for a session that is no spare here.
-    pub fn plan(&mut self, budget: u64, holding: impl Fn(&SessionId) -> Option<Holding>) -> Plan {
+    /// Divides `budget` among the offers. `holding` gives `None` for a session that is no spare here.
+    pub fn plan(
+        &mut self,
+        budget: Budget,
+        holding: impl Fn(&SessionId) -> Option<Holding>,
+        seems_down: impl Fn(NodeId) -> bool,
+    ) -> Plan {
         let (now, sessions, quick_bytes) = (self.offers_had, self.offers.len(), self.quick_bytes);
         self.offers.retain(|session, standing| {
             standing.standby.is_some()
@@ -127,25 +143,28 @@ impl Intake {
             let scale = standing.pace.relative(now, sessions).powf(-PACE_EXPONENT);
             offers.push(Candidate { session, standing, held, scale });
         }
-        offers.sort_by_key(|offer| offer.standing.standby);
+        offers.sort_by_cached_key(|offer| offer.precedence(&seems_down));
 
         let cost = |level: u64| -> u64 {
             offers.iter().map(|it| it.head(level, quick_bytes).saturating_sub(it.held.shared_bytes)).sum()
         };
         let highest =
             offers.iter().map(|it| (it.standing.bytes as f64 / it.scale) as u64 + 2).max().unwrap_or(0);
-        let level = lowest(0, highest, |level| cost(level) <= budget);
-        let mut left = budget.saturating_sub(cost(level));
+        let level = lowest(0, highest, |level| cost(level) <= budget.bytes);
+        let mut left = budget.bytes.saturating_sub(cost(level)) + budget.grace_bytes;
 
         let (mut plan, mut gaps) = (Plan::default(), Vec::new());
         for offer in offers {
             let mut keep = offer.head(level, quick_bytes);
+            let must_leave = if offer.is_mostly_here() { 0 } else { budget.grace_bytes };
             let Candidate { session, standing, held, .. } = offer;
             if let Some(standby) = &mut standing.standby {
                 // Nothing more can be had from a home that is silent.
                 let whole = if standby.home_answers { standing.bytes } else { held.bytes };
                 match left.checked_sub(whole.saturating_sub(keep.max(held.shared_bytes))) {
-                    Some(rest) if whole > 0 => (left, keep) = (rest, whole),
+                    Some(rest) if whole > 0 && (rest >= must_leave || !standby.home_answers) => {
+                        (left, keep) = (rest, whole)
+                    }
                     _ if !standby.home_answers => standing.standby = None,
                     _ => {
                         standby.home_answers = false;
@@ -170,6 +189,17 @@ impl Intake {
 }
 
 impl Candidate<'_> {
+    /// The lowest keeps its place first.
+    fn precedence(&self, seems_down: impl Fn(NodeId) -> bool) -> Option<(bool, Reverse<u64>)> {
+        let Standby { home_answers, home } = self.standing.standby?;
+        let weight = self.standing.bytes.saturating_mul(if self.is_mostly_here() { 2 } else { 1 });
+        Some((home_answers && !seems_down(home), Reverse(weight)))
+    }
+
+    fn is_mostly_here(&self) -> bool {
+        self.held.bytes >= self.standing.bytes / 2
+    }
+
     /// How many of its first bytes are kept at the node's `level`.
     fn head(&self, level: u64, quick_bytes: u64) -> u64 {
         self.standing.bytes.saturating_sub(quick_bytes.max((level as f64 * self.scale) as u64))
@@ -206,10 +236,25 @@ mod tests {
         intake
     }
 
+    fn holding(held: &[(&str, u64)]) -> impl Fn(&SessionId) -> Option<Holding> {
+        |session| {
+            let mib = held.iter().find(|(name, _)| id(name) == *session).map_or(0, |(_, mib)| *mib);
+            Some(Holding { bytes: mib * MIB, shared_bytes: 0 })
+        }
+    }
+
+    fn budget(mib: u64) -> Budget {
+        Budget { bytes: mib * MIB, grace_bytes: 0 }
+    }
+
+    fn plan(intake: &mut Intake, mib: u64, held: &[(&str, u64)]) -> Plan {
+        intake.plan(budget(mib), holding(held), |_| false)
+    }
+
     #[test]
     fn memory_goes_to_the_heads_of_the_largest_sessions() {
         let mut intake = intake(&[("huge", 900, false), ("large", 600, false), ("medium", 300, false)]);
-        let plan = intake.plan(500 * MIB, |_| Some(Holding::default()));
+        let plan = plan(&mut intake, 500, &[]);
         let [(first, huge), (second, large)] = &plan.fetch[..] else { panic!("{plan:?}") };
         assert_eq!([first, second], [&id("huge"), &id("large")]);
         assert!(huge.abs_diff(400 * MIB) < 25 * MIB && (499 * MIB..=500 * MIB).contains(&(huge + large)));
@@ -220,7 +265,7 @@ mod tests {
         let round = [("huge", 900, false), ("large", 600, false), ("medium", 300, false)];
         let mut intake = intake(&round);
         intake.offers.values_mut().for_each(|standing| standing.pace = Pace::new(3));
-        let plan = intake.plan(500 * MIB, |_| Some(Holding::default()));
+        let plan = plan(&mut intake, 500, &[]);
         assert_eq!(plan.fetch, [(id("huge"), 400 * MIB), (id("large"), 100 * MIB)]);
     }
 
@@ -228,7 +273,7 @@ mod tests {
     fn a_session_that_takes_more_turns_gets_a_longer_head() {
         let mut offers = vec![("fast", 600, false); 10];
         offers.insert(0, ("slow", 600, false));
-        let plan = intake(&offers).plan(400 * MIB, |_| Some(Holding::default()));
+        let plan = plan(&mut intake(&offers), 400, &[]);
         let [(first, fast), (_, slow)] = &plan.fetch[..] else { panic!("{plan:?}") };
         assert!(*first == id("fast") && *fast > 3 * slow, "{plan:?}");
     }
@@ -237,7 +282,7 @@ mod tests {
     fn an_offer_that_is_never_taken_up_or_renewed_lapses() {
         let mut offers = vec![("alive", 600, false); MAX_IDLE_OFFERS as usize];
         offers.insert(0, ("freed", 200, false));
-        assert_eq!(intake(&offers).plan(0, |_| Some(Holding::default())).keep, [(id("alive"), 0)]);
+        assert_eq!(plan(&mut intake(&offers), 0, &[]).keep, [(id("alive"), 0)]);
     }
 
     #[test]
@@ -248,27 +293,62 @@ mod tests {
     }
 
     #[test]
-    fn standbys_get_what_is_left_in_order_of_seniority() {
+    fn standbys_get_what_is_left_the_largest_first() {
         let mut intake =
-            intake(&[("old", 50, true), ("new", 50, true), ("large", 300, false), ("old", 60, true)]);
-        let plan = intake.plan(280 * MIB, |_| Some(Holding::default()));
-        assert_eq!(plan.fetch, [(id("large"), 200 * MIB), (id("old"), 60 * MIB)]);
-        assert_eq!(plan.decline, [(HOME, id("new"))]);
+            intake(&[("early", 50, true), ("late", 60, true), ("large", 300, false), ("tiny", 10, true)]);
+        let plan = plan(&mut intake, 280, &[]);
+        assert_eq!(plan.fetch, [(id("large"), 200 * MIB), (id("late"), 60 * MIB), (id("tiny"), 10 * MIB)]);
+        assert_eq!(plan.decline, [(HOME, id("early"))]);
     }
 
     #[test]
-    fn a_standby_whose_home_does_not_answer_displaces_a_senior_one() {
-        let mut intake = intake(&[("senior", 50, true), ("orphan", 50, true)]);
-        let mut declined =
-            || intake.plan(60 * MIB, |_| Some(Holding { bytes: 50 * MIB, shared_bytes: 0 })).decline;
+    fn a_standby_that_is_here_yields_only_to_one_of_twice_its_size() {
+        let declined =
+            |mib| plan(&mut intake(&[("here", 30, true), ("new", mib, true)]), 70, &[("here", 30)]).decline;
+        assert_eq!([55, 65].map(declined), [[(HOME, id("new"))], [(HOME, id("here"))]]);
+    }
+
+    #[test]
+    fn only_a_standby_that_is_here_may_outgrow_the_budget() {
+        let budget = Budget { grace_bytes: 10 * MIB, ..budget(45) };
+        let is_kept = |mib| {
+            intake(&[("one", 50, true)]).plan(budget, holding(&[("one", mib)]), |_| false).decline.is_empty()
+        };
+        assert_eq!([0, 40].map(is_kept), [false, true]);
+    }
+
+    #[test]
+    fn a_standby_whose_home_does_not_answer_displaces_a_larger_one() {
+        let mut intake = intake(&[("larger", 55, true), ("orphan", 50, true)]);
+        let mut declined = || plan(&mut intake, 60, &[("larger", 55), ("orphan", 50)]).decline;
         assert_eq!(declined(), [(HOME, id("orphan"))]);
-        assert_eq!(declined(), [(HOME, id("senior"))]);
+        assert_eq!(declined(), [(HOME, id("larger"))]);
+    }
+
+    #[test]
+    fn a_standby_whose_home_seems_down_is_evicted_last_even_before_memory_is_short() {
+        let failed = NodeId { key: NodeKey(2), ..HOME };
+        let mut intake = intake(&[("larger", 55, true)]);
+        intake.offered(failed, Offer { session: id("orphan"), bytes: 20 * MIB, standby: true });
+        let plan =
+            intake.plan(budget(100), holding(&[("larger", 55), ("orphan", 20)]), |home| home == failed);
+        assert_eq!(plan.keep, [(id("orphan"), 20 * MIB), (id("larger"), 55 * MIB)]);
+    }
+
+    #[test]
+    fn a_standby_that_cannot_fetch_its_last_blocks_keeps_the_others() {
+        let mut intake = intake(&[("orphan", 50, true), ("freed", 50, true), ("head", 300, false)]);
+        let held = [("orphan", 48), ("freed", 0), ("head", 100)];
+        held.iter().for_each(|(name, mib)| intake.fell_short(&id(name), mib * MIB));
+        let plan = plan(&mut intake, 500, &held);
+        assert_eq!(plan, Plan { keep: vec![(id("orphan"), 48 * MIB)], ..Plan::default() });
     }
 
     #[test]
     fn a_shared_prompt_costs_nothing_and_what_is_here_is_not_fetched() {
         let mut intake = intake(&[("one", 50, true), ("two", 50, true)]);
-        let plan = intake.plan(20 * MIB, |_| Some(Holding { bytes: 50 * MIB, shared_bytes: 40 * MIB }));
+        let plan =
+            intake.plan(budget(20), |_| Some(Holding { bytes: 50 * MIB, shared_bytes: 40 * MIB }), |_| false);
         assert_eq!((plan.keep.len(), plan.fetch.len(), plan.decline.len()), (2, 0, 0));
     }
 }

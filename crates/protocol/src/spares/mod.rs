@@ -13,7 +13,7 @@ mod pace;
 
 use std::time::Duration;
 
-pub use intake::{Holding, Intake, Plan};
+pub use intake::{Budget, Holding, Intake, Plan};
 pub use outreach::Outreach;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::SessionId;
