@@ -60,7 +60,7 @@ Without that last step, full-size overload now and then passed for a lack of mem
 
 ## What is built
 
-`steering::admission` keeps the line, and [docs/policies.md](../docs/policies.md) has its rules. It never refuses: a call that has waited in vain goes ahead, and evicts or gets `Full` as before. A view that is never released
+`steering::admission` keeps the line, and [docs/policies.md](../docs/policies.md) has its rules. Only opens still wait there beforehand ([why](waiting-for-room.md)). A call that has waited in vain goes ahead, and evicts or gets `Full` as before. A view that is never released
 costs one wait of a second. A small turn of a session that exists never waits behind a large one. The first turn of a new session does.
 
 At full size, seed 1. *Before* is a build with LTO here.
@@ -93,12 +93,9 @@ The independent check overfilled one of five hosts, with blocks of 32 B to 3 MiB
 - **Reads took their memory unasked**, and evicted only copies to make spares. A read that has waited lists the session again, since the first blocks of a changed copy may be a list that never was.
 - Our first test of small holes passed without the fix. Its blocks were all alike, so they were stored once and made no holes.
 
-**It is not clean yet.** Besides those 2, four minutes of the same with blocks of one size had 6 reports at c191a3f: see [the checks](../docs/checks.md#the-last-check).
-
-Not built: letting a reservation fail short of evicting a session, wait, and try again. That needs no counting and covers every path, but a fetch reserves in the middle of its plan, which has no way to wait.
+That was not clean yet: besides those 2, four minutes of the same with blocks of one size had 6 reports. [Waiting for room](waiting-for-room.md) says what it took.
 
 ## What is left
 
 - **Capacity is set by the processors**, and on these short runs it lay between loads 8 and 9 both before and after. Near it, the tail is the fastest sessions' turns queuing behind one another.
 - Overload that lasts still ends in loss: on an idle machine, 30 s at load 6 failed 117 turns and missed 0.7%. A new session is held back for only 5 s, and once the backlog has filled the cluster nobody waits. The lock of point 3 can then form again.
-- Weights, the last step of a move and the refetching of an evicted home take their memory without asking the line.

@@ -41,3 +41,7 @@ the cluster has deposed, and it took every node that owned no shard for that. In
 
 Stopping the test's nodes at random for 150 ms, which is too short for a takeover, brought the same failure in 8 runs of 60. Now a node counts as deposed only if this life of it was seen to lose a shard and it
 does not drain (`Topology::is_deposed`). Under the same stops the unchanged test then passed 60 runs of 60.
+
+**A node that is starved is still given up.** `the_authority_is_replaced_in_three_rounds_without_a_miss` once missed a block, unoptimised and at a load average near 200 on 14 cores. Nothing said why, so a fetch now logs when it
+gives a source up, and a test that panics prints its nodes' logs. With 14 copies of the test on two busy cores, 7 of the first 15 runs failed. In each the source had lost its shards to a takeover, which in the three
+that we read had come within 30 ms of the miss. So it had really stood still, and the miss is one that [the promises](../docs/promises.md) allow. We changed neither the test nor the rule: waiting longer would lengthen every turn that meets a paused host.

@@ -24,9 +24,9 @@ use tensorkeel_core::{
     split_into_runs,
 };
 use tensorkeel_memory::{Run, Store};
-use tensorkeel_node::fetch::{Fetcher, Want};
+use tensorkeel_node::fetch::{Fetcher, Purpose, Want};
 use tensorkeel_node::room::Room;
-use tensorkeel_transport::{Listener, Payloads, Security, Transport, Urgency};
+use tensorkeel_transport::{Listener, Payloads, Security, Transport};
 use tensorkeel_trust::Credentials;
 use tokio::task::LocalSet;
 
@@ -78,13 +78,13 @@ fn main() -> Result<()> {
     on_control_thread(async {
         let (_, transport, fetcher) = start_node("target", here.clone(), options)?;
         transport.links.set_member(&source);
-        let urgency = if options.background { Urgency::Background } else { Urgency::Turn };
+        let purpose = if options.background { Purpose::Background } else { Purpose::Turn };
         let sockets = connect_bare(options.streams)?;
         let (mut fetches, mut bare) = (Vec::new(), Vec::new());
         for _ in 0..options.rounds {
             let wants = runs.iter().map(|run| Want { run: run.whole(), sources: [source.id][..].into() });
             let start = clocks();
-            let arrivals = fetcher.fetch(&namespace, wants.collect(), urgency);
+            let arrivals = fetcher.fetch(&namespace, wants.collect(), purpose);
             for arrival in &arrivals {
                 arrival.clone().await?;
             }

@@ -116,7 +116,7 @@ impl Engine {
         }
         // First, so that nothing is evicted for an engine that may not have the room.
         let charge = self.seat.charge(lens.iter().copied().map(u64::from).sum())?;
-        let draft = self.room.reserve(lens, Claim::for_turn(session), Some(deadline)).await?;
+        let draft = self.room.reserve(lens, Claim::for_turn(session), || Instant::now() < deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         Ok(Response::Reserved { draft: id, offsets })
@@ -148,7 +148,8 @@ impl Engine {
             Payload::Draft(id) => self.take_draft(*id, &lens)?,
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
-                let draft = self.room.reserve(&lens, Claim::for_turn(session), Some(deadline)).await?;
+                let draft =
+                    self.room.reserve(&lens, Claim::for_turn(session), || Instant::now() < deadline).await?;
                 copy_in(draft, namespace, &new.blocks, bytes)?
             }
         };

@@ -9,7 +9,10 @@ use tensorkeel_memory::Run;
 
 /// The outcome of one want, now or later. While it lives, so does the run that it got.
 #[derive(Debug, Clone)]
-pub struct Arrival(Rc<Slot>);
+pub struct Arrival {
+    slot: Rc<Slot>,
+    _insistence: Option<Rc<()>>,
+}
 
 /// Why a run did not arrive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -30,17 +33,24 @@ pub(super) struct Promise(Rc<Slot>);
 struct Slot {
     result: OnceCell<Result<Run, FetchError>>,
     waiters: RefCell<Vec<Waker>>,
+    /// Shared with the arrivals for which a session may be evicted.
+    insistence: OnceCell<Rc<()>>,
 }
 
 impl Arrival {
     /// One that is settled already.
     pub fn ready(result: Result<Run, FetchError>) -> Self {
-        Self(Rc::new(Slot { result: result.into(), waiters: RefCell::default() }))
+        Self { slot: Rc::new(Slot { result: result.into(), ..Slot::default() }), _insistence: None }
     }
 
     /// The outcome, if there is one yet.
     pub fn peek(&self) -> Option<Result<Run, FetchError>> {
-        self.0.result.get().cloned()
+        self.slot.result.get().cloned()
+    }
+
+    /// One that keeps the fetch going, but is no reason to evict a session.
+    pub fn passive(&self) -> Self {
+        Self { slot: self.slot.clone(), _insistence: None }
     }
 }
 
@@ -51,7 +61,7 @@ impl Future for Arrival {
         if let Some(result) = self.peek() {
             return Poll::Ready(result);
         }
-        let mut waiters = self.0.waiters.borrow_mut();
+        let mut waiters = self.slot.waiters.borrow_mut();
         if !waiters.iter().any(|waiter| waiter.will_wake(cx.waker())) {
             waiters.push(cx.waker().clone());
         }
@@ -60,8 +70,13 @@ impl Future for Arrival {
 }
 
 impl Promise {
-    pub(super) fn arrival(&self) -> Arrival {
-        Arrival(self.0.clone())
+    pub(super) fn arrival(&self, insists: bool) -> Arrival {
+        let _insistence = insists.then(|| self.0.insistence.get_or_init(Rc::default).clone());
+        Arrival { slot: self.0.clone(), _insistence }
+    }
+
+    pub(super) fn is_insisted_on(&self) -> bool {
+        self.0.insistence.get().is_some_and(|insistence| Rc::strong_count(insistence) > 1)
     }
 
     pub(super) fn is_abandoned(&self) -> bool {

@@ -71,6 +71,17 @@ pub struct Want {
     pub sources: SmallVec<[NodeId; 4]>,
 }
 
+/// What a fetch is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// An engine waits. For as long as the arrivals are held, even an idle session may be evicted for it.
+    Turn,
+    /// It is as urgent, because appends wait for it, but evicts no session.
+    Handover,
+    /// Nobody waits, and only spares are evicted.
+    Background,
+}
+
 impl Fetcher {
     /// Starts to serve `room`'s runs to peers. Call it on the control thread.
     pub fn new(transport: &Transport, room: Rc<Room>) -> Rc<Self> {
@@ -105,7 +116,7 @@ impl Fetcher {
     /// One arrival for each want. Earlier wants tend to arrive first.
     ///
     /// A run is given up once all of its arrivals have been dropped.
-    pub fn fetch(&self, namespace: &Namespace, mut wants: Vec<Want>, urgency: Urgency) -> Vec<Arrival> {
+    pub fn fetch(&self, namespace: &Namespace, mut wants: Vec<Want>, purpose: Purpose) -> Vec<Arrival> {
         let mut arrivals = Vec::with_capacity(wants.len());
         wants.retain_mut(|want| {
             let resident = self.room.store().get(want.run.id);
@@ -113,11 +124,17 @@ impl Fetcher {
             want.sources.retain(|source| *source != self.links.id());
             arrivals.push(match resident {
                 Some(run) => Arrival::ready(Ok(run)),
-                None => self.promises.borrow_mut().entry(want.run.id).or_default().arrival(),
+                None => self
+                    .promises
+                    .borrow_mut()
+                    .entry(want.run.id)
+                    .or_default()
+                    .arrival(purpose == Purpose::Turn),
             });
             absent
         });
         if !wants.is_empty() {
+            let urgency = if purpose == Purpose::Background { Urgency::Background } else { Urgency::Turn };
             self.plan.borrow_mut().want(Instant::now(), namespace, wants, urgency);
             self.act();
         }
@@ -164,9 +181,14 @@ impl Fetcher {
         let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, run, &blocks) else { return };
         let this = self.rc();
         self.drive(async move {
-            let cargo = Cargo::reserve(&this.room, run, namespace, blocks.into(), urgency).await;
+            let insists = || this.is_insisted_on(run);
+            let cargo = Cargo::reserve(&this.room, run, namespace, blocks.into(), urgency, insists).await;
             this.conclude(from, run, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
         });
+    }
+
+    fn is_insisted_on(&self, run: RunId) -> bool {
+        self.promises.borrow().get(&run).is_some_and(Promise::is_insisted_on)
     }
 
     /// Runs `step` at once. Only if it has to wait for room does it become a task.
@@ -226,12 +248,15 @@ impl Fetcher {
         let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(runs.len()));
         self.transfers.borrow_mut().insert(id, remote.clone());
         for (run, namespace, blocks) in runs {
-            match Cargo::reserve(&self.room, run, namespace, blocks, urgency).await {
+            let insists = || self.is_insisted_on(run) && !remote.is_cancelled();
+            match Cargo::reserve(&self.room, run, namespace, blocks, urgency, insists).await {
                 Some(cargo) => load.push(cargo),
+                // The run is another transfer's by now.
+                None if remote.is_cancelled() => break,
                 None => self.settle(run, Err(FetchError::Full)),
             }
         }
-        if load.is_empty() {
+        if load.is_empty() || remote.is_cancelled() {
             self.transfers.borrow_mut().remove(&id);
             return self.plan.borrow_mut().ended(Instant::now(), id, None);
         }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, NodeKey, Version};
-use tensorkeel_memory::Store;
+use tensorkeel_memory::{Draft, Store};
 use tensorkeel_transport::Listener;
 use tokio::task::LocalSet;
 use tokio::time::timeout;
 
 use super::*;
+use crate::room::{Claim, Evictor, Tier};
 
 /// Runs of these blocks come with their descriptions, or else on streams.
 const SMALL: &[usize] = &[64, 1, 3000];
@@ -88,10 +89,10 @@ fn namespace() -> Namespace {
     Namespace::new("model").unwrap()
 }
 
-fn begin(fetcher: &Fetcher, runs: &[Sample], sources: &[&Node], urgency: Urgency) -> Vec<Arrival> {
+fn begin(fetcher: &Fetcher, runs: &[Sample], sources: &[&Node], purpose: Purpose) -> Vec<Arrival> {
     let sources: SmallVec<_> = sources.iter().map(|node| node.member.id).collect();
     let want = |run: &Sample| Want { run: RunRef::whole(&run.blocks), sources: sources.clone() };
-    fetcher.fetch(&namespace(), runs.iter().map(want).collect(), urgency)
+    fetcher.fetch(&namespace(), runs.iter().map(want).collect(), purpose)
 }
 
 /// Waits for `arrivals`, and checks every byte of those that succeed.
@@ -106,7 +107,7 @@ async fn finish(arrivals: Vec<Arrival>, runs: &[Sample]) -> Vec<Result<(), Fetch
 }
 
 async fn fetch(fetcher: &Fetcher, runs: &[Sample], sources: &[&Node]) -> Result<(), FetchError> {
-    finish(begin(fetcher, runs, sources, Urgency::Turn), runs).await.into_iter().collect()
+    finish(begin(fetcher, runs, sources, Purpose::Turn), runs).await.into_iter().collect()
 }
 
 fn on_control_thread(story: impl Future<Output = ()>) {
@@ -122,7 +123,7 @@ fn each_run_comes_from_whoever_has_it() {
             let runs = samples(9, lens);
             let (a, b) = (Node::source("a", &runs[..5]), Node::source("b", &runs[3..8]));
             let here = Node::start("here", None);
-            let arrivals = begin(&here.fetcher(&[&a, &b]), &runs, &[&here, &a, &b], Urgency::Turn);
+            let arrivals = begin(&here.fetcher(&[&a, &b]), &runs, &[&here, &a, &b], Purpose::Turn);
             let results = finish(arrivals, &runs).await;
             assert_eq!(results[..8], [Ok(()); 8]);
             assert_eq!(results[8], Err(FetchError::Missing));
@@ -137,10 +138,10 @@ fn fetches_of_the_same_runs_share_them() {
         let bytes = 8 * LARGE.iter().sum::<usize>() as u64;
         let (source, here) = (Node::source("source", &runs), Node::start("here", None));
         let fetcher = here.fetcher(&[&source]);
-        let first = begin(&fetcher, &runs, &[&source], Urgency::Background);
+        let first = begin(&fetcher, &runs, &[&source], Purpose::Background);
         assert_eq!(fetch(&fetcher, &runs, &[&source]).await, Ok(()));
         assert!(first.iter().all(|arrival| matches!(arrival.peek(), Some(Ok(_)))));
-        assert!(begin(&fetcher, &runs, &[], Urgency::Turn).iter().all(|it| matches!(it.peek(), Some(Ok(_)))));
+        assert!(begin(&fetcher, &runs, &[], Purpose::Turn).iter().all(|it| matches!(it.peek(), Some(Ok(_)))));
         assert_eq!(fetcher.fetched_bytes(), bytes);
         assert!(source.sent_bytes() < bytes + 10_000);
     });
@@ -154,7 +155,7 @@ fn runs_that_are_on_their_way_together_stay_within_a_quota() {
         let fetcher = here.fetcher(&[&source]);
         fetcher.room.set_quotas(&[(namespace(), run_bytes)].into());
 
-        let arrived = join_all(begin(&fetcher, &runs, &[&source], Urgency::Turn)).await;
+        let arrived = join_all(begin(&fetcher, &runs, &[&source], Purpose::Turn)).await;
 
         assert_eq!(here.store.bytes_in(&namespace()), run_bytes);
         drop(arrived);
@@ -175,7 +176,7 @@ fn corrupt_bytes_or_keys_are_a_miss_unless_another_source_is_sound() {
             let (bad, good) = (Node::source("bad", &spoilt), Node::source("good", &runs));
             let here = Node::start("here", None);
             let fetcher = here.fetcher(&[&bad, &good]);
-            let results = finish(begin(&fetcher, &runs, &[&bad], Urgency::Turn), &runs).await;
+            let results = finish(begin(&fetcher, &runs, &[&bad], Purpose::Turn), &runs).await;
             assert_eq!(results, [Err(FetchError::Missing); 6]);
             assert_eq!(here.store.usage().used_bytes, 0);
             assert_eq!(fetch(&fetcher, &runs, &[&bad, &good]).await, Ok(()));
@@ -238,12 +239,12 @@ fn a_source_that_stops_in_mid_transfer_is_replaced() {
         stopping.fetcher(&[]);
         let (other, here) = (Node::source("other", &runs), Node::start("here", None));
         let fetcher = here.fetcher(&[&stopping, &other]);
-        let arrivals = begin(&fetcher, &runs, &[&stopping], Urgency::Turn);
+        let arrivals = begin(&fetcher, &runs, &[&stopping], Purpose::Turn);
         while stopping.sent_bytes() < 50_000 {
             sleep(TICK).await;
         }
         stopping.fall_silent_to(&here);
-        begin(&fetcher, &runs, &[&other], Urgency::Turn);
+        begin(&fetcher, &runs, &[&other], Purpose::Turn);
         assert_eq!(finish(arrivals, &runs).await, [Ok(()); 2]);
     });
 }
@@ -278,8 +279,39 @@ fn runs_that_do_not_fit_are_full_and_the_rest_arrive() {
         let runs = samples(8, LARGE);
         let (source, here) = (Node::source("source", &runs), Node::start("here", None));
         let _taken = here.store.reserve(&[28 << 20]).unwrap();
-        let results = finish(begin(&here.fetcher(&[&source]), &runs, &[&source], Urgency::Turn), &runs).await;
+        let results = finish(begin(&here.fetcher(&[&source]), &runs, &[&source], Purpose::Turn), &runs).await;
         assert_eq!((results[0], results[7]), (Ok(()), Err(FetchError::Full)));
+    });
+}
+
+/// An idle session that fills the arena.
+struct Idle(RefCell<Option<Draft>>);
+
+impl Evictor for Idle {
+    fn evictable_bytes(&self, tier: Tier, _: Claim, enough: u64) -> u64 {
+        if tier == Tier::Idle { enough } else { 0 }
+    }
+
+    fn evict(&self, tier: Tier, _: Claim) -> bool {
+        tier == Tier::Idle && self.0.take().is_some()
+    }
+}
+
+#[test]
+fn a_session_is_evicted_neither_for_a_handover_nor_for_a_turn_that_was_given_up() {
+    on_control_thread(async {
+        for runs in [samples(1, SMALL), samples(1, LARGE)] {
+            let (source, here) = (Node::source("source", &runs), Node::start("here", None));
+            let idle = Rc::new(Idle(here.store.reserve(&[32 << 20]).ok().into()));
+            let fetcher = here.fetcher(&[&source]);
+            fetcher.room.add_evictor(&idle);
+
+            let handover = begin(&fetcher, &runs, &[&source], Purpose::Handover);
+            assert_eq!(finish(handover, &runs).await, [Err(FetchError::Full)]);
+            let given_up = vec![begin(&fetcher, &runs, &[&source], Purpose::Turn)[0].passive()];
+            assert_eq!(finish(given_up, &runs).await, [Err(FetchError::Full)]);
+            assert_eq!(fetch(&fetcher, &runs, &[&source]).await, Ok(()));
+        }
     });
 }
 

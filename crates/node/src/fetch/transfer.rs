@@ -11,7 +11,7 @@ use tracing::debug;
 
 use super::plan::Failure;
 use super::wire::{Lengths, Pull, Receipt};
-use crate::room::{Allowance, Room};
+use crate::room::{Allowance, Claim, Room};
 
 /// Bytes are received into a buffer that stays in this core's cache, and go from there past the cache into the
 /// arena. That is one copy more than receiving in place, and a third less traffic to memory.
@@ -89,17 +89,20 @@ pub(super) fn run(
 }
 
 impl Cargo {
+    /// It evicts a session only while somebody `insists`.
     pub(super) async fn reserve(
         room: &Room,
         id: RunId,
         namespace: Namespace,
         blocks: Arc<[BlockInfo]>,
         urgency: Urgency,
+        insists: impl Fn() -> bool,
     ) -> Option<Self> {
         let lens: Vec<_> = blocks.iter().map(|block| block.len).collect();
-        let _allowance =
-            room.admit(&namespace, lens.iter().copied().map(u64::from).sum(), urgency.into()).ok()?;
-        let draft = room.reserve(&lens, urgency.into(), None).await.ok()?;
+        let claim = Claim::from(urgency);
+        let claim = if insists() { claim } else { claim.sparing_sessions() };
+        let _allowance = room.admit(&namespace, lens.iter().copied().map(u64::from).sum(), claim).ok()?;
+        let draft = room.reserve(&lens, claim, insists).await.ok()?;
         Some(Self { id, namespace, blocks, draft, _allowance })
     }
 
@@ -159,6 +162,11 @@ impl Remote {
     /// Whether bytes have arrived since this was last asked.
     pub(super) fn has_moved(&self) -> bool {
         self.moved.swap(false, Ordering::Relaxed)
+    }
+
+    /// Whether it was cancelled before it had a stream.
+    pub(super) fn is_cancelled(&self) -> bool {
+        matches!(self.stream.get(), Some(None))
     }
 
     pub(super) fn cancel(&self) {

@@ -13,7 +13,6 @@ use std::rc::{Rc, Weak};
 use tensorkeel_core::{Namespace, Result, SessionId};
 use tensorkeel_memory::{Draft, Full, Store};
 use tensorkeel_transport::Urgency;
-use tokio::time::Instant;
 
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
@@ -92,6 +91,11 @@ impl<'a> Claim<'a> {
     pub fn for_turn(session: Option<&'a SessionId>) -> Self {
         Self { session, ..Urgency::Turn.into() }
     }
+
+    /// The same, short of any session's only copy.
+    pub fn sparing_sessions(self) -> Self {
+        Self { up_to: self.up_to.min(Tier::Put), ..self }
+    }
 }
 
 impl Largest {
@@ -141,10 +145,15 @@ impl Room {
     }
 
     /// Sets aside memory for blocks of these lengths, [patiently](Self::patiently), or answers `Full`.
-    pub async fn reserve(&self, lens: &[u32], claim: Claim<'_>, deadline: Option<Instant>) -> Result<Draft> {
+    pub async fn reserve(
+        &self,
+        lens: &[u32],
+        claim: Claim<'_>,
+        is_awaited: impl Fn() -> bool,
+    ) -> Result<Draft> {
         let bytes = lens.iter().map(|&len| u64::from(len)).sum();
         self.largest.update(|largest| largest.after(lens, bytes, self.capacity_bytes));
-        self.patiently(bytes, claim, deadline, |claim| self.make(bytes, claim, |store| store.reserve(lens)))
+        self.patiently(bytes, claim, is_awaited, |claim| self.make(bytes, claim, |store| store.reserve(lens)))
             .await
     }
 

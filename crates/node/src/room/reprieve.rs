@@ -3,13 +3,12 @@
 //! Nothing is counted or foreseen here. The reservation is tried without evicting any session, again and again for
 //! as long as a [`Rescuer`] has hope, so it makes no difference who took the room or how it is fragmented.
 
-use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tensorkeel_core::{Error, Result};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::timeout;
 
 use super::{Claim, Room, Tier};
 
@@ -35,55 +34,32 @@ impl Room {
     /// Runs `attempt`, which reserves `bytes` under the claim that it is given, until it is not `Full`. Only the last
     /// attempt may evict a session.
     ///
-    /// A caller whose `deadline` comes while there is still hope gets `Unavailable`: its haste costs nobody a session.
+    /// Once the outcome `is_awaited` no longer, it is `Unavailable`: a caller's haste costs nobody a session.
     pub async fn patiently<'a, T>(
         &self,
         bytes: u64,
         claim: Claim<'a>,
-        deadline: Option<Instant>,
+        is_awaited: impl Fn() -> bool,
         mut attempt: impl FnMut(Claim<'a>) -> Result<T>,
     ) -> Result<T> {
-        let sparing = Claim { up_to: claim.up_to.min(Tier::Put), ..claim };
-        match attempt(sparing) {
-            Err(Error::Full(_)) if claim.up_to == Tier::Idle => {}
-            outcome => return outcome,
-        }
-        let rescuer = self.rescuer.borrow().as_ref().and_then(|rescuer| rescuer.upgrade());
-        if let Some(hope) = rescuer.and_then(|rescuer| rescuer.rescue(bytes))
-            && let Some(outcome) = Box::pin(persist(hope, deadline, || attempt(sparing))).await
-        {
-            return outcome;
-        }
-        attempt(claim)
-    }
-}
-
-/// `None` once the hope has ended.
-async fn persist<T>(
-    hope: Hope,
-    deadline: Option<Instant>,
-    mut attempt: impl FnMut() -> Result<T>,
-) -> Option<Result<T>> {
-    let attempts = async {
+        let mut hope = None;
         loop {
-            sleep(POLL).await;
-            match attempt() {
-                Err(Error::Full(_)) => {}
+            match attempt(claim.sparing_sessions()) {
+                Err(Error::Full(_)) if claim.up_to == Tier::Idle => {}
                 outcome => return outcome,
             }
+            hope = hope.or_else(|| self.rescuer.borrow().as_ref()?.upgrade()?.rescue(bytes));
+            let has_hope = match &mut hope {
+                Some(hope) => Box::pin(timeout(POLL, hope)).await.is_err(),
+                None => false,
+            };
+            if !is_awaited() {
+                return Err(Error::Unavailable("no room came in time".into()));
+            }
+            if !has_hope {
+                return attempt(claim);
+            }
         }
-    };
-    let expiry = async {
-        match deadline {
-            Some(deadline) => sleep_until(deadline).await,
-            None => pending().await,
-        }
-    };
-    tokio::select! {
-        biased;
-        outcome = attempts => Some(outcome),
-        () = expiry => Some(Err(Error::Unavailable("room was being made, but did not come in time".into()))),
-        () = hope => None,
     }
 }
 
@@ -91,6 +67,7 @@ async fn persist<T>(
 mod tests {
     use futures::FutureExt;
     use tensorkeel_memory::Store;
+    use tokio::time::{Instant, sleep};
 
     use super::*;
 
@@ -106,26 +83,27 @@ mod tests {
     }
 
     /// What a reservation may evict in the end, if only a session would give it room.
-    async fn outcome(hope: Duration, deadline: Option<Instant>) -> Result<Tier> {
+    async fn outcome(hope: Duration, timeout: Duration) -> Result<Tier> {
         let (room, rescuer) = (Room::new(Store::new(4096).unwrap()), Rc::new(Hopeful(hope)));
         room.set_rescuer(&rescuer);
         let attempt = |claim: Claim| match claim.up_to {
             Tier::Idle => Ok(Tier::Idle),
             _ => Err(Error::Full(String::new())),
         };
-        room.patiently(1, Claim::for_turn(None), deadline, attempt).await
+        let start = Instant::now();
+        room.patiently(1, Claim::for_turn(None), || start.elapsed() < timeout, attempt).await
     }
 
     #[tokio::test]
     async fn a_session_is_evicted_once_the_hope_has_ended() {
         let start = Instant::now();
-        assert_eq!(outcome(A_WHILE, None).await, Ok(Tier::Idle));
+        assert_eq!(outcome(A_WHILE, Duration::MAX).await, Ok(Tier::Idle));
         assert!(start.elapsed() >= A_WHILE);
     }
 
     #[tokio::test]
     async fn a_caller_in_haste_is_refused_and_evicts_nothing() {
-        let outcome = outcome(Duration::from_secs(60), Some(Instant::now() + A_WHILE)).await;
+        let outcome = outcome(Duration::from_secs(60), A_WHILE).await;
         assert!(matches!(outcome, Err(Error::Unavailable(_))));
     }
 }

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use tensorkeel_core::{Result, SessionId};
 use tensorkeel_memory::Run;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
-use tensorkeel_transport::Urgency;
 use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::{Bytes, InUse};
+use crate::fetch::Purpose;
 
 /// A look at this node's copy of a session.
 #[derive(Clone, Copy)]
@@ -37,10 +37,13 @@ impl Sessions {
         blocks: Range<u32>,
         deadline: Instant,
     ) -> Result<(Vec<Part>, InUse)> {
-        let start = self.look_at(session, |copy| copy?.locate(blocks.start));
-        let (first_run, mut skip) = start.unwrap_or((usize::MAX, 0));
-        let gathered = self.holdings.gather_from(session, first_run, blocks.end, Urgency::Turn);
-        let prefix = gathered.wait(session, u32::MAX, deadline).await?;
+        let attempt = async || {
+            let start = self.look_at(session, |copy| copy?.locate(blocks.start));
+            let (first_run, skip) = start.unwrap_or((usize::MAX, 0));
+            let gathered = self.holdings.gather_from(session, first_run, blocks.end, Purpose::Turn);
+            Ok((gathered.wait(session, u32::MAX, deadline).await?, skip))
+        };
+        let (prefix, mut skip) = self.following_sources(session, deadline, attempt).await?;
         self.holdings.tidy(session);
         let parts = prefix.runs.into_iter().map(|(part, run)| (run, std::mem::take(&mut skip)..part.blocks));
         Ok((parts.collect(), prefix.in_use))

@@ -5,27 +5,30 @@ use std::rc::Rc;
 use tensorkeel_core::engine::{Fork, Handle};
 use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::state::{SessionOp, Verdict};
-use tensorkeel_transport::Urgency;
 use tokio::time::Instant;
 
 use super::Sessions;
 use super::prefix::versions;
+use crate::fetch::Purpose;
 
 impl Sessions {
     pub(crate) async fn fork(self: &Rc<Self>, fork: Fork, deadline: Instant) -> Result<Handle> {
         let Fork { parent, child, blocks, versions: wanted } = fork;
-        // Versions say exactly what is meant, so a local copy that has them needs no confirmation. That keeps
-        // a popular prompt from loading its owner.
-        let blocks = match &wanted {
-            Some(wanted) if self.local_versions(&parent).starts_with(wanted) => wanted.len() as u32,
-            _ => {
-                let len = self.list(&parent, deadline).await?.len;
-                wanted.as_ref().map(|wanted| wanted.len() as u32).or(blocks).unwrap_or(len)
-            }
+        let attempt = async || {
+            // Versions say exactly what is meant, so a local copy that has them needs no confirmation. That keeps
+            // a popular prompt from loading its owner.
+            let blocks = match &wanted {
+                Some(wanted) if self.local_versions(&parent).starts_with(wanted) => wanted.len() as u32,
+                _ => {
+                    let len = self.list(&parent, deadline).await?.len;
+                    wanted.as_ref().map(|wanted| wanted.len() as u32).or(blocks).unwrap_or(len)
+                }
+            };
+            // The bytes are held here before the child commits, so no free of the parent can take them away.
+            let gathered = self.holdings.gather(&parent, blocks, Purpose::Turn);
+            Ok((gathered.wait(&parent, blocks, deadline).await?, blocks))
         };
-        // The bytes are held here before the child commits, so no free of the parent can take them away.
-        let prefix =
-            self.holdings.gather(&parent, blocks, Urgency::Turn).wait(&parent, blocks, deadline).await?;
+        let (prefix, blocks) = self.following_sources(&parent, deadline, attempt).await?;
         if prefix.blocks < blocks {
             return Err(Error::Miss(format!(
                 "only {} of {blocks} blocks of {parent} can be had",

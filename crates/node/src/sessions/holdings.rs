@@ -10,12 +10,11 @@ use tensorkeel_memory::Run;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::state::Holder;
-use tensorkeel_transport::Urgency;
 
 use super::LocalCopy;
 use super::turnstile::Turnstile;
 use crate::clock::Clock;
-use crate::fetch::{Arrival, FetchError, Fetcher, Want};
+use crate::fetch::{Arrival, FetchError, Fetcher, Purpose, Want};
 
 /// The most holders that are asked for one run. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
@@ -72,6 +71,8 @@ pub(crate) struct Gathered {
     /// The holders that the copy knew of then, if anything had to be fetched.
     pub(super) sources: Vec<Holder>,
     pub(super) in_use: InUse,
+    /// The copy's own are passive, since it keeps them after its caller has given up.
+    _arrivals: Vec<Arrival>,
 }
 
 impl Holdings {
@@ -104,8 +105,8 @@ impl Holdings {
     }
 
     /// Takes the first `blocks` blocks of the local copy, and starts to fetch those that are not here.
-    pub(crate) fn gather(self: &Rc<Self>, session: &SessionId, blocks: u32, urgency: Urgency) -> Gathered {
-        self.gather_from(session, 0, blocks, urgency)
+    pub(crate) fn gather(self: &Rc<Self>, session: &SessionId, blocks: u32, purpose: Purpose) -> Gathered {
+        self.gather_from(session, 0, blocks, purpose)
     }
 
     /// As [`Self::gather`], leaving out the runs before `first_run`.
@@ -114,27 +115,27 @@ impl Holdings {
         session: &SessionId,
         first_run: usize,
         blocks: u32,
-        urgency: Urgency,
+        purpose: Purpose,
     ) -> Gathered {
         let in_use = InUse::new(self, session);
         // The fetcher may evict, so no borrow of the copies is held while it runs.
         let (indices, wants) =
             self.with_copy(session, |copy| wants(copy, first_run, blocks)).unwrap_or_default();
-        let (sources, arrivals) = if wants.is_empty() {
+        let (sources, arrivals): (_, Vec<_>) = if wants.is_empty() {
             Default::default()
         } else {
             let sources = self.with_copy(session, |copy| copy.holders().to_vec()).unwrap_or_default();
-            (sources, self.fetcher.fetch(&session.namespace, wants, urgency))
+            (sources, self.fetcher.fetch(&session.namespace, wants, purpose))
         };
         let parts = self.copies.borrow_mut().edit(session, |copy| {
             copy.touch(self.clock.now());
-            for (index, arrival) in indices.into_iter().zip(arrivals) {
-                copy.set_bytes(index, Some(arrival.into()));
+            for (index, arrival) in indices.into_iter().zip(&arrivals) {
+                copy.set_bytes(index, Some(arrival.passive().into()));
             }
             let bytes = copy.runs().iter().skip(first_run).map_while(|held| held.bytes.clone());
             copy.prefix(blocks).skip(first_run).zip(bytes).collect()
         });
-        Gathered { parts: parts.unwrap_or_default(), sources, in_use }
+        Gathered { parts: parts.unwrap_or_default(), sources, in_use, _arrivals: arrivals }
     }
 
     /// Lets go of the fetches that have ended. Returns whether all of the copy is here.

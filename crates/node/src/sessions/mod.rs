@@ -33,7 +33,6 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
 use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp};
-use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use turnstile::Pass;
@@ -42,7 +41,7 @@ use upkeep::Doubts;
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::engines::Engine;
-use crate::fetch::Fetcher;
+use crate::fetch::{Fetcher, Purpose};
 use crate::room::Room;
 
 /// How long a `read` that has a local copy waits for the directory, before it serves that copy as stale.
@@ -154,34 +153,43 @@ impl Sessions {
                 Some((listed, false)) => (listed, listed.max(handle.len)),
                 None => (0, handle.len),
             };
-            let gathered = self.holdings.gather(session, listed.min(limit), Urgency::Turn);
+            let gathered = self.holdings.gather(session, listed.min(limit), Purpose::Turn);
             Ok::<_, Error>((gathered.wait(session, at_least, deadline).await?, wanted.min(limit)))
         };
         if handle.len.min(limit) > 0 && self.role(session).is_none() {
             Box::pin(self.list_again(session, deadline)).await;
         }
-        let (mut prefix, mut wanted) = attempt().await?;
-        if let Some(asked) = &prefix.asked_in_vain
-            && Box::pin(self.find_new_source(session, prefix.blocks, asked, deadline)).await
-        {
-            (prefix, wanted) = Box::pin(attempt()).await?;
-            self.settle_if_whole(session);
-        }
+        let (prefix, wanted) = self.following_sources(session, deadline, attempt).await?;
         prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, view))
     }
 
-    pub(crate) async fn read(&self, engine: &Engine, session: &SessionId, deadline: Instant) -> Result<View> {
+    pub(crate) async fn read(
+        self: &Rc<Self>,
+        engine: &Engine,
+        session: &SessionId,
+        deadline: Instant,
+    ) -> Result<View> {
+        // Each attempt lists it again, because the first blocks of a copy that has changed may be a list that never was.
+        let attempt = async || {
+            let (len, stale) = self.list_or_recall(session, deadline).await?;
+            let gathered = self.holdings.gather(session, len, Purpose::Turn);
+            Ok((gathered.wait(session, len, deadline).await?, (len, stale)))
+        };
+        let (prefix, (len, stale)) = self.following_sources(session, deadline, attempt).await?;
+        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
+    }
+
+    /// How many blocks the session has, and whether that is only the local copy's word.
+    async fn list_or_recall(&self, session: &SessionId, deadline: Instant) -> Result<(u32, bool)> {
         let local_len = || self.holdings.with_copy(session, |copy| copy.handle().len);
         let now = Instant::now();
         let patience = CONFIRM_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
         let listing = self.list(session, if local_len().is_some() { now + patience } else { deadline }).await;
-        let (len, stale) = match (listing, local_len()) {
-            (Ok(listing), _) => (listing.len, false),
-            (Err(Error::Unavailable(_)), Some(len)) => (len, true),
-            (Err(error), _) => return Err(error),
-        };
-        let prefix = self.holdings.gather(session, len, Urgency::Turn).wait(session, len, deadline).await?;
-        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
+        match (listing, local_len()) {
+            (Ok(listing), _) => Ok((listing.len, false)),
+            (Err(Error::Unavailable(_)), Some(len)) => Ok((len, true)),
+            (Err(error), _) => Err(error),
+        }
     }
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::Sessions;
 use super::prefix::Prefix;
+use crate::fetch::Purpose;
 use crate::history::Note;
 use crate::peer_calls::Calls;
 use crate::room::Room;
@@ -101,7 +102,7 @@ impl Moves {
             Errand::IsArriving(id) => return Ok(self.arriving.borrow().contains(&id)),
             Errand::Prefetch(id) => {
                 let session = self.sessions.list(&id, deadline).await?;
-                let blocks = self.copy(&id, &session, Urgency::Background, deadline).await?.blocks;
+                let blocks = self.copy(&id, &session, Purpose::Background, deadline).await?.blocks;
                 if blocks < session.len {
                     return Err(explain(MoveFailure::Lacking { blocks, of: session.len }, &id));
                 }
@@ -139,8 +140,8 @@ impl Moves {
                     moving.probed(self.is_arriving(rival, id, deadline).await == Some(true))
                 }
                 MoveStep::Copy { session, is_urgent } => {
-                    let urgency = if is_urgent { Urgency::Turn } else { Urgency::Background };
-                    let blocks = held.insert(self.copy(id, &session, urgency, deadline).await?).blocks;
+                    let purpose = if is_urgent { Purpose::Handover } else { Purpose::Background };
+                    let blocks = held.insert(self.copy(id, &session, purpose, deadline).await?).blocks;
                     moving.copied(self.sessions.now(), blocks)
                 }
                 MoveStep::Moved(from) => {
@@ -154,20 +155,20 @@ impl Moves {
         }
     }
 
-    /// Gets the longest prefix of `session` that can be had. In the background that evicts no session's only copy.
+    /// Gets the longest prefix of `session` that can be had. That evicts no session's only copy.
     async fn copy(
         &self,
         id: &SessionId,
         session: &Session,
-        urgency: Urgency,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Result<Prefix> {
         let absent = session.runs.iter().filter(|run| self.room.store().get(run.id).is_none());
         let lacking = absent.map(|run| u64::from(run.bytes)).sum();
-        if !self.room.could_make(lacking, urgency.into()) {
+        if !self.room.could_make(lacking, Urgency::Background.into()) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
-        self.sessions.holdings.gather(id, session.len, urgency).wait(id, session.len, deadline).await
+        self.sessions.holdings.gather(id, session.len, purpose).wait(id, session.len, deadline).await
     }
 
     async fn ask(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Reply> {

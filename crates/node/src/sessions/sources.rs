@@ -1,26 +1,49 @@
-//! Looks for new holders, or for a session whose copy is gone, before a resolve reports a miss.
+//! Looks for new holders, or for a session whose copy is gone, before a miss is reported.
 //!
 //! A copy knows the holders that there were when it was listed. A drain may have passed the blocks on since, or
 //! another host may have taken a spare. Only the directory knows, and a miss is better than waiting long for it.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, SessionId};
+use tensorkeel_core::{NodeId, Result, SessionId};
 use tensorkeel_protocol::state::{Command, Reply, SessionOp};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
 use super::Sessions;
 use super::holdings::MAX_SOURCES;
+use super::prefix::Prefix;
 
 /// How long a shard may have kept this node waiting, in all, before misses stop waiting for it.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// The question stays open for this long. A late answer serves the next resolve, and until then none waits again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(2);
+/// How often a call starts afresh, in case its session moves on as fast as it is followed.
+const MAX_RETRIES: usize = 3;
 
 impl Sessions {
+    /// Repeats `attempt` if it misses a block that has a holder which it did not ask.
+    pub(super) async fn following_sources<T>(
+        self: &Rc<Self>,
+        session: &SessionId,
+        deadline: Instant,
+        attempt: impl AsyncFn() -> Result<(Prefix, T)>,
+    ) -> Result<(Prefix, T)> {
+        let mut outcome = attempt().await?;
+        for _ in 0..MAX_RETRIES {
+            let Some(asked) = &outcome.0.asked_in_vain else { break };
+            if !Box::pin(self.find_new_source(session, outcome.0.blocks, asked, deadline)).await {
+                break;
+            }
+            outcome = Box::pin(attempt()).await?;
+            self.settle_if_whole(session);
+        }
+        Ok(outcome)
+    }
+
     /// Whether the block at `position` has a holder besides those that were `asked` for it.
-    pub(super) async fn find_new_source(
+    async fn find_new_source(
         &self,
         session: &SessionId,
         position: u32,

@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Error, NodeId, Result, SessionId};
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::spares::{Budget, Holding, Intake, Offer, Outreach, quick_bytes};
-use tensorkeel_transport::{Channel, Down, Links, Urgency};
+use tensorkeel_transport::{Channel, Down, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use super::holdings::{Bytes, covering};
+use crate::fetch::Purpose;
 use crate::processors::lull;
 use crate::room::Room;
 
@@ -231,7 +232,7 @@ impl Spares {
             && before < bytes
         {
             let blocks = runs(bytes.min(before + step.max(1))).map(|run| run.blocks).sum();
-            holdings.gather_from(session, runs(before).count(), blocks, Urgency::Background).unpinned().await;
+            holdings.gather_from(session, runs(before).count(), blocks, Purpose::Background).unpinned().await;
             holdings.tidy(session);
             if self.held_bytes(session) <= before {
                 return Err(Error::Miss(format!("no more of {session} can be had")));

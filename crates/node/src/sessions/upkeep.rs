@@ -12,12 +12,12 @@ use tensorkeel_core::{Result, SessionId};
 use tensorkeel_protocol::copies::SessionCopy;
 use tensorkeel_protocol::sessions::{Finding, Inquiry, SWEEP};
 use tensorkeel_protocol::state::Command;
-use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use crate::directory::News;
+use crate::fetch::Purpose;
 
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
@@ -59,7 +59,7 @@ impl Sessions {
 
     /// Fetches all of a session that has just become at home here, and then releases its former homes.
     pub(super) fn bring_home(self: &Rc<Self>, session: &SessionId, len: u32) {
-        let gathered = self.holdings.gather(session, len, Urgency::Turn);
+        let gathered = self.holdings.gather(session, len, Purpose::Turn);
         let (this, session) = (self.clone(), session.clone());
         spawn_local(async move {
             gathered.finish().await;

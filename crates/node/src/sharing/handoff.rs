@@ -8,11 +8,10 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Error, Namespace, NodeId, Result, RunRef};
 use tensorkeel_protocol::state::KeyId;
-use tensorkeel_transport::Urgency;
 use tokio::time::{Instant, timeout_at};
 
 use super::Sharing;
-use crate::fetch::{FetchError, Want};
+use crate::fetch::{FetchError, Purpose, Want};
 
 /// A batch ends at either of these, so that a node's blocks spread over many others.
 const MAX_BATCH_BLOCKS: usize = 1024;
@@ -53,7 +52,7 @@ impl Sharing {
     pub(crate) async fn keep(&self, source: NodeId, batch: PutBatch, deadline: Instant) -> Result<()> {
         let PutBatch { namespace, blocks } = batch;
         let wants = blocks.iter().map(|&(_, run)| Want { run, sources: [source].into_iter().collect() });
-        let arrivals = join_all(self.fetcher.fetch(&namespace, wants.collect(), Urgency::Background));
+        let arrivals = join_all(self.fetcher.fetch(&namespace, wants.collect(), Purpose::Background));
         let late = |_| Error::Unavailable("put blocks did not arrive in time".into());
         let runs: Result<Vec<_>, _> =
             timeout_at(deadline, arrivals).await.map_err(late)?.into_iter().collect();

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Sharing;
 use super::message::{Answer, Offer, Question};
-use crate::fetch::Want;
+use crate::fetch::{Purpose, Want};
 
 /// A node is pressed once less than this part of its memory is free or spare, and roomy with twice that free.
 const SLACK_DIVISOR: u64 = 8;
@@ -80,7 +80,7 @@ impl Sharing {
             return Answer::Noted;
         }
         let wants = blocks.iter().map(|&(_, run)| Want { run, sources: smallvec![from] }).collect();
-        let (this, arrivals) = (self.clone(), self.fetcher.fetch(&namespace, wants, Urgency::Background));
+        let (this, arrivals) = (self.clone(), self.fetcher.fetch(&namespace, wants, Purpose::Background));
         spawn_local(async move {
             let arrived = blocks.into_iter().zip(join_all(arrivals).await).rev();
             let keep =

@@ -7,14 +7,13 @@ use std::time::Duration;
 use tensorkeel_core::engine::{Query, View};
 use tensorkeel_core::{Result, RunId, RunRef};
 use tensorkeel_protocol::state::Record;
-use tensorkeel_transport::Urgency;
 use tokio::time::{Instant, timeout_at};
 
 use super::Sharing;
 use super::matching::accepted;
 use super::search::Place;
 use crate::engines::Engine;
-use crate::fetch::Want;
+use crate::fetch::{Purpose, Want};
 use crate::sessions::Part;
 
 /// How long a holder is waited for when only a length is asked. It is what a fetch would allow.
@@ -30,7 +29,7 @@ impl Sharing {
         };
         let _kept: Vec<_> = trail.places.iter().filter_map(keep).collect();
         let wants = trail.listed().map(|(_, record)| want(record)).collect();
-        let mut arrivals = self.fetcher.fetch(&query.namespace, wants, Urgency::Turn).into_iter();
+        let mut arrivals = self.fetcher.fetch(&query.namespace, wants, Purpose::Turn).into_iter();
         let (mut parts, mut sessions, mut copies, mut len) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for (position, place) in trail.places {
             if len < position as u32 {

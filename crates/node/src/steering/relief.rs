@@ -7,13 +7,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tensorkeel_core::{NodeId, SessionId};
-
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use crate::room::{Claim, Room, Tier};
+use crate::room::{Claim, Room};
 use crate::sessions::Sessions;
 use crate::steering::admission::Prospect;
 use crate::steering::orders::{Order, Orders};
@@ -52,6 +52,8 @@ pub(crate) struct Relief {
     is_at_work: Cell<bool>,
     /// The last pass moved nothing.
     is_stuck: Cell<bool>,
+    /// Nobody needed room during the pause after that pass, so it may be long ago.
+    is_outdated: Cell<bool>,
     /// At the last pass the cluster had memory to spare, or was about to have.
     is_roomy: Cell<bool>,
     /// At the last pass enough of that was still to come for a wait to be worth it, even with no move to make.
@@ -76,6 +78,7 @@ impl Relief {
             is_at_work: Cell::new(false),
             demand_bytes: Cell::new(0),
             is_stuck: Cell::new(false),
+            is_outdated: Cell::new(false),
             is_roomy: Cell::new(false),
             is_behind: Cell::new(false),
             moves: Cell::new(0),
@@ -106,7 +109,7 @@ impl Relief {
 
     /// What the last look at the other nodes showed.
     pub(super) fn prospect(&self) -> Prospect {
-        match (self.is_stuck.get(), self.is_roomy.get()) {
+        match (self.is_stuck.get() && !self.is_outdated.get(), self.is_roomy.get()) {
             (false, false) => Prospect::Tight,
             (false, true) => Prospect::Roomy,
             (true, true) if self.is_behind.get() => Prospect::Roomy,
@@ -126,13 +129,18 @@ impl Relief {
             && self.prospect() != Prospect::Full
     }
 
+    /// Whether `bytes` are nearly to be had once every idle session has left, and every view of one that has.
+    pub(super) fn is_within_reach(&self, bytes: u64) -> bool {
+        self.room.lacking(bytes, Claim::for_turn(None)) <= self.sessions.leaving_bytes() + self.margin()
+    }
+
     /// How much of `bytes` could be had only by evicting an idle session, once all that is on its way has come.
     pub(super) fn lacking(&self, bytes: u64) -> u64 {
         if !self.rules.allows(MEMORY) {
             return 0;
         }
         let unusable = self.sessions.incoming_bytes() + self.room.stranded_bytes();
-        self.room.lacking(bytes + unusable, Claim { up_to: Tier::Put, session: None })
+        self.room.lacking(bytes + unusable, Claim::for_turn(None).sparing_sessions())
     }
 
     /// The room that it tries to keep ready.
@@ -148,10 +156,14 @@ impl Relief {
 
     async fn run(self: Rc<Self>) {
         loop {
-            self.wanted.notified().await;
+            if self.wanted.notified().now_or_never().is_none() {
+                self.is_outdated.set(true);
+                self.wanted.notified().await;
+            }
             self.is_stuck.update(|is_stuck| is_stuck && self.lacks(self.margin()));
             while self.lacks(self.margin()) {
                 self.is_stuck.set(!self.pass().await);
+                self.is_outdated.set(false);
                 if self.is_stuck.get() {
                     let is_full = self.prospect() == Prospect::Full;
                     sleep(if is_full { PAUSE_WHEN_FULL } else { PAUSE_WHEN_ROOMY }).await;

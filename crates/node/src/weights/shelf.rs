@@ -87,6 +87,11 @@ impl Shelf {
             )));
         }
 
+        // Or the first shards would cost others their blocks before the last was refused.
+        if let lacking @ 1.. = room.lacking(wanted_bytes, claim) {
+            return Err(Error::Full(format!("the shards need {lacking} more bytes than can be freed")));
+        }
+
         let mut placed = HashMap::default();
         for &blob in blobs {
             if new.contains(&blob) && !placed.contains_key(&blob) {

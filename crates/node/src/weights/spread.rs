@@ -108,7 +108,7 @@ impl Spread {
         let Weights { shelf, room, .. } = &*self.weights;
         let bytes = blobs.iter().filter(|blob| shelf.get(blob).is_none()).map(|blob| blob.len).sum();
         let hold = |claim| shelf.hold(room, claim, self.topic, &blobs);
-        let hold = room.patiently(bytes, Urgency::Turn.into(), Some(deadline), hold).await?;
+        let hold = room.patiently(bytes, Urgency::Turn.into(), || Instant::now() < deadline, hold).await?;
         let want =
             Rc::new(Want { name: (located.upload.model.clone(), located.upload.version.clone()), shards });
         self.wants.borrow_mut().push(want.clone());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tensorkeel_client::{Blocks, Error};
 use tensorkeel_cluster::ClusterOptions;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 
@@ -51,6 +51,31 @@ async fn a_turn_waits_for_the_view_to_be_released_instead_of_failing() -> Result
 
         assert!(early.is_err(), "the turn did not wait");
         assert_eq!(numbers(&turn.await?), Vec::from_iter(50..62));
+        Ok(true)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_read_that_waits_for_room_follows_its_session_to_another_host() -> Result<()> {
+    eventually("the view was released in time", async || {
+        let cluster = cluster().await?;
+        let name = cluster.name_owned_by(2, "moving").await?;
+        cluster.caches[1].open(&name).await?.append(blocks(70..82, MIB)).await?;
+        let view = pin_a_freed_session(&cluster).await?;
+        let (cache, same) = (cluster.caches[0].clone(), name.clone());
+        let (start, read) = (Instant::now(), tokio::spawn(async move { cache.read(&same).await }));
+
+        sleep(A_WHILE / 5).await;
+        cluster.caches[1].move_to(&name, "host-2").await?;
+        cluster.kill(1).await?;
+        drop(view);
+        cluster.status(0).await?;
+        if start.elapsed() > 3 * A_WHILE {
+            return Ok(false);
+        }
+
+        assert_eq!(numbers(&read.await??), Vec::from_iter(70..82));
         Ok(true)
     })
     .await

@@ -16,6 +16,7 @@ pub(crate) const NAMESPACE: &str = "model@1";
 pub(crate) const BLOCK_BYTES: usize = 384 << 10;
 /// Only a bug takes this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+const LOG_LINES: usize = 40;
 
 pub(crate) struct Fixture {
     cluster: LocalCluster,
@@ -101,6 +102,17 @@ impl Deref for Fixture {
 
     fn deref(&self) -> &LocalCluster {
         &self.cluster
+    }
+}
+
+impl Drop for Fixture {
+    /// The logs go with the cluster, and a failure may not come again.
+    fn drop(&mut self) {
+        for host in (0..self.hosts()).filter(|_| std::thread::panicking()) {
+            let log = self.log(host).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("--- host {host}\n{}", lines[lines.len().saturating_sub(LOG_LINES)..].join("\n"));
+        }
     }
 }
 

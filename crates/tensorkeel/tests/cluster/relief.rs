@@ -1,8 +1,11 @@
 //! A nearly full host among hosts that have room.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use tensorkeel_client::Source;
+use tensorkeel_client::{Error, Source};
 use tensorkeel_cluster::ClusterOptions;
+use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 
@@ -17,6 +20,12 @@ async fn crowded(full: u32) -> Result<Fixture> {
     }
     cluster.switch_relief(true).await?;
     Ok(cluster)
+}
+
+async fn publish(cluster: &Fixture, version: &str, mib: usize) -> Result<()> {
+    let shard = ("shard".into(), version.as_bytes().repeat(mib * MIB).into());
+    cluster.clients[1].publish("smol", version, Source::Buffers(vec![shard])).await?;
+    Ok(())
 }
 
 async fn has_left(cluster: &Fixture, name: &str) -> Result<bool> {
@@ -122,8 +131,7 @@ async fn assert_that_no_idle_block_is_lost(cluster: &Fixture, blocks_each: u32) 
 async fn idle_sessions_make_way_for_weights_which_need_larger_holes_than_any_block() -> Result<()> {
     let cluster = fragmented(16).await?;
     cluster.switch_relief(true).await?;
-    let shards = Source::Buffers(vec![("shard".into(), vec![7; 6 * MIB].into())]);
-    cluster.clients[1].publish("smol", "1", shards).await?;
+    publish(&cluster, "1", 6).await?;
 
     cluster.clients[0].weights("smol", "1").await?;
 
@@ -154,6 +162,53 @@ async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_sm
     }
 
     assert_that_no_idle_block_is_lost(&cluster, 4).await
+}
+
+#[tokio::test]
+async fn a_host_that_once_found_the_others_full_asks_again_before_it_evicts() -> Result<()> {
+    let cluster = crowded(3).await?;
+    publish(&cluster, "1", 6).await?;
+    cluster.caches[0].open("busy").await?.append(blocks(50..53, MIB)).await?;
+    // Long enough for it to look at the others, and to stop looking.
+    sleep(Duration::from_secs(2)).await;
+    for number in 0..7 {
+        cluster.caches[1].free(&format!("idle-1-{number}")).await?;
+    }
+
+    cluster.clients[0].weights("smol", "1").await?;
+
+    assert_eq!(numbers(&cluster.caches[1].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_moves_for_weights_that_cannot_fit() -> Result<()> {
+    let cluster = crowded(0).await?;
+    publish(&cluster, "1", 20).await?;
+    publish(&cluster, "2", 20).await?;
+    let _in_use = cluster.clients[0].weights("smol", "1").await?;
+    cluster.caches[0].open("idle").await?.append(blocks(0..1, MIB)).await?;
+
+    assert!(matches!(cluster.clients[0].weights("smol", "2").await, Err(Error::Full(_))));
+
+    assert!(!has_left(&cluster, "idle").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_is_evicted_for_the_first_shards_of_weights_whose_last_cannot_fit() -> Result<()> {
+    let cluster = crowded(1).await?;
+    let shards = (0..4).map(|shard| (format!("shard-{shard}"), vec![shard; 5 * MIB].into())).collect();
+    cluster.clients[1].publish("smol", "1", Source::Buffers(shards)).await?;
+    let mut views = Vec::new();
+    for number in 2..7 {
+        views.push(cluster.caches[0].read(&format!("idle-0-{number}")).await?);
+    }
+
+    assert!(matches!(cluster.clients[0].weights("smol", "1").await, Err(Error::Full(_))));
+
+    assert_eq!(numbers(&cluster.caches[1].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use tensorkeel_core::{BlockInfo, Namespace, NodeId, RunId};
 use tensorkeel_transport::{Down, Urgency};
+use tracing::warn;
 
 pub(super) use self::schedule::Limits;
 use self::schedule::Schedule;
@@ -180,7 +181,10 @@ impl Plan {
             match verdict {
                 Verdict::Ping => self.actions.push_back(Action::Ping(source)),
                 Verdict::Suspect => self.change_all(|_| ()),
-                Verdict::Silent => self.give_up(now, source),
+                Verdict::Silent => {
+                    warn!(?source, "a source is silent, so what only it has is missed");
+                    self.give_up(now, source);
+                }
             }
         }
         let has_other_holder =
@@ -193,7 +197,10 @@ impl Plan {
     /// Stops waiting early for silent sources that the cluster has replaced.
     pub(super) fn give_up_deposed(&mut self, now: Instant, is_deposed: impl Fn(NodeId) -> bool) {
         let deposed: Vec<_> = self.sources.briefly_silent().filter(|&source| is_deposed(source)).collect();
-        deposed.into_iter().for_each(|source| self.give_up(now, source));
+        for source in deposed {
+            warn!(?source, "a source is silent and has lost its shards, so what only it has is missed");
+            self.give_up(now, source);
+        }
     }
 
     pub(super) fn is_idle(&self) -> bool {

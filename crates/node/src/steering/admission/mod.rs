@@ -105,6 +105,9 @@ impl Rescuer for Admission {
     fn rescue(self: Rc<Self>, bytes: u64) -> Option<Hope> {
         // Even if it is hopeless now, or nothing would ever find out that it is so no longer.
         self.relief.wake();
+        if !self.relief.is_within_reach(bytes) {
+            return None;
+        }
         Some(self.join(Need::Reservation(bytes), Duration::MAX)?.map(drop).boxed_local())
     }
 }

@@ -8,7 +8,7 @@ mod tests;
 
 use std::time::{Duration, Instant};
 
-/// Once nothing has left the node for this long, nobody waits until something does.
+/// Once nothing has left the node for this long, nobody waits until something does, or [`PATIENCE`] has passed.
 const STALL: Duration = Duration::from_secs(1);
 /// Once nothing has left for this long, idle sessions are moved away as though nothing would.
 const LULL: Duration = Duration::from_millis(200);
@@ -110,7 +110,9 @@ impl<T> Line<T> {
 
     /// Takes out the calls that go ahead now.
     pub(super) fn admit(&mut self, now: Instant, outlook: Outlook) -> Vec<(T, Need)> {
-        if outlook.leaving_bytes < self.last.leaving_bytes || outlook.moves != self.last.moves {
+        let is_long_ago = self.quiet_since.is_some_and(|since| now >= since + STALL + PATIENCE);
+        if is_long_ago || outlook.leaving_bytes < self.last.leaving_bytes || outlook.moves != self.last.moves
+        {
             self.quiet_since = None;
         }
         self.last = outlook;

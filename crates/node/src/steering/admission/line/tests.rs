@@ -106,6 +106,16 @@ fn memory_that_never_comes_free_is_waited_for_only_once() {
 }
 
 #[test]
+fn a_stall_is_forgotten_after_a_while() {
+    let mut scene = Scene::with(&[("first", Fetch(500))]);
+    assert!(scene.round(MS, memory(0, 0)).is_empty());
+    assert_eq!(scene.round(STALL, memory(0, 0)), ["first"]);
+    scene.now += PATIENCE;
+    scene.join("much later", Fetch(500));
+    assert!(scene.round(MS, memory(0, 0)).is_empty());
+}
+
+#[test]
 fn the_time_in_which_nobody_waited_is_no_stall() {
     let mut scene = Scene::with(&[("early", Fetch(10))]);
     assert_eq!(scene.round(MS, memory(1000, 1000)), ["early"]);
