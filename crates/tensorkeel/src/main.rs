@@ -3,6 +3,7 @@
 mod commands;
 mod examples;
 mod output;
+mod size_classes;
 mod target;
 
 use std::process::ExitCode;
@@ -13,10 +14,11 @@ use tensorkeel_node::CountedHeap;
 use tensorkeel_transport::raise_descriptor_limit;
 
 use output::Output;
+use size_classes::FewSizeClasses;
 
 /// A node that has just been woken finds the free lists of glibc out of cache, and spends a tenth of its time there.
 #[global_allocator]
-static ALLOCATOR: CountedHeap<MiMalloc> = CountedHeap(MiMalloc);
+static ALLOCATOR: CountedHeap<FewSizeClasses<MiMalloc>> = CountedHeap(FewSizeClasses(MiMalloc));
 
 /// Shared memory for model serving: engines name weights and conversation caches, and get local bytes.
 #[derive(Parser)]
