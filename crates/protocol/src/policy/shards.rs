@@ -21,7 +21,8 @@ const POOR: f64 = 0.55;
 const RICH: f64 = 2.3;
 /// Shards never merge, so load alone makes no more than this many for each node.
 const MAX_SHARDS_PER_NODE: usize = 32;
-/// Nor is one split for fewer requests a second than this, which the aftermath of a failover can come to.
+/// Nor is one split, or split further, for fewer requests a second than this, which the aftermath of a failover can
+/// come to.
 const MIN_SPLIT_RATE: f64 = 100.0;
 const MAX_PROPOSALS: usize = 64;
 
@@ -97,6 +98,7 @@ impl<'a> Plan<'a> {
         }
         shards.sort_by(|a, b| rate(b).total_cmp(&rate(a)));
         let (mean, comfortable) = (self.mean_requests, self.limit(COMFORTABLE));
+        let part_rate = (mean * PART).max(MIN_SPLIT_RATE);
         let count: usize = self.load.nodes.iter().map(|node| node.shards.len()).sum();
         let may_split = count < MAX_SHARDS_PER_NODE * self.load.nodes.len();
         let owner = format!(
@@ -111,13 +113,10 @@ impl<'a> Plan<'a> {
                 return;
             } else if afterwards <= comfortable {
                 self.give(shard, from, to, reason);
-            } else if may_split
-                && shard.hottest_share < 0.5
-                && rate(shard) > (mean * PART).max(MIN_SPLIT_RATE)
-            {
+            } else if may_split && shard.hottest_share < 0.5 && rate(shard) > part_rate {
                 // Its parts will go once they have been measured, so the owner's other shards may stay.
                 self.requests[from] -= rate(shard);
-                self.split(shard, rate(shard) / mean, reason);
+                self.split(shard, rate(shard) / part_rate, reason);
             } else if afterwards < self.requests[from] * 0.8 {
                 self.give(shard, from, to, reason);
             }
@@ -155,7 +154,11 @@ impl<'a> Plan<'a> {
             .collect::<Vec<_>>()
         {
             let size = self.size(shard);
-            self.split(shard, size, format!("it covers {size:.2} of a fair range, too much to hand over"));
+            self.split(
+                shard,
+                size / PART,
+                format!("it covers {size:.2} of a fair range, too much to hand over"),
+            );
         }
     }
 
@@ -187,9 +190,9 @@ impl<'a> Plan<'a> {
         self.proposals.push(Proposal { action, reason });
     }
 
-    /// Splits a shard that is `shares` times what a node should have.
-    fn split(&mut self, shard: &ShardLoad, shares: f64, reason: String) {
-        let parts = ((shares / PART).ceil() as u32).clamp(2, Action::MAX_PARTS).next_power_of_two();
+    /// Splits a shard that is `excess` times what a part should be.
+    fn split(&mut self, shard: &ShardLoad, excess: f64, reason: String) {
+        let parts = (excess.ceil() as u32).clamp(2, Action::MAX_PARTS).next_power_of_two();
         self.proposals.push(Proposal { action: Action::SplitShard { shard: shard.shard, parts }, reason });
     }
 

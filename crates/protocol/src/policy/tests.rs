@@ -167,6 +167,13 @@ fn a_quiet_cluster_splits_no_shard_however_uneven_it_is() {
 }
 
 #[test]
+fn a_shard_that_is_just_worth_splitting_is_only_halved() {
+    let mut load = founded(64, |i| if i == 0 { 140.0 } else { 5.0 });
+    settle(&SpreadShards, &mut load);
+    assert_eq!(load.nodes.iter().map(|node| node.shards.len()).sum::<usize>(), 4 * 64 + 1);
+}
+
+#[test]
 fn one_hot_name_is_neither_split_nor_chased_around() {
     let mut load = founded(8, |i| if i == 0 { 5000.0 } else { 100.0 });
     load.nodes[0].shards[0].hottest_share = 0.95;
