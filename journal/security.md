@@ -30,6 +30,12 @@ It at most doubles a node's links, and an idle cluster dials nothing. No link is
 Security is not a gain. Each run without it met a stall of 33 to 59 ms, which a tail of 3 ms cannot absorb, and in seed 1's round the vCPUs waited for their host. `p99_ms` is the steadier guide: 6 to 9% more.
 A later set at b06c456, on a more disturbed machine, had tails of 10.3, 4.9 and 3.8 ms with security against 7.7, 5.3 and 4.3, and `p99_ms` 17% to 120% more. There too every run without it stalled, which is not explained.
 
+We looked for that stall on 18 cores of a shared, overloaded machine, and **did not find its cause**. By reading, nothing that changed between cbbb8a2 and 54f7831 runs in `harbor`'s timed part: its sessions never reach the megabyte
+that makes an offer. An older binary and a recent one, alternately, had tails of 8.6, 12.0 and 17.3 ms against 10.8, 8.3 and 60.7, and a run with security 17.5. Every run had waits of 45 ms or more, at no fixed time.
+In those that we looked into, the replayer's threads were runnable and waiting for a processor, so that machine hid what we were looking for. Major faults and stolen time were next to nil in them.
+One guess was half right. A run leaves 79,000 sockets in `TIME_WAIT`, and a minute later the kernel drops them all within some 25 ms, which can be in the timed part of a later run. Of three runs that met this, one showed it, with 16 processors held for up to 8 ms.
+It cannot explain seed 1 at b06c456, which followed no such run. Still, leave 70 s between runs of `harbor`.
+
 - Starting at a quarter of the members, one every 50 ms, was tried first. It ended only just before the timed part, and by our count `harbor-1000` would pass a quarter in mid-run and make 350,000 links that it never uses.
 - Without TLS it changed nothing over loopback (2.81 and 2.73 ms, one run each), so it is off there. On a network with dead links it might find them before a turn does. That was not measured.
 

@@ -74,10 +74,52 @@ so it needs no clock. On real processes (first 20 s of seeds 1 and 2, one run ea
 
 Writing it showed a leak. Nobody tells a node that a session was freed unless it holds some of it, so offers that it never took up stayed for ever. They now lapse.
 
+## Too little memory for every standby
+
+`failover` missed 0.00045, 0.00060 and 0.00052 at cbbb8a2, and 0.00101, 0.00073 and 0.00044 at b06c456. We suspected 9508f97 and 56b2e8a. **It was chance, as far as we can tell:** nine runs of one
+binary that has both gave 0.00036 to 0.00098, and its standbys filled the memory that there was for them.
+
+All of this section is from 18 cores of a machine that was shared and overloaded, with two clusters running at once, so trust its counts and not its times. It needed `--spare-copies always`.
+The default never found a lull there, and missed 0.0011, as with no spares. That is worth knowing: **a machine that is always busy has few standbys.**
+
+A throwaway patch had each node log its copies twice a second. Sessions have 54,000 blocks of their own, and there is room for 39,000 more, or 33,000 while a host is down. So a quarter or more have no standby, and nearly every miss is
+such a session, lost whole. They were the large ones, which fit no gap. A fault thus cost 5 to 10 sessions of up to 500 blocks, and the luck of that draw was most of the figure.
+
+| seed 1, first 38 s, one run each | a host's blocks without a copy: mean, deviation | missed | sent, GB |
+|---|---|---|---|
+| standbys by seniority | 959, 528 | 2,735 | 142 |
+| the same, keeping those of failed homes (as do all below) | 946, 518 | 2,787 | 137 |
+| the largest first, in classes of a factor of two | 896, 371 | 1,652 | 185 |
+| the same, with slack of 1% instead of 3% | 884, 356 | 2,053 | 194 |
+| that, with finer classes | 879, 368 | 1,694 | 217 |
+| the largest first, and one that is here counts double | 907, 343 | 2,043 | 154 |
+| or fourfold | 918, 357 | 2,002 | 137 |
+| fourfold, with slack of 1% | 867, 335 | 2,107 | 144 |
+| fourfold, and one that is here may use 2% of the slack | 900, 335 | 1,705 | 117 |
+| double, and 3% | 900, 376 | 1,277 | 123 |
+| sixteenfold, and 3% | 898, 373 | 2,667 | 111 |
+
+The second column rests on hundreds of samples and the third on two. We took **double, and 2%** (4a3f8dd), so that a top-up still finds room. Then whole runs, old and new at the same time:
+
+| `miss_ratio`, three runs each | seed 1 | seed 2 | seed 3 | mean | sent, GB |
+|---|---|---|---|---|---|
+| before | 0.00067, 0.00051, 0.00057 | 0.00043, 0.00036, 0.00048 | 0.00047, 0.00097, 0.00098 | 0.00060 | 262 to 298 |
+| **after** | 0.00047, 0.00034, 0.00044 | 0.00039, **0.00065**, 0.00048 | 0.00030, 0.00028, 0.00034 | 0.00041 | 246 to 275 |
+
+That flatters it. Over all hosts and moments, the blocks without a copy fell by only 2 to 3%, and their deviation by a sixth to a third. By those samples, faults on other hosts or at other times would still exceed the goal
+one time in five on seed 1, and about half of the time on the others. About twice as many sessions now miss something, each less. `turns` (first 25 s, seeds 1 and 2, alternately) had 42.3 and 30.4 ms before and 32.2 and 27.0 after, which shows only that it is no worse.
+The last run of seed 3 had a `tail_ms` of 2,353: the restarted host took up to 5 s over fetches and 0.7 s over appends. We suspect page faults on that machine, and did not establish it.
+
+Reading found a bug too. A standby whose top-up failed was forgotten, and so was evicted first, although a crash of its home is just what makes a top-up fail. It now keeps what it has, and a home that has lost its shards moves its standbys to the front at once.
+One run each did not show what that gains.
+
+- Preferring fast sessions would gain about 5%, by the traces: nine in ten of even the slowest take a turn before a fault has ended. It was not built.
+- Only more copies for each byte can lower the mean by much, such as parity across several homes. That is reasoned, and was not built.
+
 ## What went wrong
 
 - **Idle on average is not idle.** The first version fetched whenever the machine had been half idle over the last 100 ms. Appends in the tail went from 4.3 to 6.5 ms, and its gain was within the noise. It now looks at the
   number of runnable threads before each step of 16 MB (dfa59c6).
 - **Standbys at first bought nothing.** A host's budget swings by half within seconds as sessions come and go, so standbys change places all the time. That is harmless while the home lives, since it finds another. After a crash
-  the copy was dropped just the same, before the session's next turn, and it was also the first to be evicted, being the one least recently topped up. Now a home that does not answer makes its standbys the most senior.
+  the copy was dropped just the same, before the session's next turn, and it was also the first to be evicted, being the one least recently topped up. Now a home that does not answer moves its standbys to the front.
 - **A spare could fail a turn.** A top-up pinned its whole copy, and on a starved machine a test's append got `Full`. Top-ups now pin nothing, and a reservation waits up to 200 ms for transfers in flight.
