@@ -43,5 +43,5 @@ Stopping the test's nodes at random for 150 ms, which is too short for a takeove
 does not drain (`Topology::is_deposed`). Under the same stops the unchanged test then passed 60 runs of 60.
 
 **A node that is starved is still given up.** `the_authority_is_replaced_in_three_rounds_without_a_miss` once missed a block, unoptimised and at a load average near 200 on 14 cores. Nothing said why, so a fetch now logs when it
-gives a source up, and a test that panics prints its nodes' logs. With 14 copies of the test on two busy cores, 7 of the first 15 runs failed. In each the source had lost its shards to a takeover, which in the three
-that we read had come within 30 ms of the miss. So it had really stood still, and the miss is one that [the promises](../docs/promises.md) allow. We changed neither the test nor the rule: waiting longer would lengthen every turn that meets a paused host.
+gives a source up, and a test that panics prints its nodes' logs. With 14 copies of the test on two busy cores, 12 runs of 42 failed, and in each the source had lost its shards to a takeover.
+We then tried waiting the full half second whenever the fetcher's own ticks were late. 7 runs of 28 still failed, four of them after that full half second. So the sources had really stood still, and the miss is one that [the promises](../docs/promises.md) allow. We kept both the test and the rule: waiting longer still would lengthen every turn that meets a paused host.
