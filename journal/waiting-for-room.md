@@ -25,7 +25,7 @@ It replaced the waits of reads, forks, resolves by key and appends, and the coun
 
 ## What the first version got wrong
 
-An independent reading found these within minutes, and reproduced each on hosts of 64 MiB. Each has a test now.
+An independent reading found most of these within minutes, and reproduced them on hosts of 64 MiB. Those have tests now.
 
 | | lost | now |
 |---|---|---|
@@ -34,6 +34,18 @@ An independent reading found these within minutes, and reproduced each on hosts 
 | The verdict that the cluster is full stood for ever on a quiet host | 23 blocks | It lapses after a quarter of a second in which nobody needed room |
 | Weights that could never fit had every idle session moved away first | 8 needless moves | They do not wait |
 | After that fix, they evicted shard by shard until the last was refused | 21 blocks | All of them are counted first |
+| A new home answered that it lacked a run which it was still fetching, and was not asked again after the old one had let go. Found under load, and tested only so | 7 reads in 4 minutes | The holders are asked a second time before a miss |
 | Older: a move's last step was as urgent as a turn, and so could evict like one | 4 blocks in 600 moves | A fetch has a purpose, and a handover evicts no session |
+
+## What it costs
+
+`turns --shrink 4`, seed 1, alternately, on a busy machine:
+
+| | c191a3f | now |
+|---|---|---|
+| 55% of the memory, load 2, 12 s: `tail_ms` | 916, 813, 826 | 846, 784, 885 |
+| `miss_ratio` | 0.104, 0.100, 0.100 | 0.104, 0.105, 0.102 |
+| overload on six cores, load 14, 4 s: `tail_ms` | 4,190, 3,157 | 3,866, 3,518 |
+| blocks missed | 24, 115 | 0, 0 |
 
 **The count can disagree with the arena**, since weights need larger holes than small blocks leave. So once a reservation has failed for 50 ms, relief moves sessions whatever the count says.

@@ -19,42 +19,44 @@ use super::prefix::Prefix;
 const PATIENCE: Duration = Duration::from_millis(100);
 /// The question stays open for this long. A late answer serves the next resolve, and until then none waits again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(2);
-/// How often a call starts afresh, in case its session moves on as fast as it is followed.
-const MAX_RETRIES: usize = 3;
+/// How often in a row a call starts afresh without getting further.
+const MAX_FRUITLESS_RETRIES: usize = 3;
 
 impl Sessions {
-    /// Repeats `attempt` if it misses a block that has a holder which it did not ask.
+    /// Repeats `attempt` while it misses a block that some holder may have after all.
     pub(super) async fn following_sources<T>(
         self: &Rc<Self>,
         session: &SessionId,
         deadline: Instant,
         attempt: impl AsyncFn() -> Result<(Prefix, T)>,
     ) -> Result<(Prefix, T)> {
-        let mut outcome = attempt().await?;
-        for _ in 0..MAX_RETRIES {
-            let Some(asked) = &outcome.0.asked_in_vain else { break };
-            if !Box::pin(self.find_new_source(session, outcome.0.blocks, asked, deadline)).await {
+        let (mut outcome, mut fruitless) = (attempt().await?, 0);
+        while let (Prefix { blocks, asked_in_vain: Some(asked), .. }, _) = &outcome
+            && fruitless < MAX_FRUITLESS_RETRIES
+        {
+            let (blocks, is_confirmed) = (*blocks, Box::pin(self.ask_for_sources(session, deadline)).await);
+            // A new home says that it lacks what it is still fetching, so it deserves a second question.
+            let spent = if is_confirmed && fruitless == 0 { &[] } else { &asked[..] };
+            if !self.has_source_besides(session, blocks, spent) {
                 break;
             }
             outcome = Box::pin(attempt()).await?;
+            fruitless = if outcome.0.blocks > blocks { 0 } else { fruitless + 1 };
             self.settle_if_whole(session);
         }
         Ok(outcome)
     }
 
-    /// Whether the block at `position` has a holder besides those that were `asked` for it.
-    async fn find_new_source(
-        &self,
-        session: &SessionId,
-        position: u32,
-        asked: &[NodeId],
-        deadline: Instant,
-    ) -> bool {
-        if let Some(until) = self.patience_for(session, deadline) {
-            drop(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await);
-        }
+    /// Returns whether the directory answered in time.
+    async fn ask_for_sources(&self, session: &SessionId, deadline: Instant) -> bool {
+        let Some(until) = self.patience_for(session, deadline) else { return false };
+        matches!(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await, Ok(Ok(true)))
+    }
+
+    /// Whether the block at `position` has a holder that may be alive, besides those that are `spent`.
+    fn has_source_besides(&self, session: &SessionId, position: u32, spent: &[NodeId]) -> bool {
         let is_new =
-            |node| !asked.contains(&node) && !self.directory.machine().topology().is_proved_dead(node);
+            |node| !spent.contains(&node) && !self.directory.machine().topology().is_proved_dead(node);
         self.holdings.with_copy(session, |copy| copy.sources(position + 1).take(MAX_SOURCES).any(is_new))
             == Some(true)
     }
@@ -75,7 +77,7 @@ impl Sessions {
     }
 
     /// It takes nothing but hints from the reply, and so need not wait at the turnstile.
-    fn refresh_sources(&self, session: SessionId) -> impl Future<Output = ()> + use<> {
+    fn refresh_sources(&self, session: SessionId) -> impl Future<Output = bool> + use<> {
         let (me, directory, holdings) = (self.me, self.directory.clone(), self.holdings.clone());
         let (slot, read) =
             (session.slot(), Command::Session(session.clone(), SessionOp::Read { hold: false }));
@@ -84,6 +86,6 @@ impl Sessions {
                 holdings.copies.borrow_mut().edit(&session, |copy| copy.learn_sources(me, &record));
             }
         };
-        async move { drop(directory.commit(slot, read, Instant::now() + QUESTION_LIFETIME, learn).await) }
+        async move { directory.commit(slot, read, Instant::now() + QUESTION_LIFETIME, learn).await.is_ok() }
     }
 }
