@@ -48,4 +48,52 @@ etcd's use stayed between 132 and 140 KiB, and its file went from 172 to 184. Tw
 | `PAGE_FULL_RETAIN=-1`, `PAGE_MAX_CANDIDATES=64`: keep full pages, and look further for a well-filled one | 17,160, 18,112, 19,101 |
 | `PAGE_MAX_CANDIDATES=64`, `GENERIC_COLLECT=500`, `MINIMAL_PURGE_SIZE=64`: collect often, and return small ranges | 14,454, 14,858, 15,994 |
 
-So it is not whole pages that lie unused. Counting the pages of each size class, or a soak with the system's allocator, is the next thing to do.
+So it is not whole pages that lie unused.
+
+## Lists spread over the size classes
+
+A build of ed9b1ca that was never committed chose its allocator at the start, and walked mimalloc's pages at every sample. Means over the 48 nodes, in KiB:
+
+| class, bytes | during set-up: touched, in use | ten minutes later | twenty |
+|---|---|---|---|
+| 768 | 401, 396 | 426, 127 | 423, 132 |
+| 1,280 | 221, 217 | 246, 71 | 240, 70 |
+| 3,584 | 20, 15 | 142, 100 | 168, 103 |
+| 7,168 | 31, 28 | 177, 135 | 208, 142 |
+| all | 3,188, 2,368 | 9,017, 6,299 | 9,497, 6,333 |
+
+So the guess was right. Each class keeps the pages of its fullest moment while others fill. A list of runs is copied at its exact length and doubles from there, which reaches every class; that these
+lists are the ones is read from the code, as the walk sees only sizes. Each class above 10 KiB also takes a page of 512 KiB for a few lists, eight of them in all, and huge pages make all of that resident.
+
+Sizes from 512 bytes to 128 KiB are now rounded up to powers of two (e1d220d). With that, to 64 KiB, the classes of 1 to 8 KiB together touched 4,490 KiB at minute 16 and 4,550 at the end.
+It costs no processor time that we could see. `harbor --hosts 64`, alternately without and with, on a busy machine: 2.13 and 2.05 cores, 1.88 and 1.90, 1.76 and 1.56, 1.89 and 1.79. Overhead fell from 184 bytes a block to 159.
+
+**It is not enough.** Up to seven soaks shared 14 cores with builds, and were starved at times, so their bursts were larger than a lone soak's. None was built with LTO. Those given by minutes were stopped early.
+
+| | resident, KiB | |
+|---|---|---|
+| mimalloc as it was | 17,277, 18,293, 19,276 | **failed**, 5.4%, and etcd's file |
+| the same, as released | 17,393 at minute 10, 18,228 at 16 | |
+| a forced collection every 10 s, `ALLOW_THP=1` | 15,077 at minute 10, 15,936 at 20, 16,915 at 27 | 5% more processor time |
+| glibc | 8,685 at minute 8, 9,041 at 13 | 11% more |
+| jemalloc | 9,342, 9,504, 9,868 | **failed**, 3.8%, and all of etcd's figures. 7% more. 71 turns failed, with waits of up to 41 s; probably the starvation, but not looked into |
+| jemalloc, one arena, decay in 1 s | 9,130 at minute 8, 9,234 at 14 | 10% more |
+| jemalloc, one arena, rounded | 9,327 at minute 8, 9,854 at 13 | |
+| jemalloc, one arena, on huge pages | 11,542 at minute 10, 12,433 at 19 | |
+| mimalloc, rounded to 64 KiB, `ALLOW_THP=0` | 11,332 at minute 10, 11,854 at 19 | |
+| mimalloc, rounded to 64 KiB | 15,177, 15,781, 16,477 | **failed**, 4.4% |
+| mimalloc, rounded to 128 KiB, with the coarser splits below (**kept**); alone for its last ten minutes | 14,465, 15,376, 15,883 | **failed**, 3.3% against 3%. Nothing else grew |
+
+Processor times are from one sample of 30 s side by side, but for jemalloc's 7%, which is of the whole soak. mimalloc 2 was not tried.
+
+What is left comes in steps: a node's mapping mostly holds 12, 14 or 16 MiB, whole huge pages, and the mean rises as single nodes take one more. Its live pages span about 12 MiB. We take the steps for the bursts
+around faults, whose memory is not given back in less than a huge page, but did not show it, nor where they end. By the end, half of the nodes also hold a live buffer of 256 KiB, which was not identified. Measuring the heap's peaks is the next thing to do.
+
+## etcd's file is a high-water mark
+
+Read every 3 s, the file took its large steps at the second of each minute's compaction: from 96 to 128 KiB, and from 132 to 156. A compaction copies every page that has an old revision in it, in one transaction, and the
+file never shrinks. So it stands at the worst minute so far, and with about 50 pages, two more fail the soak. It does end. A lone etcd was given a soak's 430 keys, and for each minute 45 rewrites and a compaction.
+Its file had 224 KiB after 15 such minutes, and 228 after four hours and after 24.
+
+One part was our doing. In four starved soaks the keys went from 385 to between 400 and 445. Where the log of decisions survived, hosts that faults strike had served 287 requests a second, probably a backlog, and shards with 102 and 139 of them
+were each split in 16, because parts were sized by a mean of under 30. A shard is now split into no more parts than bring it under 100 a second (123a44b), which halves those. Where the mean is over 200, nothing changes.
