@@ -86,6 +86,8 @@ It costs no processor time that we could see. `harbor --hosts 64`, alternately w
 
 Processor times are from one sample of 30 s side by side, but for jemalloc's 7%, which is of the whole soak. mimalloc 2 was not tried.
 
+Alone on eight cores, 2f733d7 failed too: 14,685, 15,456 and 16,160 KiB (4.6%), and in an hour 16,638 to 17,596 from the middle third to the last. So rounding lowered the level, but we cannot say that it slowed the creep.
+
 What is left comes in steps: a node's mapping mostly holds 12, 14 or 16 MiB, whole huge pages, and the mean rises as single nodes take one more. Its live pages span about 12 MiB. We take the steps for the bursts
 around faults, whose memory is not given back in less than a huge page, but did not show it, nor where they end. By the end, half of the nodes also hold a live buffer of 256 KiB, which was not identified. Measuring the heap's peaks is the next thing to do.
 
