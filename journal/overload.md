@@ -60,7 +60,7 @@ Without that last step, full-size overload now and then passed for a lack of mem
 
 ## What is built
 
-`steering::admission` keeps the line, and [docs/policies.md](../docs/policies.md) has its rules. Only opens still wait there beforehand ([why](waiting-for-room.md)). A call that has waited in vain goes ahead, and evicts or gets `Full` as before. A view that is never released
+`steering::admission` keeps the line, and [docs/policies.md](../docs/policies.md) has its rules. Only opens and forks still wait there beforehand ([why](waiting-for-room.md)). A call that has waited in vain goes ahead, and evicts or gets `Full` as before. A view that is never released
 costs one wait of a second. A small turn of a session that exists never waits behind a large one. The first turn of a new session does.
 
 At full size, seed 1. *Before* is a build with LTO here.

@@ -116,7 +116,7 @@ impl Engine {
         }
         // First, so that nothing is evicted for an engine that may not have the room.
         let charge = self.seat.charge(lens.iter().copied().map(u64::from).sum())?;
-        let draft = self.room.reserve(lens, Claim::for_turn(session), || Instant::now() < deadline).await?;
+        let draft = self.new_draft(lens, session, deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         Ok(Response::Reserved { draft: id, offsets })
@@ -148,13 +148,15 @@ impl Engine {
             Payload::Draft(id) => self.take_draft(*id, &lens)?,
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
-                let draft =
-                    self.room.reserve(&lens, Claim::for_turn(session), || Instant::now() < deadline).await?;
-                copy_in(draft, namespace, &new.blocks, bytes)?
+                copy_in(self.new_draft(&lens, session, deadline).await?, namespace, &new.blocks, bytes)?
             }
         };
         self.room.admit(namespace, lens.into_iter().map(u64::from).sum(), Claim::for_turn(session))?;
         Ok(draft)
+    }
+
+    async fn new_draft(&self, lens: &[u32], session: Option<&SessionId>, deadline: Instant) -> Result<Draft> {
+        self.room.reserve(lens, Claim::for_turn(session), || Instant::now() < deadline).await
     }
 
     fn take_draft(&self, id: DraftId, lens: &[u32]) -> Result<Draft> {

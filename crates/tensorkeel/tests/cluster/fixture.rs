@@ -108,7 +108,10 @@ impl Deref for Fixture {
 impl Drop for Fixture {
     /// The logs go with the cluster, and a failure may not come again.
     fn drop(&mut self) {
-        for host in (0..self.hosts()).filter(|_| std::thread::panicking()) {
+        if !std::thread::panicking() {
+            return;
+        }
+        for host in 0..self.hosts() {
             let log = self.log(host).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             eprintln!("--- host {host}\n{}", lines[lines.len().saturating_sub(LOG_LINES)..].join("\n"));

@@ -4,8 +4,8 @@
 //! freed. To evict an idle session then is to lose an only copy for want of a moment's wait. `line` decides who waits,
 //! and [`Relief`] is asked for the room that will not come by itself. While there is room, nobody waits.
 //!
-//! Opens wait here beforehand, so that they are served in order. Any other call comes here only as a reservation that
-//! has already failed, to be told for how long to keep trying.
+//! Opens and forks wait here beforehand, so that they are served in order. Any other call comes here only as a
+//! reservation that has already failed, to be told for how long to keep trying.
 
 mod line;
 
@@ -57,9 +57,12 @@ impl Admission {
             Need::Fetch(bytes) => (self.relief.grew(bytes) || self.is_crowded()) && bytes > 0,
             _ => self.is_crowded(),
         };
+        if !may_wait {
+            return None;
+        }
         // Half of its time, since it has yet to do its work.
-        let longest_wait = || deadline.saturating_duration_since(Instant::now()) / 2;
-        may_wait.then(|| self.join(need, longest_wait()))??.await.ok()
+        let longest_wait = deadline.saturating_duration_since(Instant::now()) / 2;
+        self.join(need, longest_wait)?.await.ok()
     }
 
     fn join(self: &Rc<Self>, need: Need, longest_wait: Duration) -> Option<oneshot::Receiver<Grant>> {

@@ -159,12 +159,12 @@ impl<T> Line<T> {
     /// The waiters so far are those ahead of it.
     fn must_wait(&self, need: Need, room_bytes: u64) -> bool {
         let lacks = room_bytes < need.bytes() + self.headroom(need);
-        let is_behind = self.waiters.iter().any(|waiter| matches!(waiter.need, Need::Fetch(_)));
+        let is_behind = || self.waiters.iter().any(|waiter| matches!(waiter.need, Need::Fetch(_)));
         match need {
             Need::Reservation(_) => true,
-            Need::Fetch(_) => lacks || (self.is_large(need) && is_behind),
+            Need::Fetch(_) => lacks || (self.is_large(need) && is_behind()),
             Need::Start if self.last.prospect != Prospect::Roomy => false,
-            Need::Start => is_behind || (lacks && self.last.leaving_bytes >= self.margin_bytes),
+            Need::Start => is_behind() || (lacks && self.last.leaving_bytes >= self.margin_bytes),
         }
     }
 
