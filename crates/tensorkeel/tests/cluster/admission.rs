@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::{Blocks, Error};
+use tensorkeel_client::{Blocks, Error, Session};
 use tensorkeel_cluster::ClusterOptions;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -79,6 +79,60 @@ async fn a_read_that_waits_for_room_follows_its_session_to_another_host() -> Res
         Ok(true)
     })
     .await
+}
+
+#[tokio::test]
+async fn an_open_waits_for_half_of_its_timeout_and_keeps_the_rest_for_its_work() -> Result<()> {
+    // Only a busy machine makes it take longer. The node would go on waiting for a second.
+    eventually("an open has waited, and returned in time", async || {
+        let cluster = cluster().await?;
+        let _view = pin_a_freed_session(&cluster).await?;
+
+        let start = Instant::now();
+        let opened = cluster.caches[0].with_timeout(3 * A_WHILE).open("large").await;
+
+        Ok(opened.is_ok() && (A_WHILE..2 * A_WHILE).contains(&start.elapsed()))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_new_home_that_lacked_a_run_is_asked_again_once_the_old_one_has_let_go() -> Result<()> {
+    // On a busy machine the room or the directory's answer may come too late, and then `Full` or a miss is right.
+    eventually("the read is whole", async || {
+        let cluster = cluster().await?;
+        let name = cluster.name_owned_by(2, "moving").await?;
+        cluster.caches[1].open(&name).await?.append(blocks(70..82, MIB)).await?;
+        let new_home = open_without_fetching(&cluster, 2, &name).await?;
+        let view = pin_a_freed_session(&cluster).await?;
+        let cache = cluster.caches[0].clone();
+        let read = tokio::spawn(async move { cache.read(&name).await });
+        eventually("what fits has come", async || Ok(cluster.status(0).await?.fetched_bytes > 0)).await?;
+
+        assert_eq!(new_home.resolve().await?.len(), 12);
+        cluster.kill(1).await?;
+        drop(view);
+
+        match read.await? {
+            Err(Error::Full(_)) => Ok(false),
+            read => Ok(numbers(&read?) == Vec::from_iter(70..82)),
+        }
+    })
+    .await
+}
+
+/// Makes `host` the home of `name` while it has no room, so that it has none of the bytes until it resolves them.
+async fn open_without_fetching(cluster: &Fixture, host: usize, name: &str) -> Result<Session> {
+    cluster.switch_relief(false).await?;
+    let ballast = cluster.caches[host].open("ballast").await?;
+    ballast.append(blocks(100..132, MIB)).await?;
+    let pin = ballast.resolve().await?;
+    let session = cluster.caches[host].open(name).await?;
+    assert!(matches!(session.resolve().await, Err(Error::Full(_))));
+    drop(pin);
+    cluster.caches[host].free("ballast").await?;
+    cluster.switch_relief(true).await?;
+    Ok(session)
 }
 
 #[tokio::test]
