@@ -67,6 +67,12 @@ impl Shelf {
         self.0.lock().residents.keys().copied().collect()
     }
 
+    /// How much more memory `blobs` would take. Identical ones share theirs.
+    pub(super) fn absent_bytes(&self, blobs: &[Blob]) -> u64 {
+        let absent: HashSet<&Blob> = blobs.iter().filter(|blob| self.get(blob).is_none()).collect();
+        absent.iter().map(|blob| blob.len).sum()
+    }
+
     /// Holds all of `blobs` or none, and finds room for those that are new. The hold keeps their order.
     pub(super) fn hold(
         self: &Arc<Self>,
@@ -77,8 +83,7 @@ impl Shelf {
     ) -> Result<Hold> {
         // Those that are here are held first, so that they are not evicted to make room for the others.
         let _here = self.hold_residents(topic, blobs.iter().filter_map(|blob| self.get(blob)).collect());
-        let new: HashSet<&Blob> = blobs.iter().filter(|blob| self.get(blob).is_none()).collect();
-        let wanted_bytes: u64 = new.iter().map(|blob| blob.len).sum();
+        let wanted_bytes = self.absent_bytes(blobs);
         let (capacity_bytes, held_bytes) = (room.capacity_bytes(), self.0.lock().held_bytes);
         if wanted_bytes > capacity_bytes - held_bytes {
             return Err(Error::Full(format!(
@@ -94,7 +99,7 @@ impl Shelf {
 
         let mut placed = HashMap::default();
         for &blob in blobs {
-            if new.contains(&blob) && !placed.contains_key(&blob) {
+            if self.get(&blob).is_none() && !placed.contains_key(&blob) {
                 let extent =
                     room.make(blob.len, claim, |store| store.reserve_extent(blob.len, CHUNK_BYTES))?;
                 placed.insert(blob, Arc::new(Resident::new(blob, extent)));

@@ -106,7 +106,7 @@ impl Spread {
     ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
         let Weights { shelf, room, .. } = &*self.weights;
-        let bytes = blobs.iter().filter(|blob| shelf.get(blob).is_none()).map(|blob| blob.len).sum();
+        let bytes = shelf.absent_bytes(&blobs);
         let hold = |claim| shelf.hold(room, claim, self.topic, &blobs);
         let hold = room.patiently(bytes, Urgency::Turn.into(), || Instant::now() < deadline, hold).await?;
         let want =

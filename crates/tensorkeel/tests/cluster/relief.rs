@@ -139,6 +139,18 @@ async fn idle_sessions_make_way_for_weights_which_need_larger_holes_than_any_blo
 }
 
 #[tokio::test]
+async fn idle_sessions_make_way_for_weights_that_fit_only_because_their_shards_are_identical() -> Result<()> {
+    let cluster = crowded(1).await?;
+    let shards = (0..6).map(|shard| (format!("shard-{shard}"), vec![7; 6 * MIB].into())).collect();
+    cluster.clients[1].publish("smol", "1", Source::Buffers(shards)).await?;
+
+    cluster.clients[0].weights("smol", "1").await?;
+
+    assert_eq!(numbers(&cluster.caches[1].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_read_does_not_lose_its_own_spare_to_the_room_that_is_made_for_it() -> Result<()> {
     let cluster = fragmented(4).await?;
     let session = cluster.caches[1].open("read").await?;
