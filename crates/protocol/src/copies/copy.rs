@@ -12,6 +12,7 @@ pub struct SessionCopy<B> {
     incarnation: Stamp,
     epoch: Stamp,
     truncated_in: Stamp,
+    truncator_len: u32,
     pub(super) as_of: Stamp,
     role: Role,
     retention: Retention,
@@ -55,6 +56,7 @@ impl<B> SessionCopy<B> {
             incarnation: Stamp::default(),
             epoch: Stamp::default(),
             truncated_in: Stamp::default(),
+            truncator_len: 0,
             as_of: Stamp::default(),
             role: Role::Spare,
             retention: Retention::default(),
@@ -92,12 +94,16 @@ impl<B> SessionCopy<B> {
 
     /// How many of its first blocks are certainly the ones that `handle` listed.
     pub fn blocks_of(&self, handle: &Handle) -> u32 {
-        // A handle does not know of its own truncate if that was unconfirmed, so its epoch is no safer than earlier ones.
-        let only_grew = self.incarnation == handle.incarnation && self.truncated_in < handle.epoch;
+        let is_successor = self.incarnation == handle.incarnation && handle.epoch < self.epoch;
         if self.epoch == handle.epoch {
             self.len
-        } else if (only_grew && handle.epoch < self.epoch) || !Safeguard::HandlesHeedTruncates.is_on() {
+        } else if (is_successor && self.truncated_in < handle.epoch)
+            || !Safeguard::HandlesHeedTruncates.is_on()
+        {
             self.len.min(handle.len)
+        } else if is_successor && self.truncated_in == handle.epoch {
+            // A handle does not know of its own truncate if that was unconfirmed, so its length may be too great.
+            self.len.min(handle.len).min(self.truncator_len)
         } else {
             0
         }
@@ -206,6 +212,7 @@ impl<B> SessionCopy<B> {
         self.incarnation = session.incarnation;
         self.epoch = session.epoch;
         self.truncated_in = session.truncated_in;
+        self.truncator_len = session.truncator_len;
         self.used = now;
         self.learn_sources(me, session);
         self.learn_standing(now, me, as_of, session);
@@ -313,8 +320,11 @@ mod tests {
         assert_eq!(only_grown.blocks_of(&old), 6);
 
         append(&mut copy, 2, 1);
-        copy.epoch = stamp(2);
+        (copy.epoch, copy.truncator_len) = (stamp(2), copy.len);
         append(&mut copy, 3, 3);
-        assert!(copy.blocks_of(&old) <= 3);
+        assert_eq!(copy.blocks_of(&old), 3);
+
+        append(&mut copy, 1, 5);
+        assert!(copy.blocks_of(&old) <= 1);
     }
 }

@@ -13,6 +13,8 @@ pub struct Session {
     pub epoch: Stamp,
     /// The epoch of its last truncate, if any. Whatever a later epoch listed is still a prefix of it.
     pub truncated_in: Stamp,
+    /// Its length at the end of that epoch, once that has come. Those blocks are still a prefix of it too.
+    pub truncator_len: u32,
     /// The only node that may append.
     pub home: NodeId,
     /// The sum of the runs' blocks.
@@ -58,6 +60,7 @@ impl Session {
             incarnation: now,
             epoch: now,
             truncated_in: Stamp::default(),
+            truncator_len: 0,
             home,
             len,
             inherited: len,

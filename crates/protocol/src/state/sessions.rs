@@ -148,6 +148,9 @@ impl Edit<'_> {
             (self.notify)(previous, Change::Away { blocks: session.len, needed });
         }
         session.remove_holder(self.from);
+        if session.truncated_in == session.epoch {
+            session.truncator_len = session.len;
+        }
         session.epoch = self.now;
         session.moving = None;
     }

@@ -87,12 +87,9 @@ async fn a_tiny_append_evicts_nothing_from_a_host_that_a_move_has_filled() -> Re
     Ok(())
 }
 
-#[tokio::test]
-async fn a_handle_still_resolves_after_its_session_was_moved_away_and_its_copy_evicted() -> Result<()> {
-    let cluster = crowded(0).await?;
-    let first = cluster.caches[0].open("first").await?;
-    first.append(blocks(0..4, MIB)).await?;
-    cluster.caches[0].move_to("first", "host-1").await?;
+/// Moves `name` from host 0 to host 1, and evicts the spare that it leaves.
+async fn move_and_evict(cluster: &Fixture, name: &str) -> Result<()> {
+    cluster.caches[0].move_to(name, "host-1").await?;
     eventually("its copy is a spare", async || Ok(cluster.status(0).await?.spare_sessions == 1)).await?;
     let busy = cluster.caches[0].open("busy").await?;
     for number in 50..82 {
@@ -100,8 +97,36 @@ async fn a_handle_still_resolves_after_its_session_was_moved_away_and_its_copy_e
     }
     cluster.caches[0].free("busy").await?;
     assert_eq!(cluster.status(0).await?.spare_sessions, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_still_resolves_after_its_session_was_moved_away_and_its_copy_evicted() -> Result<()> {
+    let cluster = crowded(0).await?;
+    let first = cluster.caches[0].open("first").await?;
+    first.append(blocks(0..4, MIB)).await?;
+    move_and_evict(&cluster, "first").await?;
 
     assert_eq!(numbers(&first.resolve().await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_that_has_truncated_follows_its_session_too_and_gets_none_of_its_successors_blocks()
+-> Result<()> {
+    let cluster = crowded(0).await?;
+    let first = cluster.caches[0].open("first").await?;
+    first.append(blocks(0..4, MIB)).await?;
+    first.replace_from(2, blocks(10..11, MIB)).await?;
+    move_and_evict(&cluster, "first").await?;
+    let second = cluster.caches[1].open("first").await?;
+    second.append(blocks(20..22, MIB)).await?;
+
+    assert_eq!(numbers(&first.resolve().await?), [0, 1, 10]);
+
+    second.replace_from(1, blocks(30..33, MIB)).await?;
+    assert_eq!(numbers(&cluster.caches[0].read("first").await?), [0, 30, 31, 32]);
+    assert!([0, 1, 10].starts_with(&numbers(&first.resolve().await?)));
     Ok(())
 }
 
