@@ -8,9 +8,9 @@ use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response};
 use tensorkeel_core::frame::{self, FrameError};
-use tensorkeel_core::{Error, Result, SessionId};
+use tensorkeel_core::{Error, Result};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Service;
 use super::engine::{Engine, Grants};
@@ -26,9 +26,6 @@ const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 /// After this many calls the reader lets them run, and everything else. Otherwise a flood would hold the
 /// control thread, and would reach the limit above with calls that only need to be started.
 const BURST_CALLS: u64 = 256;
-/// How long a reservation waits for room before it is refused.
-const FULL_GRACE: Duration = Duration::from_millis(200);
-const FULL_POLL: Duration = Duration::from_millis(5);
 
 struct Connection<S> {
     engine: Engine,
@@ -113,25 +110,9 @@ impl<S: Service> Connection<S> {
         self.engine.authorise(&request)?;
         match (request, unexpired(deadline_us)?) {
             (Request::Reserve(lens, session), deadline) => {
-                self.reserve(&lens, session.as_ref(), deadline).await
+                self.engine.reserve(&lens, session.as_ref(), deadline).await
             }
             (request, deadline) => self.service.clone().serve(&self.engine, request, deadline).await,
-        }
-    }
-
-    /// Memory may be held for a moment by a transfer that nobody waits for, which should not fail a turn.
-    async fn reserve(
-        &self,
-        lens: &[u32],
-        session: Option<&SessionId>,
-        deadline: Instant,
-    ) -> Result<Response> {
-        let grace = deadline.min(Instant::now() + FULL_GRACE);
-        loop {
-            match self.engine.reserve(lens, session, deadline).await {
-                Err(Error::Full(_)) if Instant::now() + FULL_POLL < grace => sleep(FULL_POLL).await,
-                outcome => return outcome,
-            }
         }
     }
 }

@@ -156,7 +156,8 @@ impl Engine {
     }
 
     async fn new_draft(&self, lens: &[u32], session: Option<&SessionId>, deadline: Instant) -> Result<Draft> {
-        self.room.reserve(lens, Claim::for_turn(session), || Instant::now() < deadline).await
+        let claim = Claim { answer_by: Some(deadline), ..Claim::for_turn(session) };
+        self.room.reserve(lens, claim, || Instant::now() < deadline).await
     }
 
     fn take_draft(&self, id: DraftId, lens: &[u32]) -> Result<Draft> {

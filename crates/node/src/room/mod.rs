@@ -13,6 +13,7 @@ use std::rc::{Rc, Weak};
 use tensorkeel_core::{Namespace, Result, SessionId};
 use tensorkeel_memory::{Draft, Full, Store};
 use tensorkeel_transport::Urgency;
+use tokio::time::Instant;
 
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
@@ -56,6 +57,8 @@ pub struct Claim<'a> {
     pub up_to: Tier,
     /// This session is not evicted for its own next blocks, which would be of no use without it.
     pub session: Option<&'a SessionId>,
+    /// If it is given, a refusal is put off for a moment. Not for a fetch, whose many runs would each take as long.
+    pub answer_by: Option<Instant>,
 }
 
 /// Something that keeps memory which it can do without.
@@ -82,7 +85,7 @@ impl From<Urgency> for Claim<'_> {
             Urgency::Turn => Tier::Idle,
             Urgency::Background => Tier::Spare,
         };
-        Self { up_to, session: None }
+        Self { up_to, session: None, answer_by: None }
     }
 }
 

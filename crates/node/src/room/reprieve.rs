@@ -6,14 +6,16 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, maybe_done};
 use tensorkeel_core::{Error, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Claim, Room, Tier};
 
 /// Memory comes free in too many places for each to say so.
 pub(crate) const POLL: Duration = Duration::from_millis(2);
+/// Memory may be held for a moment by a transfer that nobody waits for, which should not fail a turn.
+const GRACE: Duration = Duration::from_millis(200);
 
 /// Something that can find room without losing a session, given time.
 pub trait Rescuer {
@@ -31,8 +33,8 @@ impl Room {
         self.rescuer.replace(Some(Rc::downgrade(&rescuer)));
     }
 
-    /// Runs `attempt`, which reserves `bytes` under the claim that it is given, until it is not `Full`. Only the last
-    /// attempt may evict a session.
+    /// Runs `attempt`, which reserves `bytes` under the claim that it is given, until it is not `Full`. No attempt
+    /// evicts a session while there is hope. After that they go on for a [moment](Claim::answer_by) at most.
     ///
     /// Once the outcome `is_awaited` no longer, it is `Unavailable`: a caller's haste costs nobody a session.
     pub async fn patiently<'a, T>(
@@ -42,13 +44,13 @@ impl Room {
         is_awaited: impl Fn() -> bool,
         mut attempt: impl FnMut(Claim<'a>) -> Result<T>,
     ) -> Result<T> {
-        let mut hope = None;
+        let (mut hope, mut refuse_at) = (None, None);
         loop {
             match attempt(claim.sparing_sessions()) {
                 Err(Error::Full(_)) if claim.up_to == Tier::Idle => {}
                 outcome => return outcome,
             }
-            hope = hope.or_else(|| self.rescuer.borrow().as_ref()?.upgrade()?.rescue(bytes));
+            hope = hope.or_else(|| self.rescuer.borrow().as_ref()?.upgrade()?.rescue(bytes).map(maybe_done));
             let has_hope = match &mut hope {
                 Some(hope) => Box::pin(timeout(POLL, hope)).await.is_err(),
                 None => false,
@@ -56,10 +58,25 @@ impl Room {
             if !is_awaited() {
                 return Err(Error::Unavailable("no room came in time".into()));
             }
-            if !has_hope {
-                return attempt(claim);
+            if has_hope {
+                refuse_at = None;
+                continue;
             }
+            match attempt(claim) {
+                Err(Error::Full(_))
+                    if *refuse_at.get_or_insert_with(|| claim.end_of_grace()) > Instant::now() => {}
+                outcome => return outcome,
+            }
+            Box::pin(sleep(POLL)).await;
         }
+    }
+}
+
+impl Claim<'_> {
+    /// It leaves half of the caller's time, so that the refusal still reaches it.
+    fn end_of_grace(self) -> Instant {
+        let now = Instant::now();
+        self.answer_by.map_or(now, |deadline| now + GRACE.min(deadline.saturating_duration_since(now) / 2))
     }
 }
 
@@ -67,7 +84,6 @@ impl Room {
 mod tests {
     use futures::FutureExt;
     use tensorkeel_memory::Store;
-    use tokio::time::{Instant, sleep};
 
     use super::*;
 
@@ -105,5 +121,23 @@ mod tests {
     async fn a_caller_in_haste_is_refused_and_evicts_nothing() {
         let outcome = outcome(Duration::from_secs(60), A_WHILE).await;
         assert!(matches!(outcome, Err(Error::Unavailable(_))));
+    }
+
+    /// After how long a reservation is refused that nothing gives room.
+    async fn refusal(hope: Duration, timeout: Option<Duration>) -> Duration {
+        let (room, rescuer) = (Room::new(Store::new(4096).unwrap()), Rc::new(Hopeful(hope)));
+        room.set_rescuer(&rescuer);
+        let start = Instant::now();
+        let claim = Claim { answer_by: timeout.map(|timeout| start + timeout), ..Claim::for_turn(None) };
+        assert!(matches!(room.reserve(&[1 << 20], claim, || true).await, Err(Error::Full(_))));
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_engine_is_refused_a_moment_after_the_hope_has_ended_and_a_fetch_at_once() {
+        let (hope, is_about) = (5 * GRACE, |time, expected| (expected..expected + A_WHILE).contains(&time));
+        assert!(is_about(refusal(hope, Some(100 * GRACE)).await, hope + GRACE));
+        assert!(is_about(refusal(Duration::ZERO, Some(GRACE)).await, GRACE / 2));
+        assert!(is_about(refusal(hope, None).await, hope));
     }
 }
