@@ -14,13 +14,14 @@ use crate::fetch::Purpose;
 impl Sessions {
     pub(crate) async fn fork(self: &Rc<Self>, fork: Fork, deadline: Instant) -> Result<Handle> {
         let Fork { parent, child, blocks, versions: wanted } = fork;
+        let mut listing = None;
         let attempt = async || {
             // Versions say exactly what is meant, so a local copy that has them needs no confirmation. That keeps
             // a popular prompt from loading its owner.
             let blocks = match &wanted {
                 Some(wanted) if self.local_versions(&parent).starts_with(wanted) => wanted.len() as u32,
                 _ => {
-                    let len = self.list(&parent, deadline).await?.len;
+                    let len = self.listed_len(&parent, &mut listing, deadline).await?;
                     wanted.as_ref().map(|wanted| wanted.len() as u32).or(blocks).unwrap_or(len)
                 }
             };

@@ -67,6 +67,8 @@ pub(crate) struct InUse {
 
 /// The first blocks of a copy as it stood at one moment.
 pub(crate) struct Gathered {
+    /// How many blocks were left out before the parts.
+    pub(super) start: u32,
     pub(super) parts: Vec<(RunRef, Bytes)>,
     /// The holders that the copy knew of then, if anything had to be fetched.
     pub(super) sources: Vec<Holder>,
@@ -133,9 +135,11 @@ impl Holdings {
                 copy.set_bytes(index, Some(arrival.passive().into()));
             }
             let bytes = copy.runs().iter().skip(first_run).map_while(|held| held.bytes.clone());
-            copy.prefix(blocks).skip(first_run).zip(bytes).collect()
+            let start = copy.prefix(blocks).take(first_run).map(|run| run.blocks).sum();
+            (start, copy.prefix(blocks).skip(first_run).zip(bytes).collect())
         });
-        Gathered { parts: parts.unwrap_or_default(), sources, in_use, _arrivals: arrivals }
+        let (start, parts) = parts.unwrap_or_default();
+        Gathered { start, parts, sources, in_use, _arrivals: arrivals }
     }
 
     /// Lets go of the fetches that have ended. Returns whether all of the copy is here.

@@ -169,9 +169,9 @@ impl Sessions {
         session: &SessionId,
         deadline: Instant,
     ) -> Result<View> {
-        // Each attempt lists it again, because the first blocks of a copy that has changed may be a list that never was.
+        let mut listing = None;
         let attempt = async || {
-            let (len, stale) = self.list_or_recall(session, deadline).await?;
+            let (len, stale) = self.list_or_recall(session, &mut listing, deadline).await?;
             let gathered = self.holdings.gather(session, len, Purpose::Turn);
             Ok((gathered.wait(session, len, deadline).await?, (len, stale)))
         };
@@ -180,13 +180,18 @@ impl Sessions {
     }
 
     /// How many blocks the session has, and whether that is only the local copy's word.
-    async fn list_or_recall(&self, session: &SessionId, deadline: Instant) -> Result<(u32, bool)> {
+    async fn list_or_recall(
+        &self,
+        session: &SessionId,
+        listing: &mut Option<Arc<Session>>,
+        deadline: Instant,
+    ) -> Result<(u32, bool)> {
         let local_len = || self.holdings.with_copy(session, |copy| copy.handle().len);
         let now = Instant::now();
         let patience = CONFIRM_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
-        let listing = self.list(session, if local_len().is_some() { now + patience } else { deadline }).await;
-        match (listing, local_len()) {
-            (Ok(listing), _) => Ok((listing.len, false)),
+        let until = if local_len().is_some() { now + patience } else { deadline };
+        match (self.listed_len(session, listing, until).await, local_len()) {
+            (Ok(len), _) => Ok((len, false)),
             (Err(Error::Unavailable(_)), Some(len)) => Ok((len, true)),
             (Err(error), _) => Err(error),
         }

@@ -9,9 +9,10 @@ use super::holdings::{Bytes, Gathered, InUse, MAX_SOURCES};
 use crate::engines::Engine;
 use crate::fetch::FetchError;
 
-/// Consecutive blocks from a session's start, all in local memory.
+/// Consecutive blocks from a session's start, all in local memory unless they were left out.
 pub(crate) struct Prefix {
     pub(super) runs: Vec<(RunRef, Run)>,
+    /// Where it ends, counted from the start of the session.
     pub(crate) blocks: u32,
     /// The next block is on its way, as opposed to missing.
     continues: bool,
@@ -25,7 +26,7 @@ impl Gathered {
     pub(crate) async fn wait(self, session: &SessionId, at_least: u32, deadline: Instant) -> Result<Prefix> {
         let runs = Vec::with_capacity(self.parts.len());
         let mut prefix =
-            Prefix { runs, blocks: 0, continues: false, asked_in_vain: None, in_use: self.in_use };
+            Prefix { runs, blocks: self.start, continues: false, asked_in_vain: None, in_use: self.in_use };
         for (part, bytes) in self.parts {
             let outcome = match bytes {
                 Bytes::Here(run) => Some(Ok(run)),

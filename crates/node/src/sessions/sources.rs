@@ -4,10 +4,11 @@
 //! another host may have taken a spare. Only the directory knows, and a miss is better than waiting long for it.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::{NodeId, Result, SessionId};
-use tensorkeel_protocol::state::{Command, Reply, SessionOp};
+use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
@@ -28,7 +29,7 @@ impl Sessions {
         self: &Rc<Self>,
         session: &SessionId,
         deadline: Instant,
-        attempt: impl AsyncFn() -> Result<(Prefix, T)>,
+        mut attempt: impl AsyncFnMut() -> Result<(Prefix, T)>,
     ) -> Result<(Prefix, T)> {
         let (mut outcome, mut fruitless) = (attempt().await?, 0);
         while let (Prefix { blocks, asked_in_vain: Some(asked), .. }, _) = &outcome
@@ -45,6 +46,24 @@ impl Sessions {
             self.settle_if_whole(session);
         }
         Ok(outcome)
+    }
+
+    /// How many blocks an attempt should gather. The `listing` of an earlier one stands while the copy begins with it.
+    ///
+    /// The first blocks of a copy that has changed may be a list that never was, so then it is listed again.
+    pub(super) async fn listed_len(
+        &self,
+        session: &SessionId,
+        listing: &mut Option<Arc<Session>>,
+        deadline: Instant,
+    ) -> Result<u32> {
+        let stands = |listing: &Session| {
+            self.holdings.with_copy(session, |copy| copy.prefix(listing.len).eq(listing.runs.iter().copied()))
+        };
+        match listing {
+            Some(listing) if stands(listing) == Some(true) => Ok(listing.len),
+            _ => Ok(listing.insert(self.list(session, deadline).await?).len),
+        }
     }
 
     /// Returns whether the directory answered in time.

@@ -130,6 +130,29 @@ async fn a_handle_that_has_truncated_follows_its_session_too_and_gets_none_of_it
     Ok(())
 }
 
+#[tokio::test]
+async fn a_read_or_fork_that_misses_lists_its_session_once_and_asks_twice_for_holders() -> Result<()> {
+    let cluster = crowded(0).await?;
+    cluster.switch_relief(false).await?;
+    let (name, cache) = (cluster.name_owned_by(2, "evicted").await?, &cluster.caches[1]);
+    cluster.caches[0].open(&name).await?.append(blocks(0..4, MIB)).await?;
+    cluster.caches[0].open("busy").await?.append(blocks(50..82, MIB)).await?;
+
+    for forks in [false, true] {
+        // A busy machine's late answer ends the questions early.
+        eventually("it has asked three times", async || {
+            let before = cluster.status(2).await?.directory_requests;
+            match forks {
+                true => assert!(matches!(cache.fork(&name, "child", None).await, Err(Error::Miss(_)))),
+                false => assert_eq!(cache.read(&name).await?.missed(), 4),
+            }
+            Ok(cluster.status(2).await?.directory_requests == before + 3)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
 /// Host 0 has `idle-0` to `idle-6`, of 2 MiB each. Of its 18 MiB that are free, 14 are in holes of one block.
 async fn fragmented(blocks_each: u32) -> Result<Fixture> {
     let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
