@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::room::{Claim, Room};
 use crate::sessions::Sessions;
-use crate::steering::admission::Prospect;
+use crate::steering::admission::{Demand, Prospect};
 use crate::steering::orders::{Order, Orders};
 use crate::steering::rules::Rulebook;
 use crate::steering::survey::{Survey, Vacancy};
@@ -46,8 +46,8 @@ pub(crate) struct Relief {
     orders: Rc<Orders>,
     survey: Rc<Survey>,
     rules: Rc<Rulebook>,
-    /// What the calls that are waiting add to the margin, or take from it.
-    demand_bytes: Cell<i64>,
+    /// That of the calls that are waiting.
+    demand: Cell<Demand>,
     /// The room is about to be counted, or has been found short.
     is_at_work: Cell<bool>,
     /// The last pass moved nothing.
@@ -76,7 +76,7 @@ impl Relief {
             survey,
             rules,
             is_at_work: Cell::new(false),
-            demand_bytes: Cell::new(0),
+            demand: Cell::new(Demand::Bytes(0)),
             is_stuck: Cell::new(false),
             is_outdated: Cell::new(false),
             is_roomy: Cell::new(false),
@@ -100,9 +100,9 @@ impl Relief {
     }
 
     /// Says how much more than the margin to clear, for as long as calls are waiting.
-    pub(super) fn demand(&self, bytes: Option<i64>) {
-        self.demand_bytes.set(bytes.unwrap_or(0));
-        if bytes.is_some() {
+    pub(super) fn demand(&self, demand: Option<Demand>) {
+        self.demand.set(demand.unwrap_or(Demand::Bytes(0)));
+        if demand.is_some() {
             self.wake();
         }
     }
@@ -221,6 +221,11 @@ impl Relief {
 
     /// Whether taking `bytes` after all that is expected would evict an idle session.
     fn lacks(&self, bytes: u64) -> bool {
-        bytes.checked_add_signed(self.demand_bytes.get()).is_some_and(|bytes| self.lacking(bytes) > 0)
+        match self.demand.get() {
+            Demand::Bytes(more) => {
+                bytes.checked_add_signed(more).is_some_and(|bytes| self.lacking(bytes) > 0)
+            }
+            Demand::Endless => self.rules.allows(MEMORY),
+        }
     }
 }

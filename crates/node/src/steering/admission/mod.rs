@@ -19,7 +19,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::line::Need;
-pub(super) use self::line::Prospect;
+pub(super) use self::line::{Demand, Prospect};
 use self::line::{Line, Outlook};
 use crate::room::{Hope, POLL, Rescuer};
 use crate::sessions::Sessions;
@@ -100,7 +100,7 @@ impl Admission {
             self.granted_bytes.update(|granted| granted + need.bytes());
             drop(call.send(Grant { bytes: need.bytes(), granted_bytes: self.granted_bytes.clone() }));
         }
-        self.relief.demand((!line.is_empty()).then(|| line.demand_bytes(now)));
+        self.relief.demand((!line.is_empty()).then(|| line.demand(now)));
     }
 }
 

@@ -14,8 +14,6 @@ const STALL: Duration = Duration::from_secs(1);
 const LULL: Duration = Duration::from_millis(200);
 /// Once a reservation has failed for this long, idle sessions are moved away whatever room is counted.
 const OVERDUE: Duration = Duration::from_millis(50);
-/// More than any node has.
-const ENDLESS_BYTES: i64 = 1 << 60;
 /// The longest wait of one call in a cluster that is [`Prospect::Roomy`].
 const PATIENCE: Duration = Duration::from_secs(5);
 /// And in one that is [`Prospect::Tight`].
@@ -51,6 +49,15 @@ pub(crate) enum Prospect {
     Tight,
     /// No session can leave and no room is coming, so a wait would only put off an eviction.
     Full,
+}
+
+/// How much a node should clear by moving idle sessions away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Demand {
+    /// This much more than its margin, or less.
+    Bytes(i64),
+    /// All that it can, whatever room is counted.
+    Endless,
 }
 
 /// The node's memory at one moment.
@@ -138,22 +145,22 @@ impl<T> Line<T> {
         admitted
     }
 
-    /// How much more than its margin the node should clear by moving idle sessions away, or how much less.
+    /// What the calls that wait ask of relief.
     ///
     /// A move costs as much as a turn's fetch, so none is made for a call whose turn has not come, nor for
     /// room that is coming anyway.
-    pub(super) fn demand_bytes(&self, now: Instant) -> i64 {
+    pub(super) fn demand(&self, now: Instant) -> Demand {
         let is_overdue =
             |waiter: &Waiter<T>| matches!(waiter.need, Need::Reservation(_)) && now >= waiter.since + OVERDUE;
         if self.waiters.iter().any(is_overdue) {
-            return ENDLESS_BYTES;
+            return Demand::Endless;
         }
         let first_large = self.waiters.iter().position(|waiter| self.is_large(waiter.need));
         let next = self.waiters.iter().take(first_large.map_or(usize::MAX, |place| place + 1));
         let is_moving = self.quiet_since.is_none_or(|since| now < since + LULL);
         let coming =
             if is_moving && self.last.prospect == Prospect::Roomy { self.last.leaving_bytes } else { 0 };
-        next.map(|waiter| waiter.need.bytes()).sum::<u64>() as i64 - coming as i64
+        Demand::Bytes(next.map(|waiter| waiter.need.bytes()).sum::<u64>() as i64 - coming as i64)
     }
 
     /// The waiters so far are those ahead of it.

@@ -143,14 +143,14 @@ fn a_call_that_was_given_up_holds_up_nobody() {
 fn sessions_are_moved_only_for_the_next_fetch_and_for_room_that_does_not_come() {
     let mut scene = Scene::with(&[("next", Fetch(900)), ("later", Fetch(700)), ("small", Fetch(10))]);
     assert!(scene.round(MS, memory(0, 600)).is_empty());
-    assert_eq!(scene.line.demand_bytes(scene.now), 310);
-    assert_eq!(scene.line.demand_bytes(scene.now + LULL), 910);
+    assert_eq!(scene.line.demand(scene.now), Demand::Bytes(310));
+    assert_eq!(scene.line.demand(scene.now + LULL), Demand::Bytes(910));
 }
 
 #[test]
 fn a_reservation_that_keeps_failing_is_believed_rather_than_the_count() {
     let mut scene = Scene::with(&[("weights", Reservation(10))]);
     assert!(scene.round(MS, memory(1000, 0)).is_empty());
-    assert_eq!(scene.line.demand_bytes(scene.now), 10);
-    assert_eq!(scene.line.demand_bytes(scene.now + OVERDUE), ENDLESS_BYTES);
+    assert_eq!(scene.line.demand(scene.now), Demand::Bytes(10));
+    assert_eq!(scene.line.demand(scene.now + OVERDUE), Demand::Endless);
 }
