@@ -34,7 +34,7 @@ An independent reading found most of these within minutes, and reproduced them o
 | The verdict that the cluster is full stood for ever on a quiet host | 23 blocks | It lapses after a quarter of a second in which nobody needed room |
 | Weights that could never fit had every idle session moved away first | 8 needless moves | They do not wait |
 | After that fix, they evicted shard by shard until the last was refused | 21 blocks | All of them are counted first |
-| A new home answered that it lacked a run which it was still fetching, and was not asked again after the old one had let go. Found under load, and tested only so | 7 reads in 4 minutes | The holders are asked a second time before a miss |
+| A new home answered that it lacked a run which it was still fetching, and was not asked again after the old one had let go. Found under load | 7 reads in 4 minutes | The holders are asked a second time before a miss |
 | Older: a move's last step was as urgent as a turn, and so could evict like one | 4 blocks in 600 moves | A fetch has a purpose, and a handover evicts no session |
 
 ## What it costs
