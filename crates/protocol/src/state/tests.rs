@@ -84,6 +84,18 @@ fn a_truncate_may_end_inside_a_run_but_no_append_may_leave_a_gap_or_overflow() {
 }
 
 #[test]
+fn the_length_that_a_truncating_epoch_left_is_kept_while_later_ones_append() {
+    let (mut shard, epoch) = Shard::with_session(&[run(1, 6)]);
+    shard.ask(A, 2, SessionOp::Append { epoch, at: 2, truncate: true, runs: vec![run(2, 1)] });
+    let epoch = shard.ask(B, 1, SessionOp::Open).session.unwrap().epoch;
+    shard.ask(B, 2, SessionOp::Append { epoch, at: 3, truncate: false, runs: vec![run(3, 4)] });
+
+    let session = shard.ask(A, 3, SessionOp::Open).session.unwrap();
+
+    assert_eq!((session.len, session.truncator_len), (7, 3));
+}
+
+#[test]
 fn a_move_commits_only_once_it_is_frozen() {
     let (mut shard, _) = Shard::with_session(&[]);
     let id = shard.ask(B, 1, SessionOp::BeginMove).session.unwrap().moving.unwrap().id;
