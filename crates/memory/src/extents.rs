@@ -29,6 +29,20 @@ pub(crate) enum Placement {
     Paged,
 }
 
+impl Placement {
+    /// How much stays free at the start of `hole`, which is `slack` larger than the allocation.
+    fn skipped(self, hole: u64, slack: u64) -> u64 {
+        match self {
+            Self::Low => 0,
+            Self::High => slack,
+            Self::Paged => match hole.next_multiple_of(PAGE_BYTES) - hole {
+                padding if padding <= slack % PAGE_BYTES => padding,
+                _ => 0,
+            },
+        }
+    }
+}
+
 impl Extents {
     pub(crate) fn new(bytes: u64) -> Self {
         let mut extents = Self { free_bytes: bytes, ..Self::default() };
@@ -48,16 +62,18 @@ impl Extents {
     /// Allocates from the smallest hole that is large enough, and the lowest of those.
     pub(crate) fn take(&mut self, len: u64, placement: Placement) -> Option<u64> {
         let &(hole_len, hole) = self.by_len.range((len, 0)..).next()?;
-        let slack = hole_len - len;
-        let skipped = match placement {
-            Placement::Low => 0,
-            Placement::High => slack,
-            Placement::Paged => match hole.next_multiple_of(PAGE_BYTES) - hole {
-                padding if padding <= slack % PAGE_BYTES => padding,
-                _ => 0,
-            },
-        };
-        Some(self.carve(hole, skipped, len))
+        Some(self.carve(hole, placement.skipped(hole, hole_len - len), len))
+    }
+
+    /// Allocates a new place for the `len` bytes at `start`, if a hole for them is smaller than the one that they would
+    /// leave. Each such move makes small holes smaller and large ones larger, so there is an end to them.
+    pub(crate) fn take_tighter(&mut self, start: u64, len: u64, placement: Placement) -> Option<u64> {
+        let before = self.by_start.range(..start).next_back().filter(|&(hole, len)| hole + len == start);
+        let from = before.map_or(start, |(&hole, _)| hole);
+        let to = start + len + self.by_start.get(&(start + len)).unwrap_or(&0);
+        let mut tighter = self.by_len.range((len, 0)..(to - from, 0));
+        let &(hole_len, hole) = tighter.find(|(_, hole)| !(from..to).contains(hole))?;
+        Some(self.carve(hole, placement.skipped(hole, hole_len - len), len))
     }
 
     /// Allocates `len` bytes from the largest holes, none of them under `least`, as (start, length).

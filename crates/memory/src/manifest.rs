@@ -75,13 +75,19 @@ impl<'a> Manifest<'a> {
         }
     }
 
+    /// Makes the manifest in `bytes` say that `block` lies at `offset`.
+    pub(crate) fn relocate(bytes: &mut [u8], block: usize, offset: u64) {
+        let entry = &mut bytes[size_of::<Header>() + block * size_of::<Entry>()..];
+        Entry::mut_from_prefix(entry).expect("the manifest has this entry").0.offset = offset;
+    }
+
     /// The manifest at `offset`, or `None` if there is none or it would reach beyond the index.
     ///
     /// # Safety
     /// Its run must stay resident for as long as the result is used.
     #[inline]
     pub(crate) unsafe fn read(index: &'a Region, offset: u64) -> Option<Self> {
-        // SAFETY: a manifest is written once, before its run exists.
+        // SAFETY: a manifest is written only before its run exists, or by the run's sole holder.
         let bytes = |len| unsafe { index.bytes(offset, len) };
         let header = Header::ref_from_bytes(bytes(size_of::<Header>())?).ok()?;
         let rest = bytes(header.size as usize)?.get(size_of::<Header>()..)?;

@@ -1,7 +1,7 @@
 //! Sealed blocks, shared by counting references.
 
 use std::collections::btree_map;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, Weak};
 use std::{fmt, ptr};
 
@@ -11,7 +11,8 @@ use tensorkeel_core::{BlockInfo, Key, RunId, RunRef, Version};
 use crate::manifest::{Entry, Manifest};
 use crate::store::{Shared, State};
 
-/// A resident run. Its bytes stay in place and unchanged until the last clone is dropped.
+/// A resident run. Its bytes stay unchanged until the last clone is dropped, and in place unless the only clone is
+/// [repacked](Self::repack).
 ///
 /// Methods that take a block's number panic if the run has no such block.
 #[derive(Clone)]
@@ -73,7 +74,7 @@ impl Run {
     /// A block's bytes.
     pub fn data(&self, block: usize) -> &[u8] {
         let place = self.entry(block).place();
-        // SAFETY: the draft that could write here was used up, and the place is not freed while `self` lives.
+        // SAFETY: the draft that could write here was used up, and the place is not freed while `self` is borrowed.
         unsafe { self.0.shared.arena.bytes(place.offset, place.len as usize) }.expect("it is in the arena")
     }
 
@@ -106,6 +107,30 @@ impl Run {
     /// Whether another clone exists.
     pub fn is_shared(&self) -> bool {
         self.holders() > 1
+    }
+
+    /// Moves those blocks that fit a tighter hole, so that small holes become large ones. It does nothing while another
+    /// clone exists, and whoever was given a block's offset or a span must therefore keep one.
+    pub fn repack(&mut self) {
+        let Resident { shared, manifest, .. } = &*self.0;
+        for block in 0..self.len() {
+            // A new clone comes from this one, or from the store under this lock.
+            let mut state = shared.state.lock();
+            if self.is_shared() {
+                return;
+            }
+            // Pairs with the drop of the last other clone, whose reads are then over.
+            fence(Ordering::Acquire);
+            let (old, size) = (self.entry(block).place(), self.0.manifest().size() as usize);
+            let Some(new) = state.space.place_tighter(old) else { continue };
+            // SAFETY: the new place was taken just now.
+            let to = unsafe { shared.arena.bytes_mut(new.offset, new.len as usize) };
+            to.expect("it is in the arena").copy_from_slice(self.data(block));
+            // SAFETY: only a holder reads a manifest, and the only one is borrowed mutably.
+            let listed = unsafe { shared.index.bytes_mut(*manifest, size) };
+            Manifest::relocate(listed.expect("it is in the index"), block, new.offset);
+            state.space.vacate([old]);
+        }
     }
 
     /// Rehashes the run, and quarantines it unless it is intact. This reads every byte.

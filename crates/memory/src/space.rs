@@ -74,6 +74,12 @@ impl Space {
         Ok(places)
     }
 
+    /// Takes another place for a block, if moving it there would join holes. The old one is still to be vacated.
+    pub(crate) fn place_tighter(&mut self, Place { offset, len }: Place) -> Option<Place> {
+        let offset = self.arena.take_tighter(offset, footprint(len), placement(len))?;
+        Some(Place { offset, len })
+    }
+
     /// Places `len` bytes in one piece if a hole allows it, and otherwise in whole chunks over several.
     ///
     /// In a full cache, a hole for a whole shard appears only once nearly everything has been evicted.

@@ -199,7 +199,7 @@ impl Room {
 
     /// How much is free, but of no use to the largest blocks of late. Whoever plans ahead must not count on it.
     ///
-    /// Blocks never move, so mixed sizes can leave a fifth of the arena like this. Equal ones leave nothing.
+    /// Mixed sizes can leave a fifth of the arena like this until it is repacked. Equal ones leave nothing.
     pub fn stranded_bytes(&self) -> u64 {
         let Largest { len, earlier_len, .. } = self.largest.get();
         self.store.stranded_bytes(len.max(earlier_len))

@@ -37,7 +37,7 @@ use crate::directory::Directory;
 use crate::peer_calls::Calls;
 use crate::room::Room;
 use crate::saves::Saves;
-use crate::sessions::{Moves, Sessions};
+use crate::sessions::{Moves, Packer, Sessions};
 use crate::sharing::Sharing;
 use crate::weights::Weights;
 
@@ -91,8 +91,10 @@ impl Steering {
             calls: Calls::new(links.clone(), Channel::Orders),
         }
         .start();
-        let survey = Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone());
-        let relief = Relief::start(room.clone(), orders.clone(), survey.clone(), rules.clone());
+        let packer = Packer::new(sessions, room.clone());
+        let survey =
+            Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone(), packer.clone());
+        let relief = Relief::start(room.clone(), packer, orders.clone(), survey.clone(), rules.clone());
         let admission = Admission::new(sessions.clone(), relief.clone());
         room.set_rescuer(&admission);
         let drain = Drain::start(

@@ -14,7 +14,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use crate::room::{Claim, Room};
-use crate::sessions::Sessions;
+use crate::sessions::{Packer, Sessions};
 use crate::steering::admission::{Demand, Prospect};
 use crate::steering::orders::{Order, Orders};
 use crate::steering::rules::Rulebook;
@@ -42,6 +42,7 @@ const SESSIONS_PER_PASS: usize = 32;
 /// Keeps room on this node for its sessions to grow.
 pub(crate) struct Relief {
     room: Rc<Room>,
+    packer: Rc<Packer>,
     sessions: Rc<Sessions>,
     orders: Rc<Orders>,
     survey: Rc<Survey>,
@@ -65,6 +66,7 @@ pub(crate) struct Relief {
 impl Relief {
     pub(crate) fn start(
         room: Rc<Room>,
+        packer: Rc<Packer>,
         orders: Rc<Orders>,
         survey: Rc<Survey>,
         rules: Rc<Rulebook>,
@@ -72,6 +74,7 @@ impl Relief {
         let this = Rc::new(Self {
             sessions: orders.sessions.clone(),
             room,
+            packer,
             orders,
             survey,
             rules,
@@ -176,6 +179,10 @@ impl Relief {
 
     /// Returns whether any session has left, or none needs to any more.
     async fn pass(&self) -> bool {
+        self.packer.catch_up().await;
+        if !self.lacks(self.margin()) {
+            return true;
+        }
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
         self.take_stock(&rooms);
         // An heir that is left short passes another session on, which is worth it only if eviction is near here.

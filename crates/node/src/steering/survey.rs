@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
 use crate::room::Room;
-use crate::sessions::Sessions;
+use crate::sessions::{Packer, Sessions};
 
 /// However large the cluster is, one of so many has room if much of it does.
 const MAX_ASKED: usize = 8;
@@ -47,11 +47,17 @@ impl Survey {
         directory: Rc<Directory>,
         sessions: Rc<Sessions>,
         room: Rc<Room>,
+        packer: Rc<Packer>,
     ) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links, Channel::Survey));
         calls.serve(move |(), _| {
-            let bytes = room.vacant_bytes(room.capacity_bytes()).saturating_sub(sessions.incoming_bytes());
-            std::future::ready(Ok(Vacancy { bytes, leaving_bytes: sessions.leaving_bytes() }))
+            let (sessions, room, packer) = (sessions.clone(), room.clone(), packer.clone());
+            async move {
+                packer.catch_up().await;
+                let bytes =
+                    room.vacant_bytes(room.capacity_bytes()).saturating_sub(sessions.incoming_bytes());
+                Ok(Vacancy { bytes, leaving_bytes: sessions.leaving_bytes() })
+            }
         });
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })
     }

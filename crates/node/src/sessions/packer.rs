@@ -1,0 +1,97 @@
+//! Closes the holes that blocks of mixed sizes leave, once a node needs that room.
+//!
+//! It sweeps over the copies of sessions and [repacks](tensorkeel_memory::Run::repack) each run that nobody else holds.
+//! Blocks of one size strand nothing, and a node with room to spare does not care, so neither ever sweeps.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_core::SessionId;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Sessions;
+use super::holdings::{Bytes, Holdings};
+use crate::room::Room;
+
+/// There is no sweep while this fraction of the memory is vacant.
+const AMPLE_DIVISOR: u64 = 4;
+/// Nor for less than this fraction.
+const WORTH_DIVISOR: u64 = 128;
+/// A sweep copies on the control thread, so after working this long it leaves as long to turns.
+const SLICE: Duration = Duration::from_millis(1);
+/// The longest that anybody waits for a sweep. It goes on without them.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// After a sweep that gained little, none starts for this many times as long as it took.
+const REST_FACTOR: u32 = 10;
+
+/// Turns a node's stranded memory into room.
+pub(crate) struct Packer {
+    holdings: Rc<Holdings>,
+    room: Rc<Room>,
+    /// When the next sweep may start, unless one is under way.
+    next_sweep: Cell<Option<Instant>>,
+    swept: Notify,
+}
+
+impl Packer {
+    pub(crate) fn new(sessions: &Sessions, room: Rc<Room>) -> Rc<Self> {
+        let next_sweep = Cell::new(Some(Instant::now()));
+        Rc::new(Self { holdings: sessions.holdings.clone(), room, next_sweep, swept: Notify::new() })
+    }
+
+    /// Starts a sweep if that is worth it, and waits a moment for the one under way. Call it before counting room.
+    pub(crate) async fn catch_up(self: &Rc<Self>) {
+        if let Some(next_sweep) = self.next_sweep.get() {
+            if Instant::now() < next_sweep || !self.is_worth_it() {
+                return;
+            }
+            self.next_sweep.set(None);
+            spawn_local(self.clone().sweep());
+        }
+        drop(timeout(PATIENCE, self.swept.notified()).await);
+    }
+
+    fn is_worth_it(&self) -> bool {
+        let ample_bytes = self.room.capacity_bytes() / AMPLE_DIVISOR;
+        self.room.stranded_bytes() >= self.worth_bytes() && self.room.vacant_bytes(ample_bytes) < ample_bytes
+    }
+
+    fn worth_bytes(&self) -> u64 {
+        self.room.capacity_bytes() / WORTH_DIVISOR
+    }
+
+    async fn sweep(self: Rc<Self>) {
+        let (start, before) = (Instant::now(), self.room.stranded_bytes());
+        let sessions = Vec::from_iter(self.holdings.copies.borrow().iter().map(|(id, _)| id.clone()));
+        let mut slice_end = start + SLICE;
+        for session in &sessions {
+            let mut index = 0;
+            while self.repack(session, index) {
+                index += 1;
+                if Instant::now() >= slice_end {
+                    sleep(SLICE).await;
+                    slice_end = Instant::now() + SLICE;
+                }
+            }
+        }
+        let after = self.room.stranded_bytes();
+        tracing::debug!(before, after, took = ?start.elapsed(), "repacked");
+        let rest_factor = if after + self.worth_bytes() <= before { 0 } else { REST_FACTOR };
+        self.next_sweep.set(Some(Instant::now() + start.elapsed() * rest_factor));
+        self.swept.notify_waiters();
+    }
+
+    /// Returns whether the copy has a run at `index`.
+    fn repack(&self, session: &SessionId, index: usize) -> bool {
+        let listed = self.holdings.copies.borrow_mut().edit(session, |copy| {
+            if let Some(Bytes::Here(run)) = copy.bytes_mut(index) {
+                run.repack();
+            }
+            copy.runs().len()
+        });
+        listed.is_some_and(|runs| index < runs)
+    }
+}
