@@ -1,13 +1,16 @@
 //! Closes the holes that blocks of mixed sizes leave, once a node needs that room.
 //!
-//! It sweeps over the copies of sessions and [repacks](tensorkeel_memory::Run::repack) each run that nobody else holds.
+//! It sweeps over the copies of sessions and [repacks](Run::repack) each run that only they hold.
 //! Blocks of one size strand nothing, and a node with room to spare does not care, so neither ever sweeps.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::SessionId;
+use foldhash::HashMap;
+use tensorkeel_core::{RunId, SessionId};
+use tensorkeel_memory::Run;
+use tensorkeel_protocol::copies::Copies;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +29,9 @@ const SLICE: Duration = Duration::from_millis(1);
 const PATIENCE: Duration = Duration::from_millis(50);
 /// After a sweep that gained little, none starts for this many times as long as it took.
 const REST_FACTOR: u32 = 10;
+
+/// A copy, and the place of a run in it.
+type Listing<'a> = (&'a SessionId, usize);
 
 /// Turns a node's stranded memory into room.
 pub(crate) struct Packer {
@@ -65,12 +71,13 @@ impl Packer {
 
     async fn sweep(self: Rc<Self>) {
         let (start, before) = (Instant::now(), self.room.stranded_bytes());
-        let sessions = Vec::from_iter(self.holdings.copies.borrow().iter().map(|(id, _)| id.clone()));
-        let mut slice_end = start + SLICE;
-        for session in &sessions {
-            let mut index = 0;
-            while self.repack(session, index) {
-                index += 1;
+        let copies = &self.holdings.copies;
+        let sessions =
+            Vec::from_iter(copies.borrow().iter().map(|(id, copy)| (id.clone(), copy.runs().len())));
+        let (mut seen, mut slice_end) = (HashMap::default(), start + SLICE);
+        for (session, runs) in &sessions {
+            for index in 0..*runs {
+                visit(&mut copies.borrow_mut(), (session, index), &mut seen);
                 if Instant::now() >= slice_end {
                     sleep(SLICE).await;
                     slice_end = Instant::now() + SLICE;
@@ -83,15 +90,32 @@ impl Packer {
         self.next_sweep.set(Some(Instant::now() + start.elapsed() * rest_factor));
         self.swept.notify_waiters();
     }
+}
 
-    /// Returns whether the copy has a run at `index`.
-    fn repack(&self, session: &SessionId, index: usize) -> bool {
-        let listed = self.holdings.copies.borrow_mut().edit(session, |copy| {
-            if let Some(Bytes::Here(run)) = copy.bytes_mut(index) {
-                run.repack();
-            }
-            copy.runs().len()
-        });
-        listed.is_some_and(|runs| index < runs)
+/// The sound run at `listing`, if its bytes are here.
+fn run_at<'a>(copies: &'a Copies<Bytes>, (session, index): Listing) -> Option<&'a Run> {
+    match &copies.get(session)?.runs().get(index)?.bytes {
+        Some(Bytes::Here(run)) if !run.is_damaged() => Some(run),
+        _ => None,
+    }
+}
+
+/// Repacks the run at `listing`, once all of its holders are among the listings that were `seen`.
+fn visit<'a>(copies: &mut Copies<Bytes>, listing: Listing<'a>, seen: &mut HashMap<RunId, Vec<Listing<'a>>>) {
+    let Some(mut run) = run_at(copies, listing).cloned() else { return };
+    let listings = seen.entry(run.id()).or_default();
+    listings.push(listing);
+    if listings.len() + 1 < run.holders() {
+        return;
+    }
+    let mut listings = seen.remove(&run.id()).unwrap_or_default();
+    listings.retain(|&listing| run_at(copies, listing).is_some_and(|other| other.id() == run.id()));
+    // Only a run's sole holder can move it, so the copies let go of it meanwhile.
+    for &(session, index) in &listings {
+        copies.edit(session, |copy| copy.set_bytes(index, None));
+    }
+    run.repack();
+    for &(session, index) in &listings {
+        copies.edit(session, |copy| copy.set_bytes(index, Some(Bytes::Here(run.clone()))));
     }
 }

@@ -188,11 +188,6 @@ impl<B> SessionCopy<B> {
         self.holding -= usize::from(std::mem::replace(&mut self.runs[index].bytes, bytes).is_some());
     }
 
-    /// The bytes of the run at `index`, if there is such a run and it has them.
-    pub fn bytes_mut(&mut self, index: usize) -> Option<&mut B> {
-        self.runs.get_mut(index)?.bytes.as_mut()
-    }
-
     /// Takes away the bytes of the last run that has any. Returns whether none are left.
     pub fn drop_last_bytes(&mut self) -> bool {
         if let Some(last) = self.runs.iter().rposition(|held| held.bytes.is_some()) {
