@@ -184,6 +184,11 @@ mod tests {
                 if !live.is_empty() {
                     space.vacate([live.remove(victim.index(live.len()))]);
                 }
+                for place in &mut live {
+                    if let Some(tighter) = space.place_tighter(*place) {
+                        space.vacate([std::mem::replace(place, tighter)]);
+                    }
+                }
             }
             space.vacate(live);
             prop_assert_eq!(space.arena.take(ARENA, Placement::Low), Some(0));

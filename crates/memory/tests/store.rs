@@ -1,5 +1,7 @@
 //! A store and an engine's mapping of it, through the public interface.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use tensorkeel_core::engine::Span;
@@ -167,6 +169,70 @@ fn threads_that_seal_and_drop_the_same_runs_see_right_bytes_and_leak_nothing() {
         }
     });
     assert_empty(&store);
+}
+
+/// Four runs of one page, numbered by their bytes, with a hole of one page after each. Nothing else is free.
+fn chequered() -> (Store, Vec<Run>) {
+    let store = Store::new(8 * 4096).unwrap();
+    let runs = Vec::from_iter(
+        (0..8).map(|page| put(&store, &[(b"key", &[page / 2 + page % 2 * 9; 4096])]).unwrap()),
+    );
+    (store, runs.into_iter().step_by(2).collect())
+}
+
+#[test]
+fn repacking_joins_holes_and_an_engine_finds_each_block_in_its_new_place() {
+    let (store, mut runs) = chequered();
+    assert!(store.reserve(&[2 * 4096]).is_err());
+
+    runs.iter_mut().for_each(Run::repack);
+
+    store.reserve(&[3 * 4096]).unwrap().block_mut(0).fill(0xff);
+    let mapping = map(&store);
+    for (byte, run) in (0..).zip(&runs) {
+        assert!(run.verify() && mapping.block(run.span(0, 1), 0).unwrap().data == [byte; 4096]);
+    }
+    drop(runs);
+    assert_empty(&store);
+}
+
+#[test]
+fn a_run_that_another_holds_stays_where_it_is() {
+    let (_store, mut runs) = chequered();
+    let pins = Vec::from_iter(runs.iter().map(|run| (run.clone(), run.offset(0))));
+
+    runs.iter_mut().for_each(Run::repack);
+
+    assert!(pins.iter().all(|(pin, offset)| pin.offset(0) == *offset));
+}
+
+#[test]
+fn a_thread_that_finds_a_run_in_the_store_never_sees_it_move() {
+    let store = Store::new(8 * 4096).unwrap();
+    let mut run = put(&store, &[(b"key", &[1; 4096])]).unwrap();
+    let (id, moves) = (run.id(), AtomicU32::new(0));
+    thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            while moves.load(Relaxed) < 500 {
+                let found = store.get(id).unwrap();
+                let offset = found.offset(0);
+                assert!(found.data(0) == [1; 4096] && found.offset(0) == offset);
+                drop(found);
+                thread::yield_now();
+            }
+        });
+        while !reader.is_finished() {
+            let mut pages = Vec::from_iter(std::iter::from_fn(|| store.reserve(&[4096]).ok()));
+            pages.iter_mut().for_each(|page| page.block_mut(0).fill(0xff));
+            // This opens a hole beside the run, and a tighter one elsewhere.
+            let before = run.offset(0);
+            pages.retain(|page| {
+                page.offsets().all(|offset| ![4096, 4 * 4096].contains(&offset.abs_diff(before)))
+            });
+            run.repack();
+            moves.fetch_add(u32::from(run.offset(0) != before), Relaxed);
+        }
+    });
 }
 
 #[test]

@@ -185,8 +185,9 @@ impl Relief {
         }
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
         self.take_stock(&rooms);
-        // An heir that is left short passes another session on, which is worth it only if eviction is near here.
-        let heirs_margin = self.margin() / if self.lacks(self.margin() / 2) { 2 } else { 1 };
+        // An heir that is left short passes another session on, which is worth it only if eviction is nearer here.
+        let mut margins = [8, 4, 2].into_iter().map(|divisor| self.margin() / divisor);
+        let heirs_margin = margins.find(|&margin| self.lacks(margin)).unwrap_or(self.margin());
         for session in self.sessions.idlest_homes(SESSIONS_PER_PASS) {
             let Some((heir, room)) = rooms.iter_mut().max_by_key(|(_, room)| room.bytes) else { break };
             let bytes = self.sessions.bytes(&session);

@@ -224,6 +224,39 @@ async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_sm
     assert_that_no_idle_block_is_lost(&cluster, 4).await
 }
 
+/// Two hosts of 32 MiB. Each has `idle-HOST`, a fork of it, and 15 MiB free in holes of half a MiB between their blocks.
+async fn chequered() -> Result<Fixture> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(2) }).await?;
+    for (host, cache) in (0..).zip(&cluster.caches) {
+        let (idle, between) = (cache.open(&format!("idle-{host}")).await?, cache.open("between").await?);
+        for number in 100 * host..100 * host + 31 {
+            idle.append(blocks(number..number + 1, MIB / 2)).await?;
+            between.append(blocks(1000 + number..1001 + number, MIB / 2)).await?;
+        }
+        cache.fork(&format!("idle-{host}"), &format!("fork-{host}"), None).await?;
+        cache.free("between").await?;
+    }
+    cluster.switch_relief(true).await?;
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn a_host_closes_its_holes_rather_than_evict_and_moves_nothing_under_a_view() -> Result<()> {
+    let cluster = chequered().await?;
+    let view = cluster.caches[0].open("idle-0").await?.resolve_first(4).await?;
+
+    let busy = cluster.caches[0].open("busy").await?;
+    for number in 50..54 {
+        busy.append(blocks(number..number + 1, 2 * MIB)).await?;
+    }
+
+    assert_eq!(numbers(&view), [0, 1, 2, 3]);
+    for name in ["idle-0", "fork-0"] {
+        assert_eq!(numbers(&cluster.caches[0].read(name).await?), Vec::from_iter(0..31));
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_host_that_once_found_the_others_full_asks_again_before_it_evicts() -> Result<()> {
     let cluster = crowded(3).await?;
