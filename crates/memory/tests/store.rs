@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Duration;
 
 use tensorkeel_core::engine::Span;
 use tensorkeel_core::{BlockInfo, Key, Namespace, Version};
@@ -215,10 +216,11 @@ fn a_thread_that_finds_a_run_in_the_store_never_sees_it_move() {
         let reader = scope.spawn(|| {
             while moves.load(Relaxed) < 500 {
                 let found = store.get(id).unwrap();
-                let offset = found.offset(0);
-                assert!(found.data(0) == [1; 4096] && found.offset(0) == offset);
+                let (offset, data) = (found.offset(0), found.data(0));
+                thread::sleep(Duration::from_micros(200));
+                assert!(data == [1; 4096] && found.offset(0) == offset);
                 drop(found);
-                thread::yield_now();
+                thread::sleep(Duration::from_micros(200));
             }
         });
         while !reader.is_finished() {

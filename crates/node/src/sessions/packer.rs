@@ -13,7 +13,7 @@ use tensorkeel_memory::Run;
 use tensorkeel_protocol::copies::Copies;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
 use super::holdings::{Bytes, Holdings};
@@ -25,7 +25,7 @@ const AMPLE_DIVISOR: u64 = 4;
 const WORTH_DIVISOR: u64 = 128;
 /// A sweep copies on the control thread, so after working this long it leaves as long to turns.
 const SLICE: Duration = Duration::from_millis(1);
-/// The longest that anybody waits for a sweep. It goes on without them.
+/// Nobody waits for a sweep that is older than this. It goes on without them.
 const PATIENCE: Duration = Duration::from_millis(50);
 /// After a sweep that gained little, none starts for this many times as long as it took.
 const REST_FACTOR: u32 = 10;
@@ -37,27 +37,32 @@ type Listing<'a> = (&'a SessionId, usize);
 pub(crate) struct Packer {
     holdings: Rc<Holdings>,
     room: Rc<Room>,
-    /// When the next sweep may start, unless one is under way.
-    next_sweep: Cell<Option<Instant>>,
+    phase: Cell<Phase>,
     swept: Notify,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    RestsUntil(Instant),
+    SweepsSince(Instant),
 }
 
 impl Packer {
     pub(crate) fn new(sessions: &Sessions, room: Rc<Room>) -> Rc<Self> {
-        let next_sweep = Cell::new(Some(Instant::now()));
-        Rc::new(Self { holdings: sessions.holdings.clone(), room, next_sweep, swept: Notify::new() })
+        let phase = Cell::new(Phase::RestsUntil(Instant::now()));
+        Rc::new(Self { holdings: sessions.holdings.clone(), room, phase, swept: Notify::new() })
     }
 
-    /// Starts a sweep if that is worth it, and waits a moment for the one under way. Call it before counting room.
+    /// Starts a sweep if that is worth it, and waits a moment for one that is young. Call it before counting room.
     pub(crate) async fn catch_up(self: &Rc<Self>) {
-        if let Some(next_sweep) = self.next_sweep.get() {
-            if Instant::now() < next_sweep || !self.is_worth_it() {
-                return;
-            }
-            self.next_sweep.set(None);
+        let now = Instant::now();
+        if matches!(self.phase.get(), Phase::RestsUntil(end) if end <= now) && self.is_worth_it() {
+            self.phase.set(Phase::SweepsSince(now));
             spawn_local(self.clone().sweep());
         }
-        drop(timeout(PATIENCE, self.swept.notified()).await);
+        if let Phase::SweepsSince(start) = self.phase.get() {
+            drop(timeout_at(start + PATIENCE, self.swept.notified()).await);
+        }
     }
 
     fn is_worth_it(&self) -> bool {
@@ -87,7 +92,7 @@ impl Packer {
         let after = self.room.stranded_bytes();
         tracing::debug!(before, after, took = ?start.elapsed(), "repacked");
         let rest_factor = if after + self.worth_bytes() <= before { 0 } else { REST_FACTOR };
-        self.next_sweep.set(Some(Instant::now() + start.elapsed() * rest_factor));
+        self.phase.set(Phase::RestsUntil(Instant::now() + start.elapsed() * rest_factor));
         self.swept.notify_waiters();
     }
 }

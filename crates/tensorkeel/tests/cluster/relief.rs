@@ -244,13 +244,15 @@ async fn chequered() -> Result<Fixture> {
 async fn a_host_closes_its_holes_rather_than_evict_and_moves_nothing_under_a_view() -> Result<()> {
     let cluster = chequered().await?;
     let view = cluster.caches[0].open("idle-0").await?.resolve_first(4).await?;
+    let places = || Vec::from_iter(view.iter().map(|block| block.data().as_ptr()));
+    let before = places();
 
     let busy = cluster.caches[0].open("busy").await?;
     for number in 50..54 {
         busy.append(blocks(number..number + 1, 2 * MIB)).await?;
     }
 
-    assert_eq!(numbers(&view), [0, 1, 2, 3]);
+    assert_eq!((numbers(&view), places()), (vec![0, 1, 2, 3], before));
     for name in ["idle-0", "fork-0"] {
         assert_eq!(numbers(&cluster.caches[0].read(name).await?), Vec::from_iter(0..31));
     }
