@@ -109,15 +109,17 @@ impl Run {
         self.holders() > 1
     }
 
-    /// Moves those blocks that fit a tighter hole, so that small holes become large ones. It does nothing while another
-    /// clone exists, and whoever was given a block's offset or a span must therefore keep one.
-    pub fn repack(&mut self) {
+    /// Moves those blocks that fit a tighter hole, so that small holes become large ones, and returns their bytes.
+    ///
+    /// It does nothing while another clone exists. So whoever was given a block's offset or a span must keep one.
+    pub fn repack(&mut self) -> u64 {
+        let mut moved_bytes = 0;
         let Resident { shared, manifest, .. } = &*self.0;
         for block in 0..self.len() {
             // A new clone comes from this one, or from the store under this lock.
             let mut state = shared.state.lock();
             if self.is_shared() {
-                return;
+                break;
             }
             // Pairs with the drop of the last other clone, whose reads are then over.
             fence(Ordering::Acquire);
@@ -130,7 +132,9 @@ impl Run {
             let listed = unsafe { shared.index.bytes_mut(*manifest, size) };
             Manifest::relocate(listed.expect("it is in the index"), block, new.offset);
             state.space.vacate([old]);
+            moved_bytes += u64::from(old.len);
         }
+        moved_bytes
     }
 
     /// Rehashes the run, and quarantines it unless it is intact. This reads every byte.

@@ -1,7 +1,5 @@
 //! A store and an engine's mapping of it, through the public interface.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
@@ -186,7 +184,7 @@ fn repacking_joins_holes_and_an_engine_finds_each_block_in_its_new_place() {
     let (store, mut runs) = chequered();
     assert!(store.reserve(&[2 * 4096]).is_err());
 
-    runs.iter_mut().for_each(Run::repack);
+    assert!(runs.iter_mut().map(Run::repack).sum::<u64>() > 0);
 
     store.reserve(&[3 * 4096]).unwrap().block_mut(0).fill(0xff);
     let mapping = map(&store);
@@ -202,7 +200,7 @@ fn a_run_that_another_holds_stays_where_it_is() {
     let (_store, mut runs) = chequered();
     let pins = Vec::from_iter(runs.iter().map(|run| (run.clone(), run.offset(0))));
 
-    runs.iter_mut().for_each(Run::repack);
+    assert!(runs.iter_mut().all(|run| run.repack() == 0));
 
     assert!(pins.iter().all(|(pin, offset)| pin.offset(0) == *offset));
 }
@@ -211,14 +209,17 @@ fn a_run_that_another_holds_stays_where_it_is() {
 fn a_thread_that_finds_a_run_in_the_store_never_sees_it_move() {
     let store = Store::new(8 * 4096).unwrap();
     let mut run = put(&store, &[(b"key", &[1; 4096])]).unwrap();
-    let (id, moves) = (run.id(), AtomicU32::new(0));
+    let id = run.id();
     thread::scope(|scope| {
         let reader = scope.spawn(|| {
-            while moves.load(Relaxed) < 500 {
+            let mut seen_at = Vec::new();
+            while seen_at.len() < 100 {
                 let found = store.get(id).unwrap();
                 let (offset, data) = (found.offset(0), found.data(0));
                 thread::sleep(Duration::from_micros(200));
                 assert!(data == [1; 4096] && found.offset(0) == offset);
+                seen_at.push(offset);
+                seen_at.dedup();
                 drop(found);
                 thread::sleep(Duration::from_micros(200));
             }
@@ -232,7 +233,6 @@ fn a_thread_that_finds_a_run_in_the_store_never_sees_it_move() {
                 page.offsets().all(|offset| ![4096, 4 * 4096].contains(&offset.abs_diff(before)))
             });
             run.repack();
-            moves.fetch_add(u32::from(run.offset(0) != before), Relaxed);
         }
     });
 }

@@ -12,7 +12,7 @@ use tensorkeel_core::{RunId, SessionId};
 use tensorkeel_memory::Run;
 use tensorkeel_protocol::copies::Copies;
 use tokio::sync::Notify;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
@@ -23,12 +23,14 @@ use crate::room::Room;
 const AMPLE_DIVISOR: u64 = 4;
 /// Nor for less than this fraction.
 const WORTH_DIVISOR: u64 = 128;
+/// Once this fraction has been stranded since the last sweep, the next is overdue.
+const OVERDUE_DIVISOR: u64 = 32;
+/// Otherwise it waits for this many times as long as the last took, which bounds the cost to a cache that is always full.
+const REST_FACTOR: u32 = 10;
 /// A sweep copies on the control thread, so after working this long it leaves as long to turns.
 const SLICE: Duration = Duration::from_millis(1);
 /// Nobody waits for a sweep that is older than this. It goes on without them.
 const PATIENCE: Duration = Duration::from_millis(50);
-/// After a sweep that gained little, none starts for this many times as long as it took.
-const REST_FACTOR: u32 = 10;
 
 /// A copy, and the place of a run in it.
 type Listing<'a> = (&'a SessionId, usize);
@@ -38,6 +40,8 @@ pub(crate) struct Packer {
     holdings: Rc<Holdings>,
     room: Rc<Room>,
     phase: Cell<Phase>,
+    /// What the last sweep left stranded, or the least that has been seen since.
+    left_bytes: Cell<u64>,
     swept: Notify,
 }
 
@@ -50,19 +54,35 @@ enum Phase {
 impl Packer {
     pub(crate) fn new(sessions: &Sessions, room: Rc<Room>) -> Rc<Self> {
         let phase = Cell::new(Phase::RestsUntil(Instant::now()));
-        Rc::new(Self { holdings: sessions.holdings.clone(), room, phase, swept: Notify::new() })
+        Rc::new(Self {
+            holdings: sessions.holdings.clone(),
+            room,
+            phase,
+            left_bytes: Cell::new(0),
+            swept: Notify::new(),
+        })
     }
 
     /// Starts a sweep if that is worth it, and waits a moment for one that is young. Call it before counting room.
     pub(crate) async fn catch_up(self: &Rc<Self>) {
         let now = Instant::now();
-        if matches!(self.phase.get(), Phase::RestsUntil(end) if end <= now) && self.is_worth_it() {
+        if let Phase::RestsUntil(end) = self.phase.get()
+            && (self.is_overdue() || end <= now)
+            && self.is_worth_it()
+        {
             self.phase.set(Phase::SweepsSince(now));
             spawn_local(self.clone().sweep());
         }
         if let Phase::SweepsSince(start) = self.phase.get() {
             drop(timeout_at(start + PATIENCE, self.swept.notified()).await);
         }
+    }
+
+    /// Whether so much is newly stranded that even a turn should wait for a sweep, rather than evict.
+    pub(crate) fn is_overdue(&self) -> bool {
+        let stranded_bytes = self.room.stranded_bytes();
+        self.left_bytes.update(|left_bytes| left_bytes.min(stranded_bytes));
+        stranded_bytes - self.left_bytes.get() >= self.room.capacity_bytes() / OVERDUE_DIVISOR
     }
 
     fn is_worth_it(&self) -> bool {
@@ -74,26 +94,34 @@ impl Packer {
         self.room.capacity_bytes() / WORTH_DIVISOR
     }
 
+    /// Holes may have to grow several times before they are of use, so passes are judged by what they move.
     async fn sweep(self: Rc<Self>) {
         let (start, before) = (Instant::now(), self.room.stranded_bytes());
+        while self.pass().await >= self.worth_bytes() && self.is_worth_it() {}
+        let (took, after) = (start.elapsed(), self.room.stranded_bytes());
+        tracing::debug!(before, after, ?took, "repacked");
+        self.left_bytes.set(after);
+        self.phase.set(Phase::RestsUntil(Instant::now() + took * REST_FACTOR));
+        self.swept.notify_waiters();
+    }
+
+    /// Visits every run once, and returns how many bytes it has moved.
+    async fn pass(&self) -> u64 {
         let copies = &self.holdings.copies;
         let sessions =
             Vec::from_iter(copies.borrow().iter().map(|(id, copy)| (id.clone(), copy.runs().len())));
-        let (mut seen, mut slice_end) = (HashMap::default(), start + SLICE);
+        let (mut seen, mut moved_bytes, mut slice_end) = (HashMap::default(), 0, Instant::now() + SLICE);
         for (session, runs) in &sessions {
             for index in 0..*runs {
-                visit(&mut copies.borrow_mut(), (session, index), &mut seen);
+                moved_bytes += visit(&mut copies.borrow_mut(), (session, index), &mut seen);
                 if Instant::now() >= slice_end {
                     sleep(SLICE).await;
                     slice_end = Instant::now() + SLICE;
                 }
             }
         }
-        let after = self.room.stranded_bytes();
-        tracing::debug!(before, after, took = ?start.elapsed(), "repacked");
-        let rest_factor = if after + self.worth_bytes() <= before { 0 } else { REST_FACTOR };
-        self.phase.set(Phase::RestsUntil(Instant::now() + start.elapsed() * rest_factor));
-        self.swept.notify_waiters();
+        yield_now().await;
+        moved_bytes
     }
 }
 
@@ -105,13 +133,17 @@ fn run_at<'a>(copies: &'a Copies<Bytes>, (session, index): Listing) -> Option<&'
     }
 }
 
-/// Repacks the run at `listing`, once all of its holders are among the listings that were `seen`.
-fn visit<'a>(copies: &mut Copies<Bytes>, listing: Listing<'a>, seen: &mut HashMap<RunId, Vec<Listing<'a>>>) {
-    let Some(mut run) = run_at(copies, listing).cloned() else { return };
+/// Repacks the run at `listing`, once all of its holders are among the listings that were `seen`. Returns what it moved.
+fn visit<'a>(
+    copies: &mut Copies<Bytes>,
+    listing: Listing<'a>,
+    seen: &mut HashMap<RunId, Vec<Listing<'a>>>,
+) -> u64 {
+    let Some(mut run) = run_at(copies, listing).cloned() else { return 0 };
     let listings = seen.entry(run.id()).or_default();
     listings.push(listing);
     if listings.len() + 1 < run.holders() {
-        return;
+        return 0;
     }
     let mut listings = seen.remove(&run.id()).unwrap_or_default();
     listings.retain(|&listing| run_at(copies, listing).is_some_and(|other| other.id() == run.id()));
@@ -119,8 +151,9 @@ fn visit<'a>(copies: &mut Copies<Bytes>, listing: Listing<'a>, seen: &mut HashMa
     for &(session, index) in &listings {
         copies.edit(session, |copy| copy.set_bytes(index, None));
     }
-    run.repack();
+    let moved_bytes = run.repack();
     for &(session, index) in &listings {
         copies.edit(session, |copy| copy.set_bytes(index, Some(Bytes::Here(run.clone()))));
     }
+    moved_bytes
 }

@@ -94,8 +94,9 @@ impl Steering {
         let packer = Packer::new(sessions, room.clone());
         let survey =
             Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone(), packer.clone());
-        let relief = Relief::start(room.clone(), packer, orders.clone(), survey.clone(), rules.clone());
-        let admission = Admission::new(sessions.clone(), relief.clone());
+        let relief =
+            Relief::start(room.clone(), packer.clone(), orders.clone(), survey.clone(), rules.clone());
+        let admission = Admission::new(sessions.clone(), relief.clone(), packer);
         room.set_rescuer(&admission);
         let drain = Drain::start(
             me,

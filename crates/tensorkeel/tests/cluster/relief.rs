@@ -260,6 +260,17 @@ async fn a_host_closes_its_holes_rather_than_evict_and_moves_nothing_under_a_vie
 }
 
 #[tokio::test]
+async fn holes_are_closed_before_an_eviction_even_if_no_session_can_leave() -> Result<()> {
+    let cluster = chequered().await?;
+    cluster.switch_relief(false).await?;
+
+    cluster.caches[0].open("busy").await?.append(blocks(50..51, 2 * MIB)).await?;
+
+    assert_eq!(numbers(&cluster.caches[0].read("idle-0").await?), Vec::from_iter(0..31));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_host_that_once_found_the_others_full_asks_again_before_it_evicts() -> Result<()> {
     let cluster = crowded(3).await?;
     publish(&cluster, "1", 6).await?;

@@ -22,13 +22,14 @@ pub(crate) use self::line::Need;
 pub(super) use self::line::{Demand, Prospect};
 use self::line::{Line, Outlook};
 use crate::room::{Hope, POLL, Rescuer};
-use crate::sessions::Sessions;
+use crate::sessions::{Packer, Sessions};
 use crate::steering::Relief;
 
 /// The calls that wait for memory.
 pub(crate) struct Admission {
     sessions: Rc<Sessions>,
     relief: Rc<Relief>,
+    packer: Rc<Packer>,
     line: RefCell<Line<oneshot::Sender<Grant>>>,
     granted_bytes: Rc<Cell<u64>>,
     is_polling: Cell<bool>,
@@ -41,9 +42,16 @@ pub(crate) struct Grant {
 }
 
 impl Admission {
-    pub(crate) fn new(sessions: Rc<Sessions>, relief: Rc<Relief>) -> Rc<Self> {
+    pub(crate) fn new(sessions: Rc<Sessions>, relief: Rc<Relief>, packer: Rc<Packer>) -> Rc<Self> {
         let line = RefCell::new(Line::new(relief.margin()));
-        Rc::new(Self { sessions, relief, line, granted_bytes: Rc::default(), is_polling: Cell::new(false) })
+        Rc::new(Self {
+            sessions,
+            relief,
+            packer,
+            line,
+            granted_bytes: Rc::default(),
+            is_polling: Cell::new(false),
+        })
     }
 
     /// Whether any call is waiting.
@@ -111,7 +119,12 @@ impl Rescuer for Admission {
         if !self.relief.is_within_reach(bytes) {
             return None;
         }
-        Some(self.join(Need::Reservation(bytes), Duration::MAX)?.map(drop).boxed_local())
+        match self.join(Need::Reservation(bytes), Duration::MAX) {
+            Some(granted) => Some(granted.map(drop).boxed_local()),
+            None => {
+                self.packer.is_overdue().then(|| async move { self.packer.catch_up().await }.boxed_local())
+            }
+        }
     }
 }
 
