@@ -18,6 +18,7 @@ mod testimony;
 mod turnstile;
 mod upkeep;
 
+use std::convert::identity;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -216,8 +217,11 @@ impl Sessions {
         }
     }
 
+    /// It leaves the local copy alone, and so passes no turnstile, where the session would count as in use.
     pub(crate) async fn home(&self, session: &SessionId, deadline: Instant) -> Result<Name> {
-        let home = self.look_up(session, deadline).await?.home;
+        let read = Command::Session(session.clone(), SessionOp::Read { hold: false });
+        let home =
+            record(session, self.directory.commit(session.slot(), read, deadline, identity).await?)?.home;
         let name = self.directory.machine().topology().member(home.key).map(|member| member.name.clone());
         name.ok_or_else(|| Error::Miss(format!("the home of {session} has left the cluster")))
     }
@@ -235,7 +239,7 @@ impl Sessions {
     async fn read_record(&self, session: &SessionId, hold: bool, deadline: Instant) -> Result<Arc<Session>> {
         let pass = self.enter(session, deadline).await?;
         let (reply, _pass) = self.commit(pass, SessionOp::Read { hold }, Vec::new(), deadline).await?;
-        reply.session.ok_or_else(|| Error::Miss(format!("there is no {session}")))
+        record(session, reply)
     }
 
     /// The versions of the local copy's first blocks, as far as their bytes are here.
@@ -284,4 +288,8 @@ impl Sessions {
         };
         self.directory.commit(slot, command, deadline, apply).await
     }
+}
+
+fn record(session: &SessionId, reply: Reply) -> Result<Arc<Session>> {
+    reply.session.ok_or_else(|| Error::Miss(format!("there is no {session}")))
 }
