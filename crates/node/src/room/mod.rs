@@ -3,6 +3,7 @@
 //! Eviction is incremental: a run at a time, and only until the request fits. It only drops references, so
 //! whatever an engine has pinned, a peer is reading or an unconfirmed write needs stays where it is.
 
+mod losses;
 mod quotas;
 mod reprieve;
 
@@ -15,6 +16,7 @@ use tensorkeel_memory::{Draft, Full, Store};
 use tensorkeel_transport::Urgency;
 use tokio::time::Instant;
 
+use self::losses::Losses;
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
 pub(crate) use self::reprieve::POLL;
@@ -27,6 +29,7 @@ pub struct Room {
     evictors: RefCell<Vec<Weak<dyn Evictor>>>,
     rescuer: RefCell<Option<Weak<dyn Rescuer>>>,
     evicted_bytes: Cell<u64>,
+    losses: Cell<Losses>,
     quotas: RefCell<BTreeMap<Namespace, Quota>>,
     largest: Cell<Largest>,
 }
@@ -114,13 +117,14 @@ impl Largest {
 impl Room {
     /// Manages `store`.
     pub fn new(store: Store) -> Self {
-        let (evictors, rescuer, evicted_bytes, quotas, largest) = Default::default();
+        let (evictors, rescuer, evicted_bytes, losses, quotas, largest) = Default::default();
         Self {
             capacity_bytes: store.usage().capacity_bytes,
             store,
             evictors,
             rescuer,
             evicted_bytes,
+            losses,
             quotas,
             largest,
         }
@@ -139,6 +143,11 @@ impl Room {
     /// How much eviction has freed.
     pub fn evicted_bytes(&self) -> u64 {
         self.evicted_bytes.get()
+    }
+
+    /// Whether sessions are evicted here as a matter of course. A little more room would then only put that off.
+    pub fn overflows(&self) -> bool {
+        self.losses.get().overflow(self.capacity_bytes)
     }
 
     /// Asks `evictor` for room from now on, for as long as it lives.
@@ -174,7 +183,11 @@ impl Room {
                     break;
                 }
                 let free = self.free_bytes();
-                self.evicted_bytes.update(|evicted| evicted + free.saturating_sub(before));
+                let freed = free.saturating_sub(before);
+                self.evicted_bytes.update(|evicted| evicted + freed);
+                if tier == Tier::Idle {
+                    self.losses.update(|losses| losses.after(freed));
+                }
                 if free >= bytes {
                     taken = take(&self.store);
                 }

@@ -1,7 +1,7 @@
 //! Closes the holes that blocks of mixed sizes leave, once a node needs that room.
 //!
 //! It sweeps over the copies of sessions and [repacks](Run::repack) each run that only they hold.
-//! Blocks of one size strand nothing, and a node with room to spare does not care, so neither ever sweeps.
+//! There is no sweep where blocks have one size, where there is room to spare, or where sessions would not fit anyway.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -25,7 +25,7 @@ const AMPLE_DIVISOR: u64 = 4;
 const WORTH_DIVISOR: u64 = 128;
 /// Once this fraction has been stranded since the last sweep, the next is overdue.
 const OVERDUE_DIVISOR: u64 = 32;
-/// Otherwise it waits for this many times as long as the last took, which bounds the cost to a cache that is always full.
+/// Otherwise it waits for this many times as long as the last took.
 const REST_FACTOR: u32 = 10;
 /// A sweep copies on the control thread, so after working this long it leaves as long to turns.
 const SLICE: Duration = Duration::from_millis(1);
@@ -87,7 +87,9 @@ impl Packer {
 
     fn is_worth_it(&self) -> bool {
         let ample_bytes = self.room.capacity_bytes() / AMPLE_DIVISOR;
-        self.room.stranded_bytes() >= self.worth_bytes() && self.room.vacant_bytes(ample_bytes) < ample_bytes
+        !self.room.overflows()
+            && self.room.stranded_bytes() >= self.worth_bytes()
+            && self.room.vacant_bytes(ample_bytes) < ample_bytes
     }
 
     fn worth_bytes(&self) -> u64 {
