@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tensorkeel_core::{NodeId, SessionId};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use crate::room::{Claim, Room};
 use crate::sessions::{Packer, Sessions};
@@ -53,7 +53,7 @@ pub(crate) struct Relief {
     is_at_work: Cell<bool>,
     /// The last pass moved nothing.
     is_stuck: Cell<bool>,
-    /// Nobody needed room during the pause after that pass, so it may be long ago.
+    /// That pass may be long ago, or have been made when the need was less.
     is_outdated: Cell<bool>,
     /// At the last pass the cluster had memory to spare, or was about to have.
     is_roomy: Cell<bool>,
@@ -61,6 +61,8 @@ pub(crate) struct Relief {
     is_behind: Cell<bool>,
     moves: Cell<u64>,
     wanted: Notify,
+    /// Ends the pause after a pass that moved nothing.
+    urged: Notify,
 }
 
 impl Relief {
@@ -86,6 +88,7 @@ impl Relief {
             is_behind: Cell::new(false),
             moves: Cell::new(0),
             wanted: Notify::new(),
+            urged: Notify::new(),
         });
         spawn_local(this.clone().run());
         this
@@ -157,6 +160,14 @@ impl Relief {
         self.wanted.notify_one();
     }
 
+    /// A session is about to be evicted. Unless that is the rule here, the other nodes are asked afresh first.
+    pub(super) fn urge(&self) {
+        if !self.room.overflows() {
+            self.is_outdated.set(true);
+            self.urged.notify_waiters();
+        }
+    }
+
     async fn run(self: Rc<Self>) {
         loop {
             if self.wanted.notified().now_or_never().is_none() {
@@ -169,7 +180,8 @@ impl Relief {
                 self.is_outdated.set(false);
                 if self.is_stuck.get() {
                     let is_full = self.prospect() == Prospect::Full;
-                    sleep(if is_full { PAUSE_WHEN_FULL } else { PAUSE_WHEN_ROOMY }).await;
+                    let pause = if is_full { PAUSE_WHEN_FULL } else { PAUSE_WHEN_ROOMY };
+                    drop(timeout(pause, self.urged.notified()).await);
                     break;
                 }
             }
@@ -186,7 +198,8 @@ impl Relief {
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
         self.take_stock(&rooms);
         // An heir that is left short passes another session on, which is worth it only if eviction is nearer here.
-        let mut margins = [8, 4, 2].into_iter().map(|divisor| self.margin() / divisor);
+        let divisors: &[u64] = if self.room.overflows() { &[2] } else { &[8, 4, 2] };
+        let mut margins = divisors.iter().map(|divisor| self.margin() / divisor);
         let heirs_margin = margins.find(|&margin| self.lacks(margin)).unwrap_or(self.margin());
         for session in self.sessions.idlest_homes(SESSIONS_PER_PASS) {
             let Some((heir, room)) = rooms.iter_mut().max_by_key(|(_, room)| room.bytes) else { break };

@@ -288,6 +288,19 @@ async fn a_host_that_once_found_the_others_full_asks_again_before_it_evicts() ->
 }
 
 #[tokio::test]
+async fn a_host_that_has_only_just_found_the_others_full_asks_again_too() -> Result<()> {
+    let cluster = crowded(3).await?;
+    let busy = cluster.caches[0].open("busy").await?;
+    busy.append(blocks(50..53, MIB)).await?;
+    cluster.caches[1].free("idle-1-0").await?;
+
+    busy.append(blocks(53..56, MIB)).await?;
+
+    assert_eq!(numbers(&cluster.caches[0].read("idle-0-0").await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn nothing_moves_for_weights_that_cannot_fit() -> Result<()> {
     let cluster = crowded(0).await?;
     publish(&cluster, "1", 20).await?;

@@ -119,6 +119,7 @@ impl Rescuer for Admission {
         if !self.relief.is_within_reach(bytes) {
             return None;
         }
+        self.relief.urge();
         match self.join(Need::Reservation(bytes), Duration::MAX) {
             Some(granted) => Some(granted.map(drop).boxed_local()),
             None => {
