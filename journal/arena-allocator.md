@@ -32,6 +32,6 @@ caller can evict and retry. Sealing can still fail, if reservations race for the
 **A wrong guess.** Bounds checks seemed enough for an engine's reads. A test that tries every wrong offset found one at which the
 middle of an entry parsed as a header: safe, but a block that does not exist. Manifests now start with a magic number.
 
-**Known limit.** Nothing is ever moved, because engines hold addresses. With very mixed sizes a large block can be refused while
+**Known limit.** Nothing is moved while an engine holds its address, and [other blocks only when room is short](closing-holes.md). With very mixed sizes a large block can be refused while
 enough bytes are free in small holes. Eviction has to go on until the reservation succeeds, not until enough bytes are free.
 What that did to the memory policy is in [overload.md](overload.md#room-that-was-counted-and-not-there).

@@ -50,7 +50,7 @@ An independent reading found most of these within minutes, and reproduced them o
 
 **The count can disagree with the arena**, since weights need larger holes than small blocks leave. So once a reservation has failed for 50 ms, relief moves sessions whatever the count says.
 
-## What is left: the holes
+## What was left: the holes
 
 At 2f733d7 the seeds that had failed are clean, but 5 of 22 longer runs with mixed sizes [still lost idle sessions](../docs/checks.md#an-overfilled-host), each while a host drained and no other offered room. Four runs with one size lost nothing.
 So nothing takes memory unasked any more. The cluster is full sooner than it looks. A throwaway patch had each host say what it held when it offered under 16 of its 512 MiB, in means of 794 answers:
@@ -62,5 +62,4 @@ So nothing takes memory unasked any more. The cluster is full sooner than it loo
 **Using other hosts' holes did not help.** As a last resort, relief offered sessions to hosts whose holes might fit them. On hosts of 448 MiB, where every run loses something, five seeds of 70 s evicted 52, 99, 45, 51 and 72 runs of blocks
 without that, and 148, 223, 106, 0 and 263 with it. The machine was busy, and busier for the second set. Only 50 sessions moved that way, and 21 failed to. It was not kept.
 
-Not built, and the next thing to try: closing the holes, by copying runs that nobody has pinned. That is worth up to an eighth of the memory with these sizes, and nothing with one size. It gives up the rule that a sealed run never moves.
-Letting a move evict put blocks, as a turn may, is worth about 1%.
+What did help was [closing the holes](closing-holes.md). Letting a move evict put blocks, as a turn may, is worth about 1%.
