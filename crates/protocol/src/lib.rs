@@ -7,6 +7,7 @@ pub mod claims;
 pub mod copies;
 pub mod directory;
 pub mod fanout;
+mod lists;
 pub mod policy;
 mod safeguard;
 pub mod saving;

@@ -3,6 +3,7 @@
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{NodeId, RunRef, Stamp};
 
+use crate::lists::make_room;
 use crate::state::{Holder, Session, prefix};
 use crate::{Safeguard, Time};
 
@@ -206,6 +207,7 @@ impl<B> SessionCopy<B> {
         let common = self.common_runs(session);
         self.keep_runs(common);
         self.runs.iter_mut().zip(&session.runs).for_each(|(held, run)| held.run = *run);
+        make_room(&mut self.runs, session.runs.len() - common);
         self.runs.extend(session.runs[common..].iter().map(|&run| Held { run, bytes: None }));
         self.len = session.len;
         self.inherited = session.inherited;
@@ -237,6 +239,7 @@ impl<B> SessionCopy<B> {
         }
         self.len += runs.iter().map(|run| run.blocks).sum::<u32>();
         self.holding += bytes.len();
+        make_room(&mut self.runs, runs.len());
         self.runs.extend(runs.iter().zip(bytes).map(|(&run, bytes)| Held { run, bytes: Some(bytes) }));
         (self.used, self.confirmed) = (now, now);
     }

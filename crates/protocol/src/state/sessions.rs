@@ -8,6 +8,7 @@ use tensorkeel_core::{NodeId, RunRef, SessionId, Stamp};
 
 use super::{Change, Holder, Move, Notice, Session, SessionOp, Verdict, prefix};
 use crate::Safeguard;
+use crate::lists::make_room;
 
 /// A shard's sessions. A name that is absent is dead, so a free leaves nothing behind.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,6 +124,7 @@ impl Edit<'_> {
         if at < session.len {
             self.truncate(at);
         }
+        make_room(&mut self.session.runs, runs.len());
         self.session.runs.extend_from_slice(runs);
         self.session.len = end;
         Verdict::Applied
