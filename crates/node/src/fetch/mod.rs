@@ -163,8 +163,8 @@ impl Fetcher {
     fn receive(&self, from: NodeId, message: Message) {
         match message {
             Message::Describe { runs, with_bytes } => {
-                let described = serve::describe(self.room.store(), &runs, with_bytes);
-                return self.links.send(from, Channel::Fetch, &Message::Described(described));
+                let parts = serve::describe(self.room.store(), &runs, with_bytes).map(Message::Described);
+                return parts.for_each(|part| self.links.send(from, Channel::Fetch, &part));
             }
             Message::Ping => return self.links.send(from, Channel::Fetch, &Message::Pong),
             Message::Described(runs) => runs.into_iter().for_each(|run| self.take_description(from, run)),

@@ -11,11 +11,17 @@ use super::wire::{Description, Lengths, MAX_INLINE_BYTES, MAX_RUNS, Pull, Receip
 
 /// Shorter stretches of the arena are gathered and copied, which saves a system call for each.
 const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
+/// A reply with bytes goes in parts of this many runs, so that neither end holds all of it both encoded and decoded.
+const PART_RUNS: usize = 16;
 
-/// Describes `runs`, `with_bytes` for as many of them as fit in a reply.
-pub(super) fn describe(store: &Store, runs: &[RunId], with_bytes: bool) -> Vec<Description> {
+/// Describes `runs`, `with_bytes` for as many of them as fit in a reply. Each part is a message.
+pub(super) fn describe(
+    store: &Store,
+    runs: &[RunId],
+    with_bytes: bool,
+) -> impl Iterator<Item = Vec<Description>> {
     let mut room = if with_bytes { MAX_INLINE_BYTES } else { 0 };
-    let describe = |&id: &RunId| {
+    let mut describe = move |&id: &RunId| {
         let run = store.get(id);
         let mut bytes = Vec::new();
         if let Some(run) = &run
@@ -28,7 +34,10 @@ pub(super) fn describe(store: &Store, runs: &[RunId], with_bytes: bool) -> Vec<D
         Description { run: id, blocks: run.as_ref().map(Run::infos).unwrap_or_default(), bytes: bytes.into() }
     };
     // A description can be a thousand times the size of its question.
-    runs.iter().take(MAX_RUNS).map(describe).collect()
+    let runs = &runs[..runs.len().min(MAX_RUNS)];
+    // Bare descriptions stay together, because transfers are made up of what has been described so far.
+    let part_runs = if with_bytes { PART_RUNS } else { MAX_RUNS };
+    runs.chunks(part_runs).map(move |part| part.iter().map(&mut describe).collect())
 }
 
 /// Answers one pull.

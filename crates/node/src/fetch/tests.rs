@@ -192,7 +192,10 @@ fn an_intact_run_under_another_run_s_id_is_a_miss() {
         let (links, store, held) = (liar.transport.links.clone(), liar.store.clone(), liar.held[0].id());
         liar.transport.links.subscribe(Channel::Fetch, move |from, message| {
             let Message::Describe { runs, .. } = message else { return };
-            let lie = Description { run: runs[0], ..serve::describe(&store, &[held], true).remove(0) };
+            let lie = Description {
+                run: runs[0],
+                ..serve::describe(&store, &[held], true).flatten().next().unwrap()
+            };
             links.send(from, Channel::Fetch, &Message::Described(vec![lie]));
         });
         assert_eq!(fetch(&here.fetcher(&[&liar]), &runs[..1], &[&liar]).await, Err(FetchError::Missing));
@@ -258,7 +261,9 @@ fn a_source_that_answers_pings_may_take_its_time() {
         let (pinged, pings) = std::sync::mpsc::channel();
         slow.transport.links.subscribe(Channel::Fetch, move |from, message| {
             let answer = match message {
-                Message::Describe { runs, .. } => Message::Described(serve::describe(&store, &runs, false)),
+                Message::Describe { runs, .. } => {
+                    Message::Described(serve::describe(&store, &runs, false).flatten().collect())
+                }
                 _ => pinged.send(()).map_or(Message::Pong, |()| Message::Pong),
             };
             links.send(from, Channel::Fetch, &answer);
@@ -320,6 +325,6 @@ fn one_question_cannot_have_a_run_described_without_end() {
     on_control_thread(async {
         let source = Node::source("a", &samples(1, SMALL));
         let asked = vec![source.held[0].id(); 10 * wire::MAX_RUNS];
-        assert_eq!(serve::describe(&source.store, &asked, false).len(), wire::MAX_RUNS);
+        assert_eq!(serve::describe(&source.store, &asked, false).flatten().count(), wire::MAX_RUNS);
     });
 }
