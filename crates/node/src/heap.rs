@@ -43,8 +43,8 @@ pub(crate) fn start_counting() {
     IS_COUNTING.store(true, Relaxed);
 }
 
-/// By how much the heap has grown since [`start_counting`].
-pub(crate) fn live_bytes() -> u64 {
+/// By how much the heap has grown since the node started.
+pub fn live_bytes() -> u64 {
     LIVE_BYTES.load(Relaxed).max(0) as u64
 }
 

@@ -32,6 +32,6 @@ mod weights;
 pub use assembly::run;
 pub use config::{Config, ConfigError, Settings, Upkeep};
 pub use error::NodeError;
-pub use heap::CountedHeap;
+pub use heap::{CountedHeap, live_bytes};
 pub use http::HttpConfig;
 pub use sessions::SpareCopies;

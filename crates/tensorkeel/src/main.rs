@@ -2,6 +2,7 @@
 
 mod commands;
 mod examples;
+mod fringe;
 mod output;
 mod size_classes;
 mod target;
