@@ -99,3 +99,40 @@ Its file had 224 KiB after 15 such minutes, and 228 after four hours and after 2
 
 One part was our doing. In four starved soaks the keys went from 385 to between 400 and 445. Where the log of decisions survived, hosts that faults strike had served 287 requests a second, probably a backlog, and shards with 102 and 139 of them
 were each split in 16, because parts were sized by a mean of under 30. A shard is now split into no more parts than bring it under 100 a second (123a44b), which halves those. Where the mean is over 200, nothing changes.
+
+## Resident memory was the high-water mark of bursts
+
+A build of 1771e66 that was never committed noted a backtrace for each allocation of 512 bytes or more, and the peaks between samples. Means over the 48 nodes, in KiB, with sizes as rounded:
+
+| second of the timed part | live | peak within a minute | mimalloc's pages | resident in its mapping | nodes at 12, 14, 16 MiB | resident elsewhere |
+|---|---|---|---|---|---|---|
+| 140 | 6,970 | 7,964 | 9,839 | 12,553 | 41, 7, 0 | 933 |
+| 320 | 7,258 | 8,396 | 10,508 | 14,170 | 3, 45, 0 | 933 |
+| 840 | 7,386 | 8,552 | 10,851 | 14,515 | 0, 44, 4 | 941 |
+
+The mapping was resident from its start to the highest huge page that had been used, nearly without a gap. That was almost 4 MiB beyond the pages in use, and each larger burst moved one more node up by 2 MiB. There are two kinds:
+
+- **Fetches, all the time**, which we had not suspected. A reply with inline bytes has up to half a MiB, and each end held it both decoded and encoded.
+- **Shards' states at faults.** They put up to 1 MiB in the links' queues and 0.6 MiB in decoded lists. They are rare for any one node, so they are probably what kept setting records.
+
+Wrong guesses: stacks and threads that come and go do not matter, as the last column shows. The buffer of 256 KiB is the one that reads an engine's calls. It is kept on purpose, and added 30 KiB to the mean in five minutes.
+The history of moves takes its last 64 KiB at about minute 10.
+
+Three changes followed:
+
+- **Huge pages cover only what is in lasting use**, and free pages beyond that go back every 5 s (5a19a80). Small pages throughout (`ALLOW_THP=0`) cost 9% and 6% more processor time side by side.
+  This does not end the high-water mark within each size class, and the part that stays on huge pages is wholly resident, as it was before. A heap that stays above about 30 MiB is left to mimalloc, and was not soaked.
+- **Inline replies go in parts of 16 runs** (d46830e). The peak within a minute fell from 1,150 KiB above the live heap to 600. The sender's queue still holds the whole reply, and shards' states still go whole.
+- **Lists of runs grow to the next power of two of bytes** (40efcf6). They had doubled their exact length, and were then rounded up again.
+
+| | resident, KiB | |
+|---|---|---|
+| before, with backtraces | 15,498 at minute 14 | stopped early |
+| the first two changes in an earlier form, with backtraces | 12,865 at minute 14 | stopped early |
+| all three, without LTO | 11,774, 12,172, 12,292 | passed, 1.0%, on a live heap that grew by 1.1% |
+| all three, as released | 11,687, 12,087, 12,251 | passed, 1.4%, on 0.8% |
+
+Those two are the only whole soaks of the change. They were built on 2dbae5b and ran side by side on 12 cores, along with builds and tests. Neither had a failed turn or a wrong block. We did not soak each change alone, nor for an hour.
+
+It costs about 1.5% of the nodes' processor time. `harbor --hosts 64`, alternately without and with, on a busy machine: 1.38 and 1.44 cores, 1.40 and 1.48, 1.46 and 1.39, 1.34 and 1.36, 1.68 and 1.69.
+The slowest 1% waited 3.1 and 2.8 ms on average, which is within the noise. Overhead fell from 158 bytes a block to 147.
