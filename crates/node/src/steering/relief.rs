@@ -38,6 +38,8 @@ const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 const PAUSE_WHEN_ROOMY: Duration = Duration::from_millis(20);
 /// How many sessions are considered before other nodes are asked again for their room.
 const SESSIONS_PER_PASS: usize = 32;
+/// And for how long moves rest on their answers. A host that was away may be back, and empty.
+const ANSWERS_LAST: Duration = Duration::from_millis(100);
 
 /// Keeps room on this node for its sessions to grow.
 pub(crate) struct Relief {
@@ -196,6 +198,7 @@ impl Relief {
             return true;
         }
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
+        let answered = Instant::now();
         self.take_stock(&rooms);
         // An heir that is left short passes another session on, which is worth it only if eviction is nearer here.
         let divisors: &[u64] = if self.room.overflows() { &[2] } else { &[8, 4, 2] };
@@ -207,7 +210,7 @@ impl Relief {
             if room.bytes < bytes + heirs_margin {
                 continue;
             }
-            if !self.lacks(self.margin()) {
+            if !self.lacks(self.margin()) || (has_moved && answered.elapsed() > ANSWERS_LAST) {
                 return true;
             }
             room.bytes -= bytes;
