@@ -125,6 +125,11 @@ impl Relief {
         }
     }
 
+    /// Whether sessions are evicted here in spite of it, as a matter of course.
+    pub(super) fn overflows(&self) -> bool {
+        self.room.overflows()
+    }
+
     /// How many sessions have been moved away.
     pub(super) fn moves(&self) -> u64 {
         self.moves.get()

@@ -102,6 +102,7 @@ impl Admission {
             room_bytes: enough.saturating_sub(self.relief.lacking(enough + self.granted_bytes.get())),
             leaving_bytes: self.sessions.leaving_bytes(),
             prospect: self.relief.prospect(),
+            overflows: self.relief.overflows(),
             moves: self.relief.moves(),
         };
         for (call, need) in line.admit(now, outlook) {

@@ -16,7 +16,7 @@ const LULL: Duration = Duration::from_millis(200);
 const OVERDUE: Duration = Duration::from_millis(50);
 /// The longest wait of one call in a cluster that is [`Prospect::Roomy`].
 const PATIENCE: Duration = Duration::from_secs(5);
-/// And in one that is [`Prospect::Tight`].
+/// And in one that is [`Prospect::Tight`], unless its end would be the first eviction in a while.
 const SHORT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The calls that wait on one node, each known by a `T`.
@@ -68,6 +68,8 @@ pub(super) struct Outlook {
     /// What engines have still pinned of sessions that have left or were freed.
     pub(super) leaving_bytes: u64,
     pub(super) prospect: Prospect,
+    /// Sessions are evicted here as a matter of course.
+    pub(super) overflows: bool,
     /// How many idle sessions other nodes have taken so far.
     pub(super) moves: u64,
 }
@@ -91,7 +93,8 @@ impl Need {
 impl<T> Line<T> {
     /// `margin_bytes` is the room that the node tries to keep ready.
     pub(super) fn new(margin_bytes: u64) -> Self {
-        let last = Outlook { room_bytes: 0, leaving_bytes: 0, prospect: Prospect::Full, moves: 0 };
+        let last =
+            Outlook { room_bytes: 0, leaving_bytes: 0, prospect: Prospect::Full, overflows: false, moves: 0 };
         Self { margin_bytes, waiters: Vec::new(), quiet_since: None, last }
     }
 
@@ -124,15 +127,19 @@ impl<T> Line<T> {
         }
         self.last = outlook;
         let is_stalled = now.duration_since(*self.quiet_since.get_or_insert(now)) >= STALL;
-        let patience = match outlook.prospect {
-            Prospect::Roomy if !is_stalled => PATIENCE,
-            Prospect::Tight if !is_stalled => SHORT_PATIENCE,
-            _ => Duration::ZERO,
+        let patience = |waiter: &Waiter<T>| match (outlook.prospect, waiter.need) {
+            _ if is_stalled => Duration::ZERO,
+            (Prospect::Roomy, _) => PATIENCE,
+            (Prospect::Tight, Need::Reservation(_)) if !outlook.overflows => PATIENCE,
+            (Prospect::Tight, _) => SHORT_PATIENCE,
+            (Prospect::Full, _) => Duration::ZERO,
         };
 
         let (mut room, mut admitted) = (outlook.room_bytes, Vec::new());
         for waiter in std::mem::take(&mut self.waiters) {
-            if now < waiter.since + patience.min(waiter.longest_wait) && self.must_wait(waiter.need, room) {
+            if now < waiter.since + patience(&waiter).min(waiter.longest_wait)
+                && self.must_wait(waiter.need, room)
+            {
                 self.waiters.push(waiter);
             } else {
                 room = room.saturating_sub(waiter.need.bytes());

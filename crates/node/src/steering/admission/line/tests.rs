@@ -29,7 +29,7 @@ impl Scene {
 }
 
 fn memory(room_bytes: u64, leaving_bytes: u64) -> Outlook {
-    Outlook { room_bytes, leaving_bytes, prospect: Prospect::Roomy, moves: 0 }
+    Outlook { room_bytes, leaving_bytes, prospect: Prospect::Roomy, overflows: false, moves: 0 }
 }
 
 #[test]
@@ -76,6 +76,14 @@ fn in_one_that_is_nearly_full_waits_are_short_and_new_sessions_have_none() {
     let moved = |moves| Outlook { prospect: Prospect::Tight, moves, ..memory(0, 1000) };
     assert_eq!(scene.round(MS, moved(0)), ["new"]);
     assert_eq!(scene.round(SHORT_PATIENCE, moved(1)), ["fetch"]);
+}
+
+#[test]
+fn there_a_reservation_waits_for_as_long_as_sessions_leave_unless_the_node_overflows() {
+    let mut scene = Scene::with(&[("append", Reservation(10))]);
+    let moved = |moves| Outlook { prospect: Prospect::Tight, moves, ..memory(0, 0) };
+    assert!((0..4).all(|moves| scene.round(SHORT_PATIENCE, moved(moves)).is_empty()));
+    assert_eq!(scene.round(MS, Outlook { overflows: true, ..moved(4) }), ["append"]);
 }
 
 #[test]
