@@ -62,6 +62,7 @@ pub(crate) struct Relief {
     /// At the last pass enough of that was still to come for a wait to be worth it, even with no move to make.
     is_behind: Cell<bool>,
     moves: Cell<u64>,
+    is_sending: Cell<bool>,
     wanted: Notify,
     /// Ends the pause after a pass that moved nothing.
     urged: Notify,
@@ -89,6 +90,7 @@ impl Relief {
             is_roomy: Cell::new(false),
             is_behind: Cell::new(false),
             moves: Cell::new(0),
+            is_sending: Cell::new(false),
             wanted: Notify::new(),
             urged: Notify::new(),
         });
@@ -133,6 +135,11 @@ impl Relief {
     /// How many sessions have been moved away.
     pub(super) fn moves(&self) -> u64 {
         self.moves.get()
+    }
+
+    /// Whether another node is taking one now.
+    pub(super) fn is_sending(&self) -> bool {
+        self.is_sending.get()
     }
 
     /// Whether waiting for `bytes` may help, as far as the last look at the other nodes showed.
@@ -240,7 +247,9 @@ impl Relief {
 
     async fn send_away(&self, session: &SessionId, heir: NodeId) -> bool {
         let order = Order::Inherit(session.clone(), self.sessions.bequest(session));
+        self.is_sending.set(true);
         let has_left = self.orders.give(heir, order, Instant::now() + MOVE_PATIENCE).await == Some(Ok(()));
+        self.is_sending.set(false);
         if has_left {
             self.moves.update(|moves| moves + 1);
             self.sessions.await_release(session).await;

@@ -104,6 +104,7 @@ impl Admission {
             prospect: self.relief.prospect(),
             overflows: self.relief.overflows(),
             moves: self.relief.moves(),
+            is_sending: self.relief.is_sending(),
         };
         for (call, need) in line.admit(now, outlook) {
             self.granted_bytes.update(|granted| granted + need.bytes());

@@ -72,6 +72,8 @@ pub(super) struct Outlook {
     pub(super) overflows: bool,
     /// How many idle sessions other nodes have taken so far.
     pub(super) moves: u64,
+    /// Another is on its way. That can take long, since it yields to turns and queues behind a drain.
+    pub(super) is_sending: bool,
 }
 
 struct Waiter<T> {
@@ -93,8 +95,14 @@ impl Need {
 impl<T> Line<T> {
     /// `margin_bytes` is the room that the node tries to keep ready.
     pub(super) fn new(margin_bytes: u64) -> Self {
-        let last =
-            Outlook { room_bytes: 0, leaving_bytes: 0, prospect: Prospect::Full, overflows: false, moves: 0 };
+        let last = Outlook {
+            room_bytes: 0,
+            leaving_bytes: 0,
+            prospect: Prospect::Full,
+            overflows: false,
+            moves: 0,
+            is_sending: false,
+        };
         Self { margin_bytes, waiters: Vec::new(), quiet_since: None, last }
     }
 
@@ -126,7 +134,8 @@ impl<T> Line<T> {
             self.quiet_since = None;
         }
         self.last = outlook;
-        let is_stalled = now.duration_since(*self.quiet_since.get_or_insert(now)) >= STALL;
+        let is_stalled = now.duration_since(*self.quiet_since.get_or_insert(now)) >= STALL
+            && (outlook.overflows || !outlook.is_sending);
         let patience = |waiter: &Waiter<T>| match (outlook.prospect, waiter.need) {
             _ if is_stalled => Duration::ZERO,
             (Prospect::Roomy, _) => PATIENCE,

@@ -29,7 +29,14 @@ impl Scene {
 }
 
 fn memory(room_bytes: u64, leaving_bytes: u64) -> Outlook {
-    Outlook { room_bytes, leaving_bytes, prospect: Prospect::Roomy, overflows: false, moves: 0 }
+    Outlook {
+        room_bytes,
+        leaving_bytes,
+        prospect: Prospect::Roomy,
+        overflows: false,
+        moves: 0,
+        is_sending: false,
+    }
 }
 
 #[test]
@@ -99,6 +106,14 @@ fn a_call_waits_for_heirs_for_as_long_as_they_take_sessions() {
     let moved = |moves| Outlook { moves, ..memory(0, 0) };
     assert!((0..4).all(|moves| scene.round(STALL - MS, moved(moves)).is_empty()));
     assert_eq!(scene.round(STALL, moved(3)), ["fetch"]);
+}
+
+#[test]
+fn a_slow_move_is_no_stall_but_is_not_waited_for_beyond_all_patience() {
+    let mut scene = Scene::with(&[("append", Reservation(10))]);
+    let sending = Outlook { is_sending: true, ..memory(0, 0) };
+    assert!((0..4).all(|_| scene.round(STALL, sending).is_empty()));
+    assert_eq!(scene.round(STALL, sending), ["append"]);
 }
 
 #[test]
