@@ -212,10 +212,7 @@ impl Relief {
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);
         let answered = Instant::now();
         self.take_stock(&rooms);
-        // An heir that is left short passes another session on, which is worth it only if eviction is nearer here.
-        let divisors: &[u64] = if self.room.overflows() { &[2] } else { &[8, 4, 2] };
-        let mut margins = divisors.iter().map(|divisor| self.margin() / divisor);
-        let heirs_margin = margins.find(|&margin| self.lacks(margin)).unwrap_or(self.margin());
+        let heirs_margin = self.heirs_margin();
         for session in self.sessions.idlest_homes(SESSIONS_PER_PASS) {
             let Some((heir, room)) = rooms.iter_mut().max_by_key(|(_, room)| room.bytes) else { break };
             let bytes = self.sessions.bytes(&session);
@@ -232,6 +229,19 @@ impl Relief {
             tracing::info!(?rooms, "nearly full, and no other node takes an idle session");
         }
         has_moved
+    }
+
+    /// An heir that is left short passes another session on and keeps its own opens waiting, which is worth it only if
+    /// eviction is nearer here. So the last of its room is not taken for calls that merely wait.
+    fn heirs_margin(&self) -> u64 {
+        let (half, least) = (self.margin() / 2, self.margin() / 8);
+        if self.lacking(least) > 0 && !self.overflows() {
+            least
+        } else if self.lacks(half) {
+            half
+        } else {
+            self.margin()
+        }
     }
 
     /// Judges the cluster by these nodes and this one, which has no room itself.
