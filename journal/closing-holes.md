@@ -33,6 +33,7 @@ The first version (8101556) therefore left alone whatever forks share. Now the s
 |---|---|---|
 | A sweep that left as much stranded was taken for futile | An independent reader: holes of 0.5 MiB grow to 1.5 in one pass, and blocks of 2 MiB evicted on a half empty host | It goes on while blocks move |
 | The verdict that no other node has room stood for 250 ms, though it was reached when the need was small | A loss while two hosts offered 25 and 31 MiB | A failing reservation has them asked afresh, and an heir may be left with less, the nearer the giver is to evicting |
+| A wait ended after 0.5 s, or after 1 s without a finished move | Losses on links of 400 MB/s, where a move queued behind a drain's for up to 0.8 s | Unless the node overflows, a reservation waits up to 5 s while a session is leaving. The others are asked again every 100 ms |
 | Each survey waited 50 ms for a sweep under way | By reading: a drain would have managed 160 sessions a second | Only a sweep's first 50 ms are waited for |
 | **It made a cache that is always full six times slower** (6ec32a7) | below | A node that has lately lost a sixteenth of its memory does none of this |
 
@@ -45,7 +46,20 @@ Where nobody frees sessions, a node evicts all day, and nothing that it loses is
 | 1771e66 again | 4.1, 4.0, 6.0 | 94.7% |
 | **9abd96e**, not once it overflows | 3.7, 3.8, 5.4 | 95.5% |
 
-So such a cache gives up 3% of its memory for its tail.
+So such a cache gives up 3% of its memory for its tail. Where evicted sessions do come back, that is a loss: one fragmented, overflowing run of the recorder evicted 3,660 runs of blocks before this rule, and another seed 7,237 after it.
+
+## What it costs at the brink
+
+`turns --shrink 4 --load 2`, 15 s, with less memory, alternately, on a busy machine. Its blocks have one size, so this is the cost of the longer waits alone. `tail_ms`:
+
+| | 1771e66 | heirs filled to the last for any call that waits | only to prevent an eviction (**kept**) |
+|---|---|---|---|
+| 68%, seed 2: it just fits | 111, 97; then 87, 76, 148 | 195, 69, 198 | 92, 83, 75 |
+| 68%, seed 3: 0.7% is missed | 274, 330; then 314 | 321, 486 | 415 |
+| 55%, seeds 1 and 2: 5 to 11% | 810, 651 | 801, 669 | not run |
+
+A filled heir keeps its own opens waiting, which the second column shows. The middle row may be a real cost of a quarter or so, for no fewer misses; there are too few runs to say.
+One more run of 1771e66 is left out, since two of its nodes were sent SIGTERM from outside.
 
 ## What it gains
 
