@@ -44,6 +44,8 @@ impl Feed {
         socket.set_write_timeout(Some(PUBLISHER_STALL))?;
         let mut line = Line { socket, reported: Instant::now() };
         let offer = line.receive()?;
+        // This fails if the publisher left while its offer waited. Its upload would outlast a delete that came since.
+        line.send(&Step::Progress(0))?;
         let shared = Shared { line: Mutex::new(line), done_bytes: 0.into(), broken: false.into() };
         Ok((Self(Arc::new(shared)), offer))
     }

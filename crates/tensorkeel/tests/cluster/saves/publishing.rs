@@ -191,3 +191,20 @@ async fn an_operator_publishes_a_folder_larger_than_memory_then_lists_and_delete
     assert_eq!(run(&["models", "delete", MODEL, "1"]).await?["versions"], serde_json::json!([]));
     until_all_disks_are_empty(&cluster).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_that_waited_at_a_paused_node_begins_no_upload_once_its_publisher_has_left() -> Result<()> {
+    let cluster = LocalCluster::start(options(4, &[])).await?;
+    let (files, client) = (Files::new(0..2), cluster.connect(0).await?);
+    files.publish(&client, "1").await?;
+    cluster.pause(0)?;
+    let refusal = files.publish(&client.with_timeout(Duration::from_secs(1)), "2").await;
+    assert!(matches!(refusal, Err(Error::Unavailable(_))));
+
+    cluster.resume(0).await?;
+    until("the node is done with it", async || Ok(cluster.log(0)?.contains("lost a publisher"))).await?;
+
+    let models = cluster.connect(1).await?.models().await?;
+    assert_eq!(models.values().flat_map(|model| model.versions.keys()).count(), 1, "{models:?}");
+    Ok(())
+}
