@@ -137,3 +137,5 @@ Those two are the only whole soaks of the change. They were built on 2dbae5b and
 It costs about 1.5% of the nodes' processor time. `harbor --hosts 64`, alternately without and with, on a busy machine: 1.38 and 1.44 cores, 1.40 and 1.48, 1.46 and 1.39, 1.34 and 1.36, 1.68 and 1.69.
 The slowest 1% waited 3.1 and 2.8 ms on average, which is within the noise. Overhead fell from 158 bytes a block to 147.
 Two pairs of `turns --shrink 16` show no cost beyond their noise: 0.47 and 0.52 cores, 0.54 and 0.44, with tails of 8.2 and 7.4 ms, 9.5 and 7.5. In both comparisons the build without the change was a few commits older.
+
+At d72e437 the hour passed, and 30 minutes [failed by one page of etcd's](../docs/checks.md#the-soak). The change seems to have cured `rollout`'s stalls on the Xeon too, and may have made `harbor --load 4` worse: see [the benchmarks](../docs/benchmarks.md).
