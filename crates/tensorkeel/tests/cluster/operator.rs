@@ -47,7 +47,8 @@ async fn a_node_is_forgotten_only_once_its_port_is_closed() -> Result<()> {
     let forget = ["forget", "gpu-17", "--etcd-endpoints", &etcd.endpoints()[0]];
 
     assert!(error_of(&forget).await?.contains("stop it first"));
-    drop(port);
+    // A drop would leave it open in any child that another test has just forked.
+    rustix::net::shutdown(&port, rustix::net::Shutdown::Read)?;
 
     assert_eq!(report(tensorkeel(&forget).output().await?)?["forgotten"], "gpu-17");
     assert_eq!(catalog.member(&name).await?, None);
