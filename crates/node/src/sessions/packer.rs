@@ -64,7 +64,9 @@ impl Packer {
     }
 
     /// Starts a sweep if that is worth it, and waits a moment for one that is young. Call it before counting room.
-    pub(crate) async fn catch_up(self: &Rc<Self>) {
+    ///
+    /// Returns whether there was one, and so whether an earlier count is out of date.
+    pub(crate) async fn catch_up(self: &Rc<Self>) -> bool {
         let now = Instant::now();
         if let Phase::RestsUntil(end) = self.phase.get()
             && (self.is_overdue() || end <= now)
@@ -73,9 +75,9 @@ impl Packer {
             self.phase.set(Phase::SweepsSince(now));
             spawn_local(self.clone().sweep());
         }
-        if let Phase::SweepsSince(start) = self.phase.get() {
-            drop(timeout_at(start + PATIENCE, self.swept.notified()).await);
-        }
+        let Phase::SweepsSince(start) = self.phase.get() else { return false };
+        drop(timeout_at(start + PATIENCE, self.swept.notified()).await);
+        true
     }
 
     /// Whether so much is newly stranded that even a turn should wait for a sweep, rather than evict.

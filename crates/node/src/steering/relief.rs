@@ -176,7 +176,7 @@ impl Relief {
 
     /// A session is about to be evicted. Unless that is the rule here, the other nodes are asked afresh first.
     pub(super) fn urge(&self) {
-        if !self.room.overflows() {
+        if !self.overflows() {
             self.is_outdated.set(true);
             self.urged.notify_waiters();
         }
@@ -205,8 +205,7 @@ impl Relief {
 
     /// Returns whether any session has left, or none needs to any more.
     async fn pass(&self) -> bool {
-        self.packer.catch_up().await;
-        if !self.lacks(self.margin()) {
+        if self.packer.catch_up().await && !self.lacks(self.margin()) {
             return true;
         }
         let (mut rooms, mut has_moved) = (self.survey.ask(&self.survey.heirs()).await, false);

@@ -124,9 +124,10 @@ impl Rescuer for Admission {
         self.relief.urge();
         match self.join(Need::Reservation(bytes), Duration::MAX) {
             Some(granted) => Some(granted.map(drop).boxed_local()),
-            None => {
-                self.packer.is_overdue().then(|| async move { self.packer.catch_up().await }.boxed_local())
-            }
+            None => self
+                .packer
+                .is_overdue()
+                .then(|| async move { _ = self.packer.catch_up().await }.boxed_local()),
         }
     }
 }
