@@ -55,14 +55,22 @@ class Cache(CacheHandle):
         self._native.prefetch(name, to, timeout).wait()
 
     def put(
-        self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Iterable[bytes],
+        buffers: Iterable[Buffer],
+        *,
+        after: bytes | None = None,
+        timeout: float | None = None,
     ) -> list[bytes]:
         """Stores each block unless its key has one, and returns the version that each key then has.
 
         The first version that is committed wins, key by key. The blocks may be evicted at any time, the last
         first. After `Unconfirmed`, any of them may have been stored.
+
+        ``after`` is the key that the first of them follows in its prefix, which lets the node keep a
+        conversation's blocks together. A wrong, unknown or evicted key costs only time or a miss.
         """
-        return self._native.put(keys, buffers, timeout).wait()
+        return self._native.put(keys, buffers, after, timeout).wait()
 
     def resolve(
         self,

@@ -19,6 +19,15 @@ def test_the_first_version_wins_and_is_found_from_another_host(cache: tk.Cache, 
         assert blocks.missed == 1
 
 
+def test_a_put_may_name_the_key_that_it_follows(cache: tk.Cache, remote: tk.Cache) -> None:
+    versions = cache.put(KEYS[:1], [b"one"]) + cache.put(KEYS[1:], [b"two", b"three"], after=KEYS[0])
+
+    with remote.resolve(KEYS) as blocks:
+        assert [block.version for block in blocks] == versions
+    with pytest.raises(ValueError, match="key"):
+        cache.put(KEYS[1:], [b"two", b"three"], after=b"")
+
+
 def test_another_version_is_a_miss(cache: tk.Cache) -> None:
     versions = cache.put(KEYS, [b"one", b"two", b"three"])
 

@@ -1,7 +1,7 @@
 //! Blocks by their keys alone, for engines that know no sessions.
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{KeyRequest, MAX_CALL_BLOCKS, Query, Request, Response};
+use tensorkeel_core::engine::{KeyRequest, MAX_CALL_BLOCKS, Put, Query, Request, Response};
 use tensorkeel_core::{Error, Key, Result, Version};
 
 use crate::connection::{Effect, answered};
@@ -14,9 +14,17 @@ impl Cache {
     /// The first version that is committed wins, key by key. The blocks may be evicted at any time, the
     /// last first. After `Unconfirmed`, any of them may have been stored.
     pub async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        self.put_after(None, blocks).await
+    }
+
+    /// As [`Self::put`], for blocks that follow the key `after` in their prefix.
+    ///
+    /// That lets the node keep a conversation's blocks together. A wrong, unknown or evicted key costs
+    /// only time or a miss.
+    pub async fn put_after(&self, after: Option<Key>, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         let (deadline, namespace) = (self.client.deadline(), self.namespace().clone());
         let unsent = Unsent::new(namespace.clone(), blocks)?;
-        let request = |new| Request::Keys(KeyRequest::Put(namespace, new));
+        let request = |new| Request::Keys(KeyRequest::Put(Put { namespace, after, new }));
         let (_, response) =
             unsent.send(self.client.connection(deadline).await?, deadline, None, request).await?;
         answered!(response, Response::Versions(versions) => versions)

@@ -69,10 +69,14 @@ pub(crate) fn new_blocks(
 }
 
 pub(crate) fn keys(list: &Bound<'_, PyAny>) -> PyResult<Vec<Key>> {
-    each(list, "keys", |key| match key.cast::<PyBytes>() {
+    each(list, "keys", key)
+}
+
+pub(crate) fn key(key: &Bound<'_, PyAny>) -> PyResult<Key> {
+    match key.cast::<PyBytes>() {
         Ok(key) => Key::new(key.as_bytes()).or_raise(),
         Err(_) => Key::new(&bytes_of(key)?).or_raise(),
-    })
+    }
 }
 
 pub(crate) fn versions(list: &Bound<'_, PyAny>) -> PyResult<Vec<Version>> {

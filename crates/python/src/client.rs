@@ -92,9 +92,17 @@ impl Cache {
         }))
     }
 
-    fn put(&self, keys: &Bound<'_, PyAny>, buffers: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {
+    fn put(
+        &self,
+        keys: &Bound<'_, PyAny>,
+        buffers: &Bound<'_, PyAny>,
+        after: Option<&Bound<'_, PyAny>>,
+        timeout: Timeout,
+    ) -> PyResult<Call> {
+        let after = after.map(arguments::key).transpose()?;
         let (cache, (blocks, borrowed)) = (self.within(timeout)?, arguments::new_blocks(keys, buffers)?);
-        Ok(Call::new(async move { cache.put(blocks).await.map(version_bytes) }).borrowing(borrowed))
+        Ok(Call::new(async move { cache.put_after(after, blocks).await.map(version_bytes) })
+            .borrowing(borrowed))
     }
 
     fn resolve(

@@ -50,10 +50,15 @@ class Cache(CacheHandle):
         await complete(self._native.prefetch(name, to, timeout))
 
     async def put(
-        self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Iterable[bytes],
+        buffers: Iterable[Buffer],
+        *,
+        after: bytes | None = None,
+        timeout: float | None = None,
     ) -> list[bytes]:
         """See `tensorkeel.Cache.put`."""
-        return await complete(self._native.put(keys, buffers, timeout))
+        return await complete(self._native.put(keys, buffers, after, timeout))
 
     async def resolve(
         self,

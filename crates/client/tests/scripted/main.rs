@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use node::{Host, NAMESPACE, session_of, view_of};
 use tensorkeel_client::{Bytes, Client, Error, Key, Namespace, Version};
-use tensorkeel_core::engine::{DraftId, Payload, PinId, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{DraftId, KeyRequest, Payload, PinId, Request, Response, SessionRequest};
 use tensorkeel_core::{MAX_BLOCK_BYTES, frame};
 use tokio::io::AsyncWriteExt;
 use tokio::join;
@@ -82,6 +82,18 @@ async fn an_unconfirmed_append_is_repeated_exactly() {
 
     let (versions, second) = join!(session.append(blocks(2, 10)), node.serve(Ok(session_of(7))));
     assert_eq!((first, versions.unwrap().len(), session.len()), (second, 2, 7));
+}
+
+#[tokio::test]
+async fn a_put_tells_the_node_which_key_it_follows() {
+    let (client, mut node) = Host::new().connect().await;
+    let cache = client.cache(NAMESPACE).unwrap();
+    for after in [None, Some(Key::new(b"earlier").unwrap())] {
+        let answer = node.serve(Ok(Response::Versions(Vec::new())));
+        let (_, request) = join!(cache.put_after(after.clone(), blocks(2, 10)), answer);
+
+        assert!(matches!(request, Request::Keys(KeyRequest::Put(put)) if put.after == after));
+    }
 }
 
 #[tokio::test]

@@ -9,11 +9,22 @@ use crate::{Key, Namespace, Version};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyRequest {
     /// Stores each block unless its key has one. Answers the version that each key then has.
-    Put(Namespace, NewBlocks),
+    Put(Put),
     /// Answers a view of the longest prefix that can be had.
     Resolve(Query),
     /// Answers the length of the longest prefix that is stored, and moves no payload.
     PrefixLen(Query),
+}
+
+/// Consecutive blocks to store.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Put {
+    /// Their namespace.
+    pub namespace: Namespace,
+    /// The key that the first of them follows. It is a hint: it may be wrong, unknown or evicted.
+    pub after: Option<Key>,
+    /// The blocks.
+    pub new: NewBlocks,
 }
 
 /// Consecutive blocks that are looked for.

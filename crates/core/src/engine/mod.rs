@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admin::{AdminRequest, ClusterMap, NodeStatus, Partition};
 pub use inspect::{InspectRequest, InspectResponse};
-pub use keys::{KeyRequest, Query};
+pub use keys::{KeyRequest, Put, Query};
 pub use models::ModelsRequest;
 pub use operator::{NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo};
 pub use policy::{PolicyRequest, PolicyResponse};
@@ -144,7 +144,7 @@ impl Request {
     pub fn draft(&self) -> Option<DraftId> {
         let new = match self {
             Self::Session(SessionRequest::Append(append)) => &append.new,
-            Self::Keys(KeyRequest::Put(_, new)) => new,
+            Self::Keys(KeyRequest::Put(put)) => &put.new,
             _ => return None,
         };
         match new.payload {

@@ -102,8 +102,8 @@ impl Sharing {
         deadline: Instant,
     ) -> Result<Response> {
         Ok(match request {
-            KeyRequest::Put(namespace, new) => {
-                Response::Versions(self.put(engine, &namespace, new, deadline).await?)
+            KeyRequest::Put(put) => {
+                Response::Versions(self.put(engine, &put.namespace, put.new, deadline).await?)
             }
             KeyRequest::Resolve(query) => Response::View(self.resolve(engine, &query, deadline).await?),
             KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
