@@ -39,6 +39,16 @@ and needs a pipe for each thread and `unsafe`; it was a throwaway patch. The `wr
 `sendfile` returns while the socket still refers to the arena. Were the run freed and overwritten then, the receiver's
 hash would catch it, but as a needless miss. So a pull now ends with a receipt, and the source holds the runs until then.
 
+At first it held them for 30 s at most, the stream's timeout. A reader that was paused for longer then read whatever had
+taken their place, and only its checksum noticed. Now the stream itself keeps the runs, past a failed exchange, until
+the peer answers or closes, or TCP's keepalive finds its machine gone. It needs no thread for that. We rejected two
+shortcuts, by reasoning. Waiting for an empty send queue, or resetting the connection, is enough between machines. On one
+machine, however, the receiving socket acknowledges pages without copying them, and gives them to its reader even after a
+reset. The price is that a paused node pins the runs of its open pulls, as a paused engine pins its views.
+
+One case is left to the checksum: two nodes on one machine, the reader paused, and the virtual network between them cut
+until keepalive gives up. The weights' relay and encrypted streams copy into the socket, and never had the hazard.
+
 ## Lanes and sizes
 
 With `sendfile`, one lane moved 3.0 GB/s, four 8.5 and eight 19. As a ratio to 16 bare streams on a saturated machine,

@@ -2,15 +2,16 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 
 /// How long a connect may take. It allows for two lost SYNs.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A socket that is ready to bind or to connect to `address`. Accepted sockets inherit its options.
 pub(crate) fn open(address: SocketAddr) -> io::Result<Socket> {
@@ -39,6 +40,15 @@ pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
         }
     }
     Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
+}
+
+/// Has the kernel end the connection if the peer's machine is gone, and discard what is unsent when it is closed.
+pub(crate) fn watch_and_reset_on_close(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_linger(Some(Duration::ZERO))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL),
+    )
 }
 
 /// If bytes are in flight, how long ago the peer's kernel last acknowledged anything.

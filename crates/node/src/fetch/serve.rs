@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tensorkeel_core::RunId;
 use tensorkeel_memory::{Run, Store};
@@ -46,7 +47,7 @@ pub(super) fn send_runs(store: &Store, stream: &mut Stream) -> io::Result<()> {
     if runs.len() > MAX_RUNS {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    let runs: Vec<_> = runs.into_iter().map(|id| store.get(id)).collect();
+    let runs = Arc::new(Vec::from_iter(runs.into_iter().map(|id| store.get(id))));
     let lengths: Lengths = runs.iter().map(|run| run.as_ref().map_or(0, Run::bytes)).collect();
     stream.send(&lengths, urgency)?;
 
@@ -58,11 +59,11 @@ pub(super) fn send_runs(store: &Store, stream: &mut Stream) -> io::Result<()> {
             small.extend(adjacent.iter().map(|(_, data)| *data));
         } else {
             stream.write_all_vectored(small.drain(..), urgency)?;
-            stream.write_file(arena, range, urgency)?;
+            stream.write_file(arena, range, runs.clone(), urgency)?;
         }
     }
     stream.write_all_vectored(small, urgency)?;
-    // The socket reads the arena itself, so the runs are held until the peer has every byte.
+    // The socket reads the arena itself, so the stream holds the runs until this arrives or the peer is gone.
     stream.receive(Urgency::Turn).map(|Receipt| ())
 }
 

@@ -279,6 +279,56 @@ fn a_source_that_answers_pings_may_take_its_time() {
 }
 
 #[test]
+fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
+    // The first fits the sockets' buffers, so that only its receipt is late. The second stalls a write.
+    for (count, len) in [(1, 70_000), (7, 4 << 20)] {
+        on_control_thread(async {
+            let runs = samples(count, &[len]);
+            let (mut source, here) = (Node::start("source", None).holding(&runs), Node::start("here", None));
+            here.transport.links.set_member(&source.member);
+            let (store, (ended, mut endings)) =
+                (source.store.clone(), tokio::sync::mpsc::unbounded_channel());
+            source.transport.streams.serve(Service::Runs, move |_, stream| {
+                stream.set_timeout(Duration::from_millis(50))?;
+                serve::send_runs(&store, stream).inspect_err(|error| ended.send(error.kind()).unwrap())
+            });
+            let (streams, to) = (here.transport.streams.clone(), source.member.id);
+            let pull = wire::Pull { runs: source.held.iter().map(Run::id).collect(), urgency: Urgency::Turn };
+            let ask = move || {
+                let mut stream = streams.connect(to, Service::Runs).unwrap();
+                stream.send(&pull, Urgency::Turn).unwrap();
+                stream.receive::<wire::Lengths>(Urgency::Turn).map(|_| stream).unwrap()
+            };
+            let mut stream = tokio::task::spawn_blocking(ask).await.unwrap();
+            assert_eq!(endings.recv().await, Some(std::io::ErrorKind::TimedOut));
+            sleep(Duration::from_millis(200)).await;
+
+            source.held.clear();
+            let mut free = Vec::from_iter(std::iter::from_fn(|| source.store.reserve(&[4096]).ok()));
+            free.iter_mut().for_each(|draft| draft.block_mut(0).fill(0xFF));
+            drop(free);
+
+            let read = move || {
+                let (mut bytes, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
+                while let Ok(count) = stream.read(&mut buffer, Urgency::Turn) {
+                    bytes.extend_from_slice(&buffer[..count]);
+                }
+                bytes
+            };
+            let bytes = tokio::task::spawn_blocking(read).await.unwrap();
+            let sent = Vec::from_iter(runs.iter().map(|run| &run.data[0][..])).concat();
+            assert!(
+                !bytes.is_empty() && sent.starts_with(&bytes),
+                "the reader saw memory that was used again"
+            );
+            while source.store.usage().used_bytes > 0 {
+                sleep(TICK).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn runs_that_do_not_fit_are_full_and_the_rest_arrive() {
     on_control_thread(async {
         let runs = samples(8, LARGE);

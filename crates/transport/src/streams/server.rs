@@ -41,34 +41,35 @@ impl Served {
     /// Serves `socket` until the caller closes it, it fails, or it has been idle for long.
     pub(super) async fn run(self, mut socket: TcpStream, mut sealed: Option<Sealed>) -> io::Result<()> {
         while timeout(IDLE_TIMEOUT, socket.peek(&mut [0])).await?? > 0 {
-            let _share = self.share.acquire().await.map_err(io::Error::other)?;
-            let _permit = self.threads.acquire().await.map_err(io::Error::other)?;
+            let share = self.share.acquire().await.map_err(io::Error::other)?;
+            let permit = self.threads.acquire().await.map_err(io::Error::other)?;
             let (busy, this) = (socket.into_std()?, self.clone());
+            busy.set_nonblocking(false)?;
+            let mut stream =
+                Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, busy, sealed)?;
             let (hand_back, handed_back) = oneshot::channel();
-            self.workers.run(move || drop(hand_back.send(this.serve_while_busy(busy, sealed))))?;
+            self.workers.run(move || drop(hand_back.send((this.serve_while_busy(&mut stream), stream))))?;
+            let (outcome, stream) = handed_back.await.map_err(io::Error::other)?;
+            drop((share, permit));
+            if outcome.is_err() {
+                stream.close().await;
+                return outcome;
+            }
             let idle;
-            (idle, sealed) = handed_back.await.map_err(io::Error::other)??;
+            (idle, sealed) = stream.into_parts()?;
+            idle.set_nonblocking(true)?;
             socket = TcpStream::from_std(idle)?;
         }
         Ok(())
     }
 
-    fn serve_while_busy(
-        &self,
-        socket: std::net::TcpStream,
-        sealed: Option<Sealed>,
-    ) -> io::Result<(std::net::TcpStream, Option<Sealed>)> {
-        socket.set_nonblocking(false)?;
-        let mut stream =
-            Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, socket, sealed)?;
+    fn serve_while_busy(&self, stream: &mut Stream) -> io::Result<()> {
         loop {
-            (self.handler)(self.peer, &mut stream)?;
+            (self.handler)(self.peer, stream)?;
             // Once threads are scarce, those that only wait must not keep out those with work.
             let scarce = self.threads.available_permits() < MAX_SERVING_THREADS / 2;
             if !stream.becomes_readable(if scarce { Duration::ZERO } else { LINGER })? {
-                let (socket, sealed) = stream.into_parts()?;
-                socket.set_nonblocking(true)?;
-                return Ok((socket, sealed));
+                return Ok(());
             }
         }
     }

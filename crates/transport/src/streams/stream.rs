@@ -17,17 +17,20 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tensorkeel_core::{NodeId, frame};
+use tracing::debug;
 
 use super::Service;
 use super::sealed::Sealed;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
 use crate::shaper::CRUMB_BYTES;
-use crate::{MAX_MESSAGE_BYTES, Urgency};
+use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a stream that an injected partition has stalled looks again.
 const STALL_CHECK: Duration = Duration::from_millis(5);
+/// How often a failed stream looks whether its peer is done with the pages that it was sent.
+const CLOSE_CHECK: Duration = Duration::from_millis(50);
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
 
@@ -44,6 +47,8 @@ pub struct Stream {
     stage: Stage,
     /// Outlasts the greeting only if payloads are encrypted.
     sealed: Option<RefCell<Sealed>>,
+    /// The owners of file pages to which the kernel may still refer.
+    lent: Vec<Arc<dyn Send + Sync>>,
 }
 
 /// How far a caller's greeting has come.
@@ -84,6 +89,7 @@ impl Stream {
             express: false,
             stage,
             sealed,
+            lent: Vec::new(),
         };
         stream.set_timeout(DEFAULT_TIMEOUT)?;
         Ok(stream)
@@ -177,6 +183,9 @@ impl Stream {
             Some(cipher) => cipher.borrow_mut().read(socket, &mut buffer[..len]),
             None => socket.read(&mut buffer[..len]),
         });
+        if outcome.is_ok() {
+            self.lent.clear();
+        }
         self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         let count = outcome?;
         self.endpoint.inbound.pass(count, urgency, self.express);
@@ -226,10 +235,20 @@ impl Stream {
 
     /// Writes a range of `file` without copying it, for about half the CPU time of a write, unless it is encrypted.
     ///
-    /// The kernel refers to the file's pages after this returns. Keep them unchanged until the peer has
-    /// said that it has read them.
-    pub fn write_file(&mut self, file: BorrowedFd, range: Range<u64>, urgency: Urgency) -> io::Result<()> {
+    /// The kernel refers to the file's pages after this returns, so the stream keeps `owner`, which must keep them
+    /// unchanged. It does so until the peer next sends something, which it must do only once it has read them, or
+    /// until the connection ends. Only a handler may call this: its stream outlives a failed exchange.
+    pub fn write_file(
+        &mut self,
+        file: BorrowedFd,
+        range: Range<u64>,
+        owner: Arc<dyn Send + Sync>,
+        urgency: Urgency,
+    ) -> io::Result<()> {
         self.introduce()?;
+        if self.cipher().is_none() {
+            self.lent.push(owner);
+        }
         let mut offset = range.start;
         while offset < range.end {
             let len = ((range.end - offset) as usize).min(self.endpoint.outbound.piece_bytes());
@@ -320,7 +339,28 @@ impl Stream {
         Ok(retry_on_intr(|| poll(&mut [PollFd::new(&self.wire.socket, PollFlags::IN)], Some(&within)))? > 0)
     }
 
+    /// Closes a failed stream, as soon as the kernel has no more use for the pages that [`Self::write_file`] gave it.
+    ///
+    /// No timeout proves that, nor does an empty send queue: a socket on the same machine acknowledges pages without
+    /// copying them, and its paused reader can read them even after a reset.
+    pub(super) async fn close(self) {
+        if self.lent.is_empty() {
+            return;
+        }
+        // A reader that resumes finds the end of the stream, and closes its own end. This fails only if it has.
+        let _ = self.wire.socket.shutdown(Shutdown::Write);
+        if let Err(error) = socket::watch_and_reset_on_close(&self.wire.socket) {
+            debug!(%error, "cannot watch a failed stream");
+        }
+        while !matches!(self.becomes_readable(Duration::ZERO), Ok(true)) {
+            tokio::time::sleep(CLOSE_CHECK).await;
+        }
+        drop(self.wire);
+        drop(self.lent);
+    }
+
     pub(super) fn into_parts(self) -> io::Result<(TcpStream, Option<Sealed>)> {
+        assert!(self.lent.is_empty(), "an exchange that sends a file ends with the peer's receipt");
         Ok((self.wire.socket.try_clone()?, self.sealed.map(RefCell::into_inner)))
     }
 
