@@ -22,6 +22,9 @@ class LocalCluster:
     Args:
         hosts: How many nodes.
         memory: Each node's arena, in bytes or as text such as ``"1GiB"``.
+        disk: Each node's cache on disk, written as ``memory`` is. There is none by default.
+        disk_rate: The most that a node reads from and writes to that cache in a second.
+        write_budget: The most that a node writes to it in a second, averaged over the long run.
         link_rate: The most that a host sends or receives in a second, written as ``memory`` is.
         metadata_members: How many etcd members, one or three.
         lease: The shard owners' lease in seconds.
@@ -29,7 +32,8 @@ class LocalCluster:
         http: Where the first host serves its page, such as ``"127.0.0.1:0"``. See ``url`` in its status.
         node_args: More flags for every ``tensorkeel node``.
         binary: The ``tensorkeel`` program, if not the one that came with this package.
-        dir: Where to put disks and logs, if not in the temporary directory.
+        dir: Where to put disks and logs, if not in the temporary directory. With ``disk`` it must be on a
+            drive, and ``/var/tmp`` is used if the temporary directory is in memory.
     """
 
     def __init__(
@@ -37,6 +41,9 @@ class LocalCluster:
         hosts: int = 3,
         memory: int | str = "256MiB",
         *,
+        disk: int | str | None = None,
+        disk_rate: int | str | None = None,
+        write_budget: int | str | None = None,
         link_rate: int | str | None = None,
         metadata_members: int = 3,
         lease: float | None = None,
@@ -50,6 +57,9 @@ class LocalCluster:
         options = {
             "hosts": hosts,
             "memory": str(memory),
+            "disk": str(disk or 0),
+            "disk_rate": None if disk_rate is None else str(disk_rate),
+            "write_budget": None if write_budget is None else str(write_budget),
             "link_rate": None if link_rate is None else str(link_rate),
             "metadata_members": metadata_members,
             "lease": lease,
@@ -61,7 +71,7 @@ class LocalCluster:
             "timeout": timeout,
         }
         self._native = _native.start_cluster(options).wait()
-        self._stop = weakref.finalize(self, self._native.stop)
+        self._close = weakref.finalize(self, self._native.close)
         # Kept here so that a forked child, which may not control the cluster, can still connect to it.
         self._sockets = {host: self._native.socket(host) for host in range(self.hosts)}
 
@@ -119,8 +129,16 @@ class LocalCluster:
         self._native.kill(host, timeout).wait()
 
     def restart(self, host: int, wipe: bool = False, *, timeout: float | None = None) -> None:
-        """Starts a node again, killing it first if it runs. With ``wipe`` its disk is empty."""
+        """Starts a node again, killing it first if it runs. ``wipe`` empties its disk, cache included."""
         self._native.restart(host, wipe, timeout).wait()
+
+    def stop(self, *, timeout: float | None = None) -> None:
+        """Sends SIGTERM to every node at once, waits for them, and then ends etcd. The disks stay."""
+        self._native.stop(timeout).wait()
+
+    def start(self, *, timeout: float | None = None) -> None:
+        """After `stop`, starts etcd and every node with their disks, and waits until they are ready."""
+        self._native.start(timeout).wait()
 
     def pause(self, host: int, *, timeout: float | None = None) -> None:
         """Stops a node, as a frozen machine would."""
@@ -144,7 +162,7 @@ class LocalCluster:
 
     def close(self) -> None:
         """Kills every process and removes every file, as the end of a ``with`` block does."""
-        self._stop()
+        self._close()
 
     def __enter__(self) -> Self:
         return self

@@ -1,6 +1,7 @@
 """Turns while parts of the cluster fail."""
 
 import itertools
+from pathlib import Path
 
 import pytest
 import tensorkeel as tk
@@ -84,3 +85,20 @@ def test_an_isolated_host_serves_its_copy_and_says_that_it_may_be_old(small_clus
     blocks = cache.read("agent", timeout=2)
     assert blocks.stale
     assert holds(blocks, contents)
+
+
+def test_a_client_goes_on_after_its_whole_cluster_was_stopped_and_started() -> None:
+    limits = ["--cache-disk=33554432", "--cache-disk-rate=100000000", "--cache-write-budget=5000000"]
+    with tk.LocalCluster(
+        hosts=2, memory="16MiB", disk="32MiB", disk_rate="100MB", write_budget="5MB", metadata_members=1
+    ) as cluster:
+        cache, contents = cluster.connect(0).cache("model"), fresh(2)
+        assert set(limits) <= set(Path(f"/proc/{cluster.pid(1)}/cmdline").read_text().split("\0"))
+
+        cluster.stop()
+        with pytest.raises(tk.Unavailable):
+            cache.open("agent")
+        cluster.start()
+
+        retried(lambda: cache.open("agent")).append(*contents)
+        assert holds(cluster.connect(1).cache("model").read("agent"), contents)

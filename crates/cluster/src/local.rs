@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tensorkeel_client::Client;
@@ -14,12 +15,12 @@ use tensorkeel_core::{Error, Name, Namespace, SessionId};
 use crate::host::{self, Host};
 use crate::network::Network;
 use crate::sandbox::link_socket;
-use crate::{ClusterError, ClusterOptions, Disk, Metadata, Result, locate};
+use crate::{ClusterError, ClusterOptions, Disk, Members, Metadata, Result, locate};
 
 /// How many nodes are talked to at once, which bounds the harness's descriptors and mappings.
 const CONCURRENT_HOSTS: usize = 32;
 
-/// Nodes called `host-0`, `host-1` and so on, and their etcd. Dropping it is [`Self::stop`].
+/// Nodes called `host-0`, `host-1` and so on, and their etcd. Dropping it is [`Self::close`].
 ///
 /// It is tied to no thread and no runtime, and may be used from many at once.
 pub struct LocalCluster {
@@ -48,10 +49,7 @@ impl LocalCluster {
             linked: false,
             metadata,
         };
-        for host in cluster.all() {
-            cluster.spawn(&host).await?;
-        }
-        cluster.wait_ready().await?;
+        cluster.start_nodes().await?;
         if let Some(link) = &cluster.options.socket_link {
             // Only a convenience: the caller learns from `socket_link` that it has to name a socket.
             cluster.linked = link_socket(link, &cluster.socket(0)?).unwrap_or(false);
@@ -60,7 +58,7 @@ impl LocalCluster {
     }
 
     /// Kills every process and removes every file, and returns once that is done.
-    pub fn stop(&self) {
+    pub fn close(&self) {
         self.metadata.sandbox.close(|| {
             self.all().iter().for_each(|host| host.process.collect());
             self.metadata.collect();
@@ -97,7 +95,7 @@ impl LocalCluster {
         self.metadata.sandbox.dir()
     }
 
-    /// A host's disk.
+    /// A host's disk. Its cache's files are in `cache` there.
     pub fn data_dir(&self, host: usize) -> Result<PathBuf> {
         Ok(self.host(host)?.process.disk.path.clone())
     }
@@ -121,7 +119,7 @@ impl LocalCluster {
     pub async fn owner_of(&self, namespace: &str, session: &str) -> Result<usize> {
         let slot = SessionId { name: Name::new(session)?, namespace: Namespace::new(namespace)? }.slot();
         let running = self.all().into_iter().filter(|host| host.process.should_answer());
-        let views = futures::future::join_all(running.take(8).map(|host| async move {
+        let views = join_all(running.take(8).map(|host| async move {
             let map =
                 Client::connect_lightly(&host.socket, host::PROBE_TIMEOUT).await.ok()?.map().await.ok()?;
             let epoch = map.shards.iter().rfind(|config| config.covers(slot))?.token.epoch;
@@ -162,6 +160,35 @@ impl LocalCluster {
     /// Stops a node as a service manager would, and returns once it has handed over what it can and is gone.
     pub async fn terminate(&self, host: usize) -> Result<()> {
         self.host(host)?.process.terminate().await
+    }
+
+    /// Sends SIGTERM to every node at once, waits until all are gone, and then ends etcd. The disks stay.
+    ///
+    /// Paused nodes are resumed for it, and partitions end with the nodes. It fails if a node had crashed or
+    /// does not end well, and even then everything has stopped.
+    pub async fn stop(&self) -> Result<()> {
+        let hosts = self.all();
+        let started = hosts.iter().map(|host| &host.process).filter(|process| process.is_started());
+        let outcomes = join_all(started.map(|process| async {
+            process.resume();
+            let outcome = process.terminate_within(self.options.timeout).await;
+            process.kill().await;
+            outcome
+        }));
+        let outcomes = outcomes.await;
+        *self.network.lock() = Network::default();
+        // etcd syncs a write before it acknowledges it, so an orderly exit would keep nothing more.
+        self.metadata.kill(Members::All).await?;
+        outcomes.into_iter().collect()
+    }
+
+    /// After [`Self::stop`], starts etcd and every node with their disks, and returns once all are ready.
+    pub async fn start_again(&self) -> Result<()> {
+        if let Some(host) = self.all().iter().find(|host| host.process.is_started()) {
+            return Err(ClusterError::Invalid(format!("{} has not been stopped", host.process.name)));
+        }
+        self.metadata.restart(Members::All, Disk::Same).await?;
+        self.start_nodes().await
     }
 
     /// Kills a node if it is running, and starts it again with `disk`, which may be given as `wipe: bool`.
@@ -243,6 +270,13 @@ impl LocalCluster {
         self.impose_network().await
     }
 
+    async fn start_nodes(&self) -> Result<()> {
+        for host in self.all() {
+            self.spawn(&host).await?;
+        }
+        self.wait_ready().await
+    }
+
     async fn impose_network(&self) -> Result<()> {
         let hosts = self.all();
         // Without etcd, a node that has yet to join cannot be told. Its peers enforce the cut for it.
@@ -281,6 +315,9 @@ impl LocalCluster {
         command.arg(format!("--etcd-endpoints={}", self.metadata.endpoints().join(",")));
         command.args(options.lease.map(|lease| format!("--lease={}us", lease.as_micros())));
         command.args(options.link_bytes_per_s.map(|rate| format!("--link-rate={rate}")));
+        command.args((options.disk_bytes > 0).then(|| format!("--cache-disk={}", options.disk_bytes)));
+        command.args(options.disk_bytes_per_s.map(|rate| format!("--cache-disk-rate={rate}")));
+        command.args(options.write_budget_bytes_per_s.map(|rate| format!("--cache-write-budget={rate}")));
         if let Some(certificates) = &self.metadata.certificates {
             certificates.give_to_node(name, &mut command)?;
         }
@@ -293,6 +330,10 @@ impl LocalCluster {
             "RACK",
             "ETCD_PREFIX",
             "LINK_RATE",
+            "CACHE_DISK",
+            "CACHE_DIRS",
+            "CACHE_DISK_RATE",
+            "CACHE_WRITE_BUDGET",
             "HTTP",
             "CERTS",
             "ETCD_CERTS",
@@ -324,7 +365,7 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        self.stop();
+        self.close();
     }
 }
 

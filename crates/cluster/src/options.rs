@@ -16,6 +16,12 @@ pub struct ClusterOptions {
     pub memory_bytes: u64,
     /// The limit on each node's traffic with its peers.
     pub link_bytes_per_s: Option<u64>,
+    /// The size of each node's cache on disk. Zero is none.
+    pub disk_bytes: u64,
+    /// The limit on each node's reads and writes of that cache together.
+    pub disk_bytes_per_s: Option<u64>,
+    /// The limit on each node's writes to that cache, averaged over the long run.
+    pub write_budget_bytes_per_s: Option<u64>,
     /// How many etcd members: one or three.
     pub metadata_members: usize,
     /// The owners' lease, if not the nodes' default.
@@ -30,7 +36,8 @@ pub struct ClusterOptions {
     pub node_env: Vec<(String, String)>,
     /// The `tensorkeel` binary. By default `$TENSORKEEL_BINARY`, this program, the checkout's or PATH's.
     pub binary: Option<PathBuf>,
-    /// Where the cluster makes its own directory, for disks and logs. By default the temporary directory.
+    /// Where the cluster makes its own directory, for disks and logs. By default the temporary directory, or
+    /// `/var/tmp` if there is a cache on disk and the former is not on a drive.
     pub dir: Option<PathBuf>,
     /// Leaves that directory behind, for reading logs. By default, if `$TENSORKEEL_KEEP_FILES` is set.
     pub keep_files: bool,
@@ -55,6 +62,9 @@ impl Default for ClusterOptions {
             racks: Vec::new(),
             memory_bytes: 256 << 20,
             link_bytes_per_s: None,
+            disk_bytes: 0,
+            disk_bytes_per_s: None,
+            write_budget_bytes_per_s: None,
             metadata_members: 3,
             lease: None,
             secure: false,

@@ -68,6 +68,11 @@ impl Process {
         self.with_life(|life| life.child.id())
     }
 
+    /// It was started, and not killed since. It may be paused, or have crashed.
+    pub(crate) fn is_started(&self) -> bool {
+        self.life.lock().is_some()
+    }
+
     /// It was started, and neither killed nor paused since. It may have crashed.
     pub(crate) fn should_answer(&self) -> bool {
         self.life.lock().as_ref().is_some_and(|life| !life.paused)
@@ -130,6 +135,12 @@ impl Process {
             }
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    /// As [`Self::terminate`], but also fails if the process is still there after `timeout`.
+    pub(crate) async fn terminate_within(&self, timeout: Duration) -> Result<()> {
+        let late = |_| self.failure(format!("did not stop within {timeout:?}"));
+        tokio::time::timeout(timeout, self.terminate()).await.map_err(late)?
     }
 
     /// Collects a process that the sandbox has killed.

@@ -14,11 +14,12 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use rustix::process::{Pid, Signal};
 use tempfile::TempDir;
 
 use crate::error::cannot;
-use crate::{ClusterOptions, Result};
+use crate::{ClusterError, ClusterOptions, Result};
 
 /// Leaves room for a socket's own name within the kernel's 107 bytes.
 const MAX_SOCKET_DIR_BYTES: usize = 80;
@@ -59,7 +60,7 @@ struct Guard {
 
 impl Sandbox {
     pub(crate) fn new(options: &ClusterOptions) -> Result<Self> {
-        let dir = make_dir(&options.dir.clone().unwrap_or_else(std::env::temp_dir))?;
+        let dir = make_dir(&parent_dir(options)?)?;
         let too_long = dir.path().as_os_str().len() > MAX_SOCKET_DIR_BYTES;
         let short_dir = too_long.then(|| make_dir(Path::new("/tmp"))).transpose()?;
         let sockets = short_dir.as_ref().unwrap_or(&dir).path().to_owned();
@@ -131,6 +132,27 @@ pub(crate) fn link_socket(link: &Path, socket: &Path) -> io::Result<bool> {
         Err(_) => std::fs::DirBuilder::new().recursive(true).mode(0o700).create(link.with_file_name(""))?,
     }
     std::os::unix::fs::symlink(socket, link).map(|()| true)
+}
+
+/// Where the cluster's directory goes. A cache on disk that lay in memory would flatter every measurement.
+fn parent_dir(options: &ClusterOptions) -> Result<PathBuf> {
+    let wanted = options.dir.clone().unwrap_or_else(std::env::temp_dir);
+    let fallback = options.dir.is_none().then(|| PathBuf::from("/var/tmp"));
+    let is_fit = |dir: &PathBuf| options.disk_bytes == 0 || is_on_a_drive(dir).unwrap_or(false);
+    std::iter::once(wanted.clone()).chain(fallback).find(is_fit).ok_or_else(|| {
+        let dir = wanted.display();
+        ClusterError::Invalid(format!(
+            "a cache on disk needs a drive with direct I/O, and {dir} is not on one"
+        ))
+    })
+}
+
+fn is_on_a_drive(dir: &Path) -> io::Result<bool> {
+    std::fs::create_dir_all(dir)?;
+    let file = tempfile::tempfile_in(dir)?;
+    rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)?;
+    // Since Linux 6.6, tmpfs accepts direct I/O too.
+    Ok(rustix::fs::fstatfs(&file)?.f_type != libc::TMPFS_MAGIC as rustix::fs::FsWord)
 }
 
 fn make_dir(parent: &Path) -> Result<TempDir> {

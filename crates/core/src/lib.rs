@@ -25,4 +25,4 @@ pub use run::{MAX_RUN_BLOCKS, MAX_RUN_BYTES, RunId, RunRef, split_into_runs};
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes its meaning.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;

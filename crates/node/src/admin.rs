@@ -76,6 +76,8 @@ impl Admin {
             metadata_requests: self.catalog.requests(),
             sent_bytes: self.links.sent_bytes(),
             fetched_bytes: self.fetcher.fetched_bytes(),
+            disk_written_bytes: 0,
+            disk_read_bytes: 0,
             damaged_runs: self.damaged_runs.get(),
             url: self.url.clone(),
             evicted_bytes: self.room.evicted_bytes(),

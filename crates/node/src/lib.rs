@@ -30,7 +30,7 @@ mod turns;
 mod weights;
 
 pub use assembly::run;
-pub use config::{Config, ConfigError, Settings, Upkeep};
+pub use config::{CacheDisk, Config, ConfigError, Settings, Upkeep};
 pub use error::NodeError;
 pub use heap::{CountedHeap, live_bytes};
 pub use http::HttpConfig;

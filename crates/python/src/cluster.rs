@@ -19,6 +19,9 @@ use crate::process::Local;
 pub(crate) struct Options {
     hosts: Count,
     memory: String,
+    disk: String,
+    disk_rate: Option<String>,
+    write_budget: Option<String>,
     link_rate: Option<String>,
     metadata_members: Count,
     lease: Option<Timeout>,
@@ -37,6 +40,9 @@ pub(crate) fn start_cluster(options: Options) -> PyResult<Call> {
     let start = LocalCluster::start(ClusterOptions {
         hosts: options.hosts.0 as usize,
         memory_bytes: bytes(options.memory)?,
+        disk_bytes: bytes(options.disk)?,
+        disk_bytes_per_s: options.disk_rate.map(bytes).transpose()?,
+        write_budget_bytes_per_s: options.write_budget.map(bytes).transpose()?,
         link_bytes_per_s: options.link_rate.map(bytes).transpose()?,
         metadata_members: options.metadata_members.0 as usize,
         lease: options.lease.map(|lease| lease.0),
@@ -101,10 +107,18 @@ impl Cluster {
         Ok(self.0.get()?.metadata().endpoints())
     }
 
-    fn stop(&self, py: Python<'_>) {
+    fn close(&self, py: Python<'_>) {
         if let Some(cluster) = self.0.here() {
-            py.detach(|| cluster.stop());
+            py.detach(|| cluster.close());
         }
+    }
+
+    fn stop(&self, timeout: Option<Timeout>) -> PyResult<Call> {
+        self.call(timeout, async |cluster| cluster.stop().await)
+    }
+
+    fn start(&self, timeout: Option<Timeout>) -> PyResult<Call> {
+        self.call(timeout, async |cluster| cluster.start_again().await)
     }
 
     fn owner_of(&self, namespace: String, session: String, timeout: Option<Timeout>) -> PyResult<Call> {

@@ -106,6 +106,6 @@ pub async fn run(options: Options) -> Result<Record> {
         finale::finish(&stage).await;
     }
     watcher.abort();
-    stage.cluster.stop();
+    stage.cluster.close();
     Ok(std::mem::take(&mut *stage.record.lock()))
 }

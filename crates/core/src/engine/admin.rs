@@ -60,6 +60,10 @@ pub struct NodeStatus {
     pub fetched_bytes: u64,
     /// Cache payload dropped to make room.
     pub evicted_bytes: u64,
+    /// All bytes written to the cache's files.
+    pub disk_written_bytes: u64,
+    /// All bytes read from the cache's files.
+    pub disk_read_bytes: u64,
     /// Runs that the scrubber found rotten.
     pub damaged_runs: u64,
     /// The address of its page and its HTTP API, if it serves them.

@@ -44,6 +44,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The size of the arena.
     pub memory_bytes: u64,
+    /// The disk tier of the cache, if there is one.
+    pub cache_disk: Option<CacheDisk>,
     /// The members of the metadata store.
     pub etcd_endpoints: Vec<String>,
     /// The prefix of the cluster's keys there.
@@ -62,6 +64,19 @@ pub struct Config {
     pub allow_faults: bool,
     /// How saved weights are looked after.
     pub upkeep: Upkeep,
+}
+
+/// Where a node keeps cache blocks on disk, and how hard it may work the drives.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CacheDisk {
+    /// The most that all its files may take together. It is not zero.
+    pub capacity_bytes: u64,
+    /// One directory for each drive. There is at least one, and they may not exist yet.
+    pub dirs: Vec<PathBuf>,
+    /// The limit on reads and writes together.
+    pub bytes_per_s: Option<u64>,
+    /// The limit on writes, averaged over the long run.
+    pub write_budget_bytes_per_s: Option<u64>,
 }
 
 /// The pace at which a node looks after saved weights. [`Settings`] describes each field.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer};
 use tensorkeel_core::Name;
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
 
-use super::{Config, Upkeep, machine_name};
+use super::{CacheDisk, Config, Upkeep, machine_name};
 use crate::engines::Access;
 use crate::{HttpConfig, SpareCopies};
 
@@ -89,6 +89,21 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub memory: Option<String>,
+    /// How much disk the cache may use, in all its directories together, such as 14TB [default: 0, which is none]
+    #[arg(long, env = "TENSORKEEL_CACHE_DISK", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub cache_disk: Option<String>,
+    /// The cache's directories, one for each drive, separated by commas [default: cache in the data directory]
+    #[arg(long, env = "TENSORKEEL_CACHE_DIRS", value_name = "PATH", value_delimiter = ',')]
+    pub cache_dirs: Option<Vec<PathBuf>>,
+    /// Limits the cache's reads and writes together to this many bytes a second, such as 14GB [default: no limit]
+    #[arg(long, env = "TENSORKEEL_CACHE_DISK_RATE", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub cache_disk_rate: Option<String>,
+    /// Spares the drives: the cache writes at most this many bytes a second in the long run [default: no limit]
+    #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub cache_write_budget: Option<String>,
     /// The members of etcd, separated by commas [default: 127.0.0.1:2379]
     #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
     pub etcd_endpoints: Option<Vec<String>>,
@@ -167,6 +182,22 @@ impl Settings {
         let memory = setting!(memory, "a size of at least 1MiB, such as 300GB", |text| size(text, 1 << 20));
         let http = setting!(http, "an IP address and port, such as 127.0.0.1:7421", parsed);
         let public = setting!(http_public, "true or false", parsed).unwrap_or(false);
+        let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| default_data_dir(&name));
+        let cache_disk = CacheDisk {
+            capacity_bytes: setting!(cache_disk, "0, or a size of at least 1MiB, such as 14TB", |text| {
+                size(text, 0).filter(|&bytes| bytes == 0 || bytes >= 1 << 20)
+            })
+            .unwrap_or(0),
+            dirs: check_dirs(
+                self.cache_dirs.or(file.cache_dirs).unwrap_or_else(|| vec![data_dir.join("cache")]),
+            )?,
+            bytes_per_s: setting!(cache_disk_rate, "at least 1KB a second, such as 14GB", rate),
+            write_budget_bytes_per_s: setting!(
+                cache_write_budget,
+                "at least 1KB a second, such as 300MB",
+                rate
+            ),
+        };
 
         Ok(Config {
             http: http.map(|listen| HttpConfig { listen, public }),
@@ -187,8 +218,9 @@ impl Settings {
             etcd_certs: self.etcd_certs.or(file.etcd_certs),
             encrypt_payloads: setting!(encrypt_payloads, "true or false", parsed).unwrap_or(false),
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
-            data_dir: self.data_dir.or(file.data_dir).unwrap_or_else(|| default_data_dir(&name)),
+            data_dir,
             memory_bytes: memory.unwrap_or(1 << 30),
+            cache_disk: (cache_disk.capacity_bytes > 0).then_some(cache_disk),
             etcd_endpoints,
             etcd_prefix: self
                 .etcd_prefix
@@ -203,9 +235,7 @@ impl Settings {
                 humantime::parse_duration(text).ok().filter(|lease| allowed.contains(lease))
             })
             .unwrap_or(Duration::from_millis(300)),
-            link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", |text| {
-                size(text.trim_end_matches("/s"), 1000)
-            }),
+            link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", rate),
             spare_copies: setting!(spare_copies, "never, when-idle or always", SpareCopies::parse)
                 .unwrap_or(SpareCopies::WhenIdle),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
@@ -268,6 +298,15 @@ fn check<T>(
     parse(value).ok_or_else(|| ConfigError::Value { setting, value: shown(), expected })
 }
 
+fn check_dirs(dirs: Vec<PathBuf>) -> Result<Vec<PathBuf>, ConfigError> {
+    let is_usable = |(i, dir): (usize, &PathBuf)| !dir.as_os_str().is_empty() && !dirs[..i].contains(dir);
+    let are_usable = !dirs.is_empty() && dirs.iter().enumerate().all(is_usable);
+    let list = dirs.iter().map(|dir| dir.to_string_lossy()).collect::<Vec<_>>().join(",");
+    check("cache_dirs", &list, "different directories, such as /nvme0/cache,/nvme1/cache", |_| {
+        are_usable.then_some(dirs)
+    })
+}
+
 /// Lets the file say `initial_hosts = 3` as well as `initial_hosts = "3"`.
 fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
     Ok(Some(match toml::Value::deserialize(deserializer)? {
@@ -282,6 +321,10 @@ fn parsed<T: FromStr>(text: &str) -> Option<T> {
 
 fn size(text: &str, at_least: u64) -> Option<u64> {
     text.parse::<ByteSize>().ok().map(|size| size.0).filter(|&bytes| bytes >= at_least)
+}
+
+fn rate(text: &str) -> Option<u64> {
+    size(text.trim_end_matches("/s"), 1000)
 }
 
 fn period(text: &str) -> Option<Duration> {
@@ -323,10 +366,34 @@ mod tests {
     }
 
     #[test]
+    fn its_size_alone_turns_the_disk_tier_on() {
+        let disk = |file| with_file(file, Settings::default()).unwrap().cache_disk;
+        let (capacity_bytes, dirs) = (1 << 30, vec!["/data/cache".into()]);
+        let plain = CacheDisk { capacity_bytes, dirs, bytes_per_s: None, write_budget_bytes_per_s: None };
+
+        assert_eq!([disk("cache_dirs = ['/a']"), disk("cache_disk = 0")], [None, None]);
+        assert_eq!(disk("data_dir = '/data'\ncache_disk = '1GiB'"), Some(plain));
+        assert_eq!(
+            disk(
+                "cache_disk = '1GiB'\ncache_dirs = ['/a', '/b']\ncache_disk_rate = '7GB/s'\ncache_write_budget = 5000"
+            ),
+            Some(CacheDisk {
+                capacity_bytes,
+                dirs: vec!["/a".into(), "/b".into()],
+                bytes_per_s: Some(7_000_000_000),
+                write_budget_bytes_per_s: Some(5000),
+            })
+        );
+    }
+
+    #[test]
     fn a_mistake_names_the_setting_and_the_fix() {
         for (file, setting, fix) in [
             ("memory = 'lots'", "TENSORKEEL_MEMORY", "300GB"),
             ("memory = 300", "--memory", "1MiB"),
+            ("cache_disk = 300", "--cache-disk", "1MiB"),
+            ("cache_dirs = []", "--cache-dirs", "/nvme0/cache"),
+            ("cache_dirs = ['/a', '/a/']", "--cache-dirs", "different"),
             ("lease = 300", "--lease", "300ms"),
             ("initial_hosts = 0", "--initial-hosts", "at least 1"),
             ("etcd_endpoints = []", "--etcd-endpoints", "etcd-0:2379"),

@@ -93,7 +93,7 @@ async fn replay(trace: Trace, shape: ClusterOptions, options: Options, output: O
         eprintln!("Logs are in {}", cluster.dir().display());
     }
     let report = async { Bench::set_up(trace, cluster.clone(), options).await?.run().await }.await;
-    cluster.stop();
+    cluster.close();
 
     let report = report?;
     output.print(&report);

@@ -25,6 +25,9 @@ pub(crate) struct Args {
     /// The size of each node's arena
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     memory: ByteSize,
+    /// The size of each node's cache on disk [default: none]
+    #[arg(long, value_name = "SIZE")]
+    disk: Option<ByteSize>,
     /// Limits each node's traffic with its peers to this many bytes a second
     #[arg(long, value_name = "SIZE")]
     link_rate: Option<ByteSize>,
@@ -54,6 +57,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let options = ClusterOptions {
         hosts: args.hosts,
         memory_bytes: args.memory.0,
+        disk_bytes: args.disk.map_or(0, |size| size.0),
         link_bytes_per_s: args.link_rate.map(|rate| rate.0),
         metadata_members: args.metadata_members,
         lease: args.lease,

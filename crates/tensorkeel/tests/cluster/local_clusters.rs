@@ -7,17 +7,20 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tensorkeel_client::Source;
 use tensorkeel_cluster::{ClusterOptions, Disk, LocalCluster, Members};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
 use crate::command::{BINARY, report, tensorkeel};
 
-async fn start(hosts: usize) -> Result<LocalCluster> {
+fn options(hosts: usize) -> ClusterOptions {
     let (binary, memory_bytes) = (Some(BINARY.into()), 16 << 20);
-    let options =
-        ClusterOptions { hosts, binary, memory_bytes, metadata_members: 1, ..ClusterOptions::default() };
-    Ok(LocalCluster::start(options).await?)
+    ClusterOptions { hosts, binary, memory_bytes, metadata_members: 1, ..ClusterOptions::default() }
+}
+
+async fn start(hosts: usize) -> Result<LocalCluster> {
+    Ok(LocalCluster::start(options(hosts)).await?)
 }
 
 /// Starts `up` with its files in `dir`, and the default socket there too.
@@ -97,6 +100,41 @@ async fn a_node_comes_back_with_the_disk_that_was_asked_for() -> Result<()> {
         assert_ne!(cluster.pid(1)?, before);
         assert_eq!(std::fs::read_to_string(&note).ok().as_deref(), expected);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_wipe_loses_the_cache_files_and_they_never_lie_in_memory() -> Result<()> {
+    let options = ClusterOptions { disk_bytes: 32 << 20, ..options(2) };
+    let in_memory = LocalCluster::start(ClusterOptions { dir: Some("/dev/shm".into()), ..options.clone() });
+    assert!(in_memory.await.is_err_and(|error| error.to_string().contains("direct I/O")));
+
+    let cluster = LocalCluster::start(options).await?;
+    let cache = cluster.data_dir(1)?.join("cache");
+    std::fs::create_dir_all(&cache)?;
+    std::fs::write(cache.join("note"), "")?;
+    cluster.restart(1, true).await?;
+
+    assert!(!cache.join("note").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_whole_cluster_stops_and_comes_back_with_its_disks() -> Result<()> {
+    let cluster = LocalCluster::start(ClusterOptions { metadata_members: 3, ..options(4) }).await?;
+    let weights = Source::Buffers(vec![("shard".into(), vec![7; 1000].into())]);
+    cluster.connect(0).await?.publish("model", "1", weights).await?;
+    assert!(cluster.start_again().await.is_err(), "it started twice");
+    let pids = [cluster.pid(0)?, cluster.pid(2)?, cluster.metadata().pid(0)?];
+    cluster.pause(2)?;
+    cluster.kill(3).await?;
+
+    cluster.stop().await?;
+    assert!(!pids.iter().any(|pid| Path::new(&format!("/proc/{pid}")).exists()));
+    cluster.start_again().await?;
+
+    let weights = cluster.connect(3).await?.open_weights("model", "1", None).await?;
+    assert_eq!(weights.shards().await?[0][..], [7; 1000]);
     Ok(())
 }
 
