@@ -50,7 +50,7 @@ def write_trace(path, seconds, seed, young):
 def age(trace):
     """Build set-up's sessions turn by turn, as those that replace them will be.
 
-    A node's heap goes by runs. One long append makes a quarter of the runs that turns do, and the slowest
+    A node's heap goes by chunks. One long append makes a quarter of the chunks that turns do, and the slowest
     sessions last for hours, so a cluster that starts young is still warming up when the soak ends.
     """
     unbuilt = [(turn, turn["append"]) for turn in trace.events if "from" in turn and "t" not in turn]
@@ -83,7 +83,7 @@ def read_node(binary, process, command):
         "resident_KiB": int(re.search(r"RssAnon:\s*(\d+)", memory)[1]),
         "heap_KiB": status["heap_bytes"] / 1024,
         "shared_KiB": int(re.search(r"RssShmem:\s*(\d+)", memory)[1]),
-        "runs": status["runs"],
+        "chunks": status["chunks"],
         "copies": status["home_sessions"] + status["spare_sessions"],
         "entries": status["directory_entries"],
         "anchors": status["anchors"],

@@ -16,7 +16,7 @@ tests:
       - {series: 'tensorkeel_session_blocks_total{job="tensorkeel",instance="gpu-17",outcome="missed"}', values: 0+1x59 60+50x60}
       - {series: 'tensorkeel_session_blocks_total{job="tensorkeel",instance="gpu-17",outcome="found"}', values: 0+1000x120}
       - {series: 'tensorkeel_call_errors_total{job="tensorkeel",instance="gpu-17",error="full"}', values: 0x59 0+5x60}
-      - {series: 'tensorkeel_damaged_runs_total{job="tensorkeel",instance="gpu-17"}', values: 0x89 1x30}
+      - {series: 'tensorkeel_damaged_chunks_total{job="tensorkeel",instance="gpu-17"}', values: 0x89 1x30}
       - {series: 'tensorkeel_certificate_expiry_timestamp_seconds{job="tensorkeel",instance="gpu-17"}', values: 0x29 2596000x90}
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[59m])

@@ -68,7 +68,7 @@ groups:
           summary: "{{ $labels.instance }} refuses calls for lack of room. Look for an engine that keeps its views."
 
       - alert: TensorkeelMemoryRot
-        expr: increase(tensorkeel_damaged_runs_total[1h]) > 0
+        expr: increase(tensorkeel_damaged_chunks_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "Blocks changed in the memory of {{ $labels.instance }}. Suspect its RAM, or an engine that writes astray."

@@ -4,24 +4,26 @@
 //! and again when they are decoded, so a value that exists is valid.
 
 mod block;
+mod chunk;
 mod digest;
 pub mod engine;
 mod error;
 pub mod frame;
 pub mod inspect;
+mod key;
 mod member;
 mod name;
 pub mod policy;
-mod run;
 mod shard;
 pub mod weights;
 
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
+pub use chunk::{ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, MAX_CHUNK_BYTES, Stripe, split_into_chunks};
 pub use digest::Digest;
 pub use error::{Error, Result};
+pub use key::{KeyHash, KeyId};
 pub use member::{Incarnation, Member, NodeId, NodeKey};
 pub use name::{Name, Namespace, SessionId};
-pub use run::{MAX_RUN_BLOCKS, MAX_RUN_BYTES, RunId, RunRef, split_into_runs};
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes its meaning.

@@ -10,7 +10,7 @@ use crate::Name;
 /// A node's record in the metadata store. It says nothing about whether the node is running.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
-    /// The newest process to have run under this name.
+    /// The newest process to have chunk under this name.
     pub id: NodeId,
     /// Unique in the cluster, and the same across restarts.
     pub name: Name,

@@ -36,6 +36,10 @@ impl Name {
     pub fn as_str(&self) -> &str {
         &self.text
     }
+
+    pub(crate) fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
 }
 
 impl Hash for Name {

@@ -8,8 +8,8 @@ use tensorkeel_catalog::Watermark;
 use tensorkeel_client::{Client, Source};
 use tensorkeel_core::weights::{Blob, Manifest, Shard};
 use tensorkeel_core::{
-    BlockInfo, ClusterId, Digest, Incarnation, Key, Member, Namespace, NodeId, NodeKey, Result, RunId,
-    RunRef, SessionId, Version,
+    BlockInfo, ChunkId, ChunkRef, ClusterId, Digest, Incarnation, Key, Member, Namespace, NodeId, NodeKey,
+    Result, SessionId, Version,
 };
 use tensorkeel_node::Settings;
 use tensorkeel_protocol::directory::ReplicaId;
@@ -97,12 +97,12 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
     // A block that only the stranger can supply, and the two messages that make the node fetch and take it.
     let absent =
         [BlockInfo { key: Key::new(b"j")?, version: Version::of(&namespace, b"j", CONTENTS), ..block }];
-    let (run, absent_key) = (RunRef::whole(&absent), KeyId::of(&namespace, b"j"));
-    let offer = (Channel::Sharing, [0u8, 0, 4], &namespace, vec![(absent_key, run)], Duration::ZERO);
+    let (chunk, absent_key) = (ChunkRef::whole(&absent), KeyId::of(&namespace, b"j"));
+    let offer = (Channel::Sharing, [0u8, 0, 4], &namespace, vec![(absent_key, chunk)], Duration::ZERO);
     let words = Words::new()
         .with(offer)
-        .with((Channel::Fetch, [1u8, 1], run.id))
-        .with(run)
+        .with((Channel::Fetch, [1u8, 1], chunk.id))
+        .with(chunk)
         .with(absent_key)
         .with(&absent[0])
         .with(CONTENTS)
@@ -119,8 +119,8 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
         .with(&block)
         .with((vec![&block], 0u8, CONTENTS))
         .with(block.version)
-        .with(RunId::of([block.version]))
-        .with(RunRef::whole(std::slice::from_ref(&block)))
+        .with(ChunkId::of([block.version]))
+        .with(ChunkRef::whole(std::slice::from_ref(&block)))
         .with(KeyId::of(&namespace, b"k"))
         .with(shard)
         .with(ReplicaId::from(shard))

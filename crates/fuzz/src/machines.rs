@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use tensorkeel_core::engine::Handle;
-use tensorkeel_core::{Digest, RunId, ShardConfig, Stamp};
+use tensorkeel_core::{ChunkId, Digest, ShardConfig, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::Copies;
 use tensorkeel_protocol::fanout::{Replica, Setup, Shape, ShardSet, Topic, Tracker};
@@ -23,7 +23,7 @@ static WORDS: LazyLock<Words> = LazyLock::new(|| {
         .with(id(1))
         .with(session())
         .with(KeyId::of(&session().namespace, b"k"))
-        .with(RunId(Digest::of(b"")))
+        .with(ChunkId(Digest::of(b"")))
         .with(Stamp { generation: 1, index: 1 })
         .with(&reply)
         .with(reply.session.unwrap())
@@ -71,11 +71,11 @@ fn shard(input: &[u8]) {
 }
 
 fn replied(copies: &mut Copies<()>, now: Time, op: &SessionOp, reply: &Reply) {
-    let runs = match op {
-        SessionOp::Create(runs) | SessionOp::Append { runs, .. } => runs.len(),
+    let chunks = match op {
+        SessionOp::Create(chunks) | SessionOp::Append { chunks, .. } => chunks.len(),
         _ => 0,
     };
-    copies.replied(now, &session(), op, reply, vec![(); runs]);
+    copies.replied(now, &session(), op, reply, vec![(); chunks]);
 }
 
 /// A tracker that hears reports, and a replica that hears plans.

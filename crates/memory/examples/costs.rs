@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use tensorkeel_core::{BlockInfo, Digest, Key, Namespace, Version};
-use tensorkeel_memory::{Filler, Mapping, Run, Store};
+use tensorkeel_memory::{Arena, Chunk, Filler, Mapping};
 
 const BLOCK_BYTES: u32 = 2 << 20;
 
@@ -21,45 +21,46 @@ fn main() {
 }
 
 fn page_faults(namespace: &Namespace, bytes: u64) {
-    let store = timed("create the store", bytes, || Store::new(bytes).unwrap());
-    let [arena, index] = store.descriptors();
-    let mapping = timed("map for reading", bytes, || Mapping::new(arena, index).unwrap());
-    let filler = timed("map for writing", bytes, || Filler::new(arena).unwrap());
+    let arena = timed("create the arena", bytes, || Arena::new(bytes).unwrap());
+    let [payloads, index] = arena.descriptors();
+    let mapping = timed("map for reading", bytes, || Mapping::new(payloads, index).unwrap());
+    let filler = timed("map for writing", bytes, || Filler::new(payloads).unwrap());
 
-    let mut draft = store.reserve(&vec![BLOCK_BYTES; (bytes / u64::from(BLOCK_BYTES)) as usize]).unwrap();
+    let mut draft = arena.reserve(&vec![BLOCK_BYTES; (bytes / u64::from(BLOCK_BYTES)) as usize]).unwrap();
     let source = vec![1; BLOCK_BYTES as usize];
     for pass in ["first fill", "second fill"] {
         let fill = |offset| black_box(filler.fill(offset, namespace, b"key", &source)).is_ok();
         assert!(timed(pass, bytes, || draft.offsets().all(fill)));
     }
     let seal = |number| draft.take_front(1).seal(namespace, &[info(number, BLOCK_BYTES)]).unwrap();
-    let runs: Vec<Run> = (0..bytes / u64::from(BLOCK_BYTES)).map(seal).collect();
+    let chunks: Vec<Chunk> = (0..bytes / u64::from(BLOCK_BYTES)).map(seal).collect();
     for pass in ["first touch of each page", "second touch"] {
-        let pages = runs.iter().flat_map(|run| mapping.block(run.span(0, 1), 0).unwrap().data.chunks(4096));
+        let pages =
+            chunks.iter().flat_map(|chunk| mapping.block(chunk.span(0, 1), 0).unwrap().data.chunks(4096));
         black_box(timed(pass, bytes, || pages.map(|page| u64::from(page[0])).sum::<u64>()));
     }
 }
 
-/// Replaces random runs in a store that is nine tenths full.
-fn allocator(namespace: &Namespace, run_blocks: u64, len: u32) {
+/// Replaces random chunks in an arena that is nine tenths full.
+fn allocator(namespace: &Namespace, chunk_blocks: u64, len: u32) {
     const LIVE_BLOCKS: u64 = 200_000;
     const REPLACEMENTS: u32 = 500_000;
-    let store = Store::new(LIVE_BLOCKS * u64::from(len) * 10 / 9).unwrap();
-    let (lens, mut numbers) = (vec![len; run_blocks as usize], 0..);
+    let arena = Arena::new(LIVE_BLOCKS * u64::from(len) * 10 / 9).unwrap();
+    let (lens, mut numbers) = (vec![len; chunk_blocks as usize], 0..);
     let mut put = || {
         let blocks: Vec<_> = numbers.by_ref().take(lens.len()).map(|number| info(number, len)).collect();
-        store.reserve(&lens).unwrap().seal(namespace, &blocks).unwrap()
+        arena.reserve(&lens).unwrap().seal(namespace, &blocks).unwrap()
     };
     let before = heap_bytes();
-    let mut runs: Vec<Run> = (0..LIVE_BLOCKS / run_blocks).map(|_| put()).collect();
-    let (start, count) = (Instant::now(), runs.len());
+    let mut chunks: Vec<Chunk> = (0..LIVE_BLOCKS / chunk_blocks).map(|_| put()).collect();
+    let (start, count) = (Instant::now(), chunks.len());
     for round in 0..REPLACEMENTS {
-        runs[u128::from_le_bytes(Digest::of(&round.to_le_bytes()).0) as usize % count] = put();
+        chunks[u128::from_le_bytes(Digest::of(&round.to_le_bytes()).0) as usize % count] = put();
     }
     println!(
-        "runs of {run_blocks} x {len} B: {:?} to create and free one; each block costs {} B of index and {} B of heap",
+        "chunks of {chunk_blocks} x {len} B: {:?} to create and free one; each block costs {} B of index and {} B of heap",
         start.elapsed() / REPLACEMENTS,
-        store.usage().index_bytes / LIVE_BLOCKS,
+        arena.usage().index_bytes / LIVE_BLOCKS,
         (heap_bytes() - before) / LIVE_BLOCKS,
     );
 }

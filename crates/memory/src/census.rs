@@ -1,39 +1,39 @@
-//! Counts what the resident runs hold, for a node's figures and for the quotas of namespaces.
+//! Counts what the resident chunks hold, for a node's figures and for the quotas of namespaces.
 
 use std::collections::BTreeMap;
 
-use tensorkeel_core::{Digest, Namespace, RunRef};
+use tensorkeel_core::{ChunkRef, Digest, Namespace};
 
-/// The sums over a store's runs, including those in quarantine. Namespaces go by their digests, as in a manifest.
+/// The sums over an arena's chunks, including those in quarantine. Namespaces go by their digests, as in a manifest.
 #[derive(Default)]
 pub(crate) struct Census {
     blocks: u64,
-    /// Those that have runs.
+    /// Those that have chunks.
     namespaces: BTreeMap<Digest, Tally>,
 }
 
-/// The runs of one namespace.
+/// The chunks of one namespace.
 struct Tally {
     namespace: Namespace,
-    runs: u64,
+    chunks: u64,
     bytes: u64,
 }
 
 impl Census {
-    /// Counts a run that has been sealed. `digest` is that of `namespace`.
-    pub(crate) fn add(&mut self, namespace: &Namespace, digest: Digest, run: RunRef) {
-        self.blocks += u64::from(run.blocks);
-        let first = || Tally { namespace: namespace.clone(), runs: 0, bytes: 0 };
+    /// Counts a chunk that has been sealed. `digest` is that of `namespace`.
+    pub(crate) fn add(&mut self, namespace: &Namespace, digest: Digest, chunk: ChunkRef) {
+        self.blocks += u64::from(chunk.blocks);
+        let first = || Tally { namespace: namespace.clone(), chunks: 0, bytes: 0 };
         let tally = self.namespaces.entry(digest).or_insert_with(first);
-        (tally.runs, tally.bytes) = (tally.runs + 1, tally.bytes + u64::from(run.bytes));
+        (tally.chunks, tally.bytes) = (tally.chunks + 1, tally.bytes + u64::from(chunk.bytes));
     }
 
     /// Undoes [`Self::add`].
-    pub(crate) fn remove(&mut self, namespace: Digest, run: RunRef) {
-        self.blocks -= u64::from(run.blocks);
-        let tally = self.namespaces.get_mut(&namespace).expect("a run is tallied");
-        (tally.runs, tally.bytes) = (tally.runs - 1, tally.bytes - u64::from(run.bytes));
-        if tally.runs == 0 {
+    pub(crate) fn remove(&mut self, namespace: Digest, chunk: ChunkRef) {
+        self.blocks -= u64::from(chunk.blocks);
+        let tally = self.namespaces.get_mut(&namespace).expect("a chunk is tallied");
+        (tally.chunks, tally.bytes) = (tally.chunks - 1, tally.bytes - u64::from(chunk.bytes));
+        if tally.chunks == 0 {
             self.namespaces.remove(&namespace);
         }
     }

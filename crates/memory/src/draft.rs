@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 
-use tensorkeel_core::{BlockInfo, MAX_RUN_BLOCKS, Namespace, RunRef};
+use tensorkeel_core::{BlockInfo, ChunkRef, MAX_CHUNK_BLOCKS, Namespace};
 
+use crate::arena::Shared;
 use crate::extents::Placement;
 use crate::manifest::{Manifest, Place};
-use crate::store::Shared;
-use crate::{Full, Run};
+use crate::{Chunk, Full};
 
 /// Room for some blocks. It holds whatever was there before. Dropping it frees it.
 pub struct Draft {
@@ -65,17 +65,17 @@ impl Draft {
         Self::new(self.shared.clone(), self.places.drain(..blocks).collect())
     }
 
-    /// Makes the blocks a run, immutable from here on. The caller vouches that they have these versions.
+    /// Makes the blocks a chunk, immutable from here on. The caller vouches that they have these versions.
     ///
-    /// If that run is resident already, this gives the resident one and frees the draft. Panics unless
-    /// `blocks` could be one run and has the draft's lengths.
-    pub fn seal(mut self, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<Run, Full> {
-        assert!((1..=MAX_RUN_BLOCKS).contains(&blocks.len()), "a run of {} blocks", blocks.len());
+    /// If that chunk is resident already, this gives the resident one and frees the draft. Panics unless
+    /// `blocks` could be one chunk and has the draft's lengths.
+    pub fn seal(mut self, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<Chunk, Full> {
+        assert!((1..=MAX_CHUNK_BLOCKS).contains(&blocks.len()), "a chunk of {} blocks", blocks.len());
         assert!(self.lens().eq(blocks.iter().map(|block| block.len)), "the blocks do not fit the draft");
-        let (whole, size, digest) = (RunRef::whole(blocks), Manifest::size_for(blocks), namespace.digest());
+        let (whole, size, digest) = (ChunkRef::whole(blocks), Manifest::size_for(blocks), namespace.digest());
 
         let mut state = self.shared.state.lock();
-        if let Some(resident) = state.runs.get(&whole.id).and_then(Run::upgrade) {
+        if let Some(resident) = state.chunks.get(&whole.id).and_then(Chunk::upgrade) {
             return Ok(resident);
         }
         // The lowest addresses are reused first, which keeps the rest of the index sparse.
@@ -85,10 +85,10 @@ impl Draft {
         Manifest::write(out, digest, blocks, self.places.make_contiguous());
         self.places.clear();
 
-        let run = Run::new(self.shared.clone(), whole, offset);
-        state.runs.insert(whole.id, run.downgrade());
+        let chunk = Chunk::new(self.shared.clone(), whole, offset);
+        state.chunks.insert(whole.id, chunk.downgrade());
         state.census.add(namespace, digest, whole);
-        Ok(run)
+        Ok(chunk)
     }
 }
 

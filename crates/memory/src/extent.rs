@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 
 use tensorkeel_core::engine::Piece;
 
-use crate::store::Shared;
+use crate::arena::Shared;
 
 const EMPTY: u8 = 0;
 const DRAFTED: u8 = 1;
@@ -122,18 +122,18 @@ impl Drop for ChunkDraft<'_> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Extent, Mapping, Store};
+    use crate::{Arena, Extent, Mapping};
 
-    fn as_an_engine_sees_it(store: &Store, extent: &Extent) -> Vec<u8> {
-        let [arena, index] = store.descriptors();
+    fn as_an_engine_sees_it(arena: &Arena, extent: &Extent) -> Vec<u8> {
+        let [arena, index] = arena.descriptors();
         let mapping = Mapping::new(arena, index).unwrap();
         mapping.extent(&mapping.join(extent.pieces().unwrap()).unwrap()).to_vec()
     }
 
     #[test]
     fn only_sealed_chunks_can_be_read_and_only_empty_ones_written() {
-        let store = Store::new(1 << 20).unwrap();
-        let extent = store.reserve_extent(6, 4).unwrap();
+        let arena = Arena::new(1 << 20).unwrap();
+        let extent = arena.reserve_extent(6, 4).unwrap();
         extent.draft(1).unwrap().bytes_mut().copy_from_slice(b"no");
         assert_eq!(extent.chunk(1), None);
 
@@ -145,40 +145,40 @@ mod tests {
         assert_eq!((extent.chunk(1), extent.pieces()), (Some(&b"or"[..]), None));
         assert!(first.seal() && extent.draft(0).is_none());
 
-        assert_eq!(as_an_engine_sees_it(&store, &extent), b"tensor");
+        assert_eq!(as_an_engine_sees_it(&arena, &extent), b"tensor");
     }
 
     #[test]
     fn an_extent_that_fits_no_hole_lies_in_several_and_is_read_as_one() {
         const CHUNK: usize = 128 << 10;
-        let store = Store::new(16 << 20).unwrap();
-        let mut blocks = Vec::from_iter(std::iter::from_fn(|| store.reserve(&[500_001]).ok()));
+        let arena = Arena::new(16 << 20).unwrap();
+        let mut blocks = Vec::from_iter(std::iter::from_fn(|| arena.reserve(&[500_001]).ok()));
         let mut is_kept = [true, false].into_iter().cycle();
         blocks.retain(|_| is_kept.next().unwrap());
         blocks.iter_mut().for_each(|block| block.block_mut(0).fill(7));
         let (used_bytes, bytes) =
-            (store.usage().used_bytes, Vec::from_iter((0..3_000_003).map(|at| (at % 251) as u8)));
-        assert!(store.reserve_extent(store.usage().capacity_bytes - used_bytes, CHUNK).is_err());
+            (arena.usage().used_bytes, Vec::from_iter((0..3_000_003).map(|at| (at % 251) as u8)));
+        assert!(arena.reserve_extent(arena.usage().capacity_bytes - used_bytes, CHUNK).is_err());
 
-        let extent = store.reserve_extent(bytes.len() as u64, CHUNK).unwrap();
+        let extent = arena.reserve_extent(bytes.len() as u64, CHUNK).unwrap();
         for (index, chunk) in bytes.chunks(CHUNK).enumerate() {
             let mut draft = extent.draft(index).unwrap();
             draft.bytes_mut().copy_from_slice(chunk);
             draft.seal();
         }
 
-        assert!(extent.pieces().unwrap().len() > 5 && as_an_engine_sees_it(&store, &extent) == bytes);
+        assert!(extent.pieces().unwrap().len() > 5 && as_an_engine_sees_it(&arena, &extent) == bytes);
         assert!(blocks.iter_mut().all(|block| block.block_mut(0).iter().all(|&byte| byte == 7)));
         drop(extent);
-        assert_eq!(store.usage().used_bytes, used_bytes);
+        assert_eq!(arena.usage().used_bytes, used_bytes);
     }
 
     #[test]
     fn an_extent_occupies_the_arena_until_it_is_dropped() {
-        let store = Store::new(1 << 20).unwrap();
-        let extent = store.reserve_extent(1 << 20, 4096).unwrap();
-        assert!(store.reserve_extent(0, 4096).is_err() && store.reserve_extent(u64::MAX, 4096).is_err());
+        let arena = Arena::new(1 << 20).unwrap();
+        let extent = arena.reserve_extent(1 << 20, 4096).unwrap();
+        assert!(arena.reserve_extent(0, 4096).is_err() && arena.reserve_extent(u64::MAX, 4096).is_err());
         drop(extent);
-        assert_eq!(store.usage().used_bytes, 0);
+        assert_eq!(arena.usage().used_bytes, 0);
     }
 }

@@ -1,17 +1,19 @@
 //! A node's shared memory, and an engine's mapping of it.
 //!
-//! A [`Store`] owns two memory files. The *arena* holds payloads and has a fixed size. The *index* holds
-//! each run's manifest, so that engines find keys, versions and bytes without asking the node. Neither
+//! A [`Arena`] owns two memory files. The *arena* holds payloads and has a fixed size. The *index* holds
+//! each chunk's manifest, so that engines find keys, versions and bytes without asking the node. Neither
 //! can shrink and neither is ever punched, so a mapping stays readable even after its node has died.
 //!
-//! Memory is guards: a [`Draft`] is reserved and writable, a [`Run`] is sealed and shared, and dropping
+//! Memory is guards: a [`Draft`] is reserved and writable, a [`Chunk`] is sealed and shared, and dropping
 //! the last reference frees it. Engines read through a [`Mapping`] and write through a [`Filler`].
 //!
 //! Weights live in [`Extent`]s: bytes of any length, whose chunks are drafted and sealed one by one.
 //!
 //! This crate knows nothing of sessions, and never decides what to evict.
 
+mod arena;
 mod census;
+mod chunk;
 mod draft;
 mod extent;
 mod extents;
@@ -19,15 +21,13 @@ mod manifest;
 mod mapping;
 mod prefault;
 mod region;
-mod run;
 mod space;
-mod store;
 mod streaming;
 
+pub use arena::{Arena, Usage};
+pub use chunk::Chunk;
 pub use draft::Draft;
 pub use extent::{ChunkDraft, Extent};
 pub use mapping::{BlockView, Filler, Joined, Mapping, SpanView};
-pub use run::Run;
 pub use space::Full;
-pub use store::{Store, Usage};
 pub use streaming::copy_and_hash;

@@ -1,4 +1,4 @@
-//! The layout of a run's manifest in the index: a header, an entry for each block, then the keys.
+//! The layout of a chunk's manifest in the index: a header, an entry for each block, then the keys.
 //!
 //! Engines read this layout, so changing it changes [`tensorkeel_core::PROTOCOL_VERSION`].
 
@@ -54,7 +54,7 @@ impl<'a> Manifest<'a> {
         size(blocks.len(), blocks.iter().map(|block| block.key.as_bytes().len()).sum())
     }
 
-    /// The most that this many blocks can need, whatever their keys and however they are cut into runs.
+    /// The most that this many blocks can need, whatever their keys and however they are cut into chunks.
     pub(crate) fn most_bytes(blocks: usize) -> u64 {
         blocks as u64 * size(1, MAX_KEY_BYTES)
     }
@@ -84,10 +84,10 @@ impl<'a> Manifest<'a> {
     /// The manifest at `offset`, or `None` if there is none or it would reach beyond the index.
     ///
     /// # Safety
-    /// Its run must stay resident for as long as the result is used.
+    /// Its chunk must stay resident for as long as the result is used.
     #[inline]
     pub(crate) unsafe fn read(index: &'a Region, offset: u64) -> Option<Self> {
-        // SAFETY: a manifest is written only before its run exists, or by the run's sole holder.
+        // SAFETY: a manifest is written only before its chunk exists, or by the chunk's sole holder.
         let bytes = |len| unsafe { index.bytes(offset, len) };
         let header = Header::ref_from_bytes(bytes(size_of::<Header>())?).ok()?;
         let rest = bytes(header.size as usize)?.get(size_of::<Header>()..)?;

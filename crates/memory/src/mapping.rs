@@ -49,7 +49,7 @@ enum Layout {
 }
 
 impl Mapping {
-    /// Maps the files of [`crate::Store::descriptors`], which may be closed afterwards.
+    /// Maps the files of [`crate::Arena::descriptors`], which may be closed afterwards.
     pub fn new(arena: impl AsFd, index: impl AsFd) -> io::Result<Self> {
         Ok(Self { arena: map_arena(arena, Access::Read)?, index: Region::map(index, Access::Read)? })
     }
@@ -68,7 +68,7 @@ impl Mapping {
     /// All the blocks of `span`, for which the manifest is read only once. It must stay pinned likewise.
     #[inline]
     pub fn span(&self, span: Span) -> Option<SpanView<'_>> {
-        // SAFETY: the node keeps a pinned run resident.
+        // SAFETY: the node keeps a pinned chunk resident.
         let manifest = unsafe { Manifest::read(&self.index, span.manifest) }?;
         let entries = manifest.entries().get(span.first as usize..)?.get(..span.blocks as usize)?;
         Some(SpanView { arena: &self.arena, manifest, entries })
@@ -104,7 +104,7 @@ impl Mapping {
     }
 }
 
-/// Consecutive blocks of one run.
+/// Consecutive blocks of one chunk.
 #[derive(Clone, Copy)]
 pub struct SpanView<'a> {
     arena: &'a Region,
@@ -118,7 +118,7 @@ impl<'a> SpanView<'a> {
     pub fn get(&self, position: u32) -> Option<BlockView<'a>> {
         let entry = self.entries.get(position as usize)?;
         let place = entry.place();
-        // SAFETY: nobody writes the blocks of a resident run.
+        // SAFETY: nobody writes the blocks of a resident chunk.
         let data = unsafe { self.arena.bytes(place.offset, place.len as usize) }?;
         Some(BlockView { key: self.manifest.key(entry)?, version: entry.version(), data })
     }
@@ -131,7 +131,7 @@ pub struct Filler {
 }
 
 impl Filler {
-    /// Maps the first file of [`crate::Store::descriptors`], which may be closed afterwards.
+    /// Maps the first file of [`crate::Arena::descriptors`], which may be closed afterwards.
     pub fn new(arena: impl AsFd) -> io::Result<Self> {
         Ok(Self { arena: map_arena(arena, Access::Write)? })
     }

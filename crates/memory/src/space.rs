@@ -14,14 +14,14 @@ const LARGEST_PAGE_BYTES: u64 = 64 << 10;
 /// hole that is smaller than this part of the arena.
 const MAX_PIECES: u64 = 1 << 16;
 
-/// The free space of a store.
+/// The free space of an arena.
 #[derive(Debug)]
 pub(crate) struct Space {
     pub(crate) arena: Extents,
     pub(crate) index: Extents,
 }
 
-/// There is no room. Dropping runs or drafts makes some.
+/// There is no room. Dropping chunks or drafts makes some.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Full {
     /// For the payload. If enough bytes are free, they are in pieces that are too small.

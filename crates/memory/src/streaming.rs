@@ -1,6 +1,6 @@
 //! Copies that bypass the cache.
 //!
-//! An ordinary store first reads the line that it overwrites, which is a third of a copy's memory traffic.
+//! An ordinary arena first reads the line that it overwrites, which is a third of a copy's memory traffic.
 //! Nothing is gained by it where a large block is written, since no cache keeps that until it is read.
 
 use tensorkeel_core::VersionHasher;

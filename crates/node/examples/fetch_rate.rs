@@ -21,9 +21,9 @@ use rustix::time::{ClockId, clock_gettime};
 use socket2::{Domain, Socket, Type};
 use tensorkeel_core::{
     BlockInfo, ClusterId, Incarnation, Key, Member, Name, Namespace, NodeId, NodeKey, Version,
-    split_into_runs,
+    split_into_chunks,
 };
-use tensorkeel_memory::{Run, Store};
+use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::fetch::{Fetcher, Purpose, Want};
 use tensorkeel_node::room::Room;
 use tensorkeel_transport::{Listener, Payloads, Security, Transport};
@@ -64,9 +64,9 @@ type Cost = (Duration, Duration);
 fn main() -> Result<()> {
     let options: &Options = Box::leak(Box::new(Options::parse()));
     let bytes = u64::from(options.blocks) * options.block_size.0;
-    let (there, here) = (Store::new(bytes + (64 << 20))?, Store::new(bytes + (64 << 20))?);
+    let (there, here) = (Arena::new(bytes + (64 << 20))?, Arena::new(bytes + (64 << 20))?);
     let namespace = Namespace::new("model")?;
-    let runs = write_session(&there, &namespace, options)?;
+    let chunks = write_session(&there, &namespace, options)?;
     let (started, source) = mpsc::channel();
     thread::spawn(move || {
         on_control_thread(async {
@@ -82,7 +82,8 @@ fn main() -> Result<()> {
         let sockets = connect_bare(options.streams)?;
         let (mut fetches, mut bare) = (Vec::new(), Vec::new());
         for _ in 0..options.rounds {
-            let wants = runs.iter().map(|run| Want { run: run.whole(), sources: [source.id][..].into() });
+            let wants =
+                chunks.iter().map(|chunk| Want { chunk: chunk.whole(), sources: [source.id][..].into() });
             let start = clocks();
             let arrivals = fetcher.fetch(&namespace, wants.collect(), purpose);
             for arrival in &arrivals {
@@ -90,7 +91,7 @@ fn main() -> Result<()> {
             }
             fetches.push(since(start));
             drop(arrivals);
-            bare.push(move_bare(&sockets, &runs, &here, options)?);
+            bare.push(move_bare(&sockets, &chunks, &here, options)?);
         }
         let ratio = report("bare", bare, bytes).div_duration_f64(report("fetch", fetches, bytes));
         println!("a fetch has {:.0}% of the bare rate", 100.0 * ratio);
@@ -98,7 +99,7 @@ fn main() -> Result<()> {
     })
 }
 
-fn write_session(store: &Store, namespace: &Namespace, options: &Options) -> Result<Vec<Run>> {
+fn write_session(store: &Arena, namespace: &Namespace, options: &Options) -> Result<Vec<Chunk>> {
     let len = BlockInfo::check_len(options.block_size.0 as usize)?;
     let mut draft = store.reserve(&vec![len; options.blocks as usize])?;
     let mut blocks = Vec::new();
@@ -107,10 +108,12 @@ fn write_session(store: &Store, namespace: &Namespace, options: &Options) -> Res
         let key = index.to_le_bytes().repeat(4);
         blocks.push(BlockInfo { key: Key::new(&key)?, len, version: Version::of(namespace, &key, data) });
     }
-    split_into_runs(&blocks).map(|run| Ok(draft.take_front(run.len()).seal(namespace, run)?)).collect()
+    split_into_chunks(&blocks)
+        .map(|chunk| Ok(draft.take_front(chunk.len()).seal(namespace, chunk)?))
+        .collect()
 }
 
-fn start_node(name: &str, store: Store, options: &Options) -> Result<(Member, Transport, Rc<Fetcher>)> {
+fn start_node(name: &str, store: Arena, options: &Options) -> Result<(Member, Transport, Rc<Fetcher>)> {
     let (listener, name) = (Listener::bind("127.0.0.1:0")?, Name::new(name)?);
     let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
     let address = listener.local_addr()?.to_string();
@@ -140,11 +143,12 @@ fn connect_bare(streams: usize) -> Result<Vec<(TcpStream, TcpStream)>> {
 
 fn move_bare(
     sockets: &[(TcpStream, TcpStream)],
-    runs: &[Run],
-    here: &Store,
+    chunks: &[Chunk],
+    here: &Arena,
     options: &Options,
 ) -> Result<Cost> {
-    let from: Vec<_> = runs.iter().flat_map(|run| (0..run.len()).map(|block| run.data(block))).collect();
+    let from: Vec<_> =
+        chunks.iter().flat_map(|chunk| (0..chunk.len()).map(|block| chunk.data(block))).collect();
     let mut draft = here.reserve(&vec![options.block_size.0 as u32; from.len()])?;
     let mut to: Vec<_> = draft.blocks_mut().collect();
     let share = from.len().div_ceil(sockets.len());

@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Welcome;
-use tensorkeel_memory::Store;
+use tensorkeel_memory::Arena;
 use tensorkeel_protocol::directory::{HEDGE, Settings};
 use tensorkeel_transport::{Listener, Security};
 use tensorkeel_trust::Credentials;
@@ -119,18 +119,18 @@ async fn serve(
         weights: &weights,
     };
     let steering = Steering::start(steered, clock, config.forget_lost_after);
-    let damaged_runs = Rc::new(Cell::new(0));
-    let [of_cache, of_weights] = [damaged_runs.clone(), damaged_runs.clone()];
-    spawn_local(scrubber::scrub(store, move |_| of_cache.update(|runs| runs + 1)));
+    let damaged_chunks = Rc::new(Cell::new(0));
+    let [of_cache, of_weights] = [damaged_chunks.clone(), damaged_chunks.clone()];
+    spawn_local(scrubber::scrub(store, move |_| of_cache.update(|chunks| chunks + 1)));
     spawn_local(
-        weights.clone().scrub(config.upkeep.scrub_interval, move || of_weights.update(|runs| runs + 1)),
+        weights.clone().scrub(config.upkeep.scrub_interval, move || of_weights.update(|chunks| chunks + 1)),
     );
 
     let admin = Rc::new(Admin {
         url: http.as_ref().map(|http| format!("http://{}", http.address)),
         certificate_expiry,
         allow_faults: config.allow_faults,
-        damaged_runs,
+        damaged_chunks,
         clock,
         catalog: catalog.clone(),
         links: links.clone(),
@@ -185,11 +185,11 @@ async fn stop_when_told(mut terminate: Signal, steering: &Steering, catalog: &Ca
 }
 
 /// Turns are already waiting for a node that `is_back` from a restart, so it serves while its memory is faulted in.
-fn arena(bytes: u64, is_back: bool) -> io::Result<Store> {
+fn arena(bytes: u64, is_back: bool) -> io::Result<Arena> {
     if !is_back {
-        return Store::new(bytes);
+        return Arena::new(bytes);
     }
-    let store = Store::unbacked(bytes)?;
+    let store = Arena::unbacked(bytes)?;
     let same = store.clone();
     let prefault =
         move || same.prefault().inspect_err(|error| tracing::error!(%error, "cannot fault the arena in"));

@@ -1,12 +1,12 @@
 //! Finds rot. A local hit is not hashed again, so this slowly rehashes everything that is resident.
 //!
-//! A run that fails is quarantined, see [`Run::is_damaged`]. Hashing happens off the control thread in
+//! A chunk that fails is quarantined, see [`Chunk::is_damaged`]. Hashing happens off the control thread in
 //! slices of well under a millisecond, at a rate that costs a fraction of a percent of one core.
 
 use std::time::Duration;
 
-use tensorkeel_core::RunId;
-use tensorkeel_memory::{Run, Store};
+use tensorkeel_core::ChunkId;
+use tensorkeel_memory::{Arena, Chunk};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -14,24 +14,24 @@ use tokio::time::sleep;
 const PASS: Duration = Duration::from_secs(3600);
 /// Large arenas take longer instead of exceeding this: five hours for 300 GB.
 const MAX_BYTES_PER_S: f64 = 16e6;
-/// A slice ends with the run that takes it past this.
+/// A slice ends with the chunk that takes it past this.
 pub(crate) const SLICE_BYTES: u64 = 4 << 20;
 /// What a block costs beyond its bytes, so that many small ones are paced like a few large ones.
 const BLOCK_OVERHEAD_BYTES: u64 = 1024;
 /// A store that was nearly empty is looked at again after this long.
 const MAX_PAUSE: Duration = Duration::from_secs(60);
 
-/// Scrubs `store` for ever, and tells `on_damage` of each run that it quarantines.
-pub(crate) async fn scrub(store: Store, on_damage: impl Fn(RunId)) {
+/// Scrubs `store` for ever, and tells `on_damage` of each chunk that it quarantines.
+pub(crate) async fn scrub(store: Arena, on_damage: impl Fn(ChunkId)) {
     // Nodes that share a machine and started together should not all wake together.
     sleep(MAX_PAUSE.mul_f64(rand::random())).await;
     let mut cursor = None;
     loop {
         let scanned = store.clone();
         let Ok(slice) = spawn_blocking(move || Slice::verify(&scanned, cursor)).await else { return };
-        for run in slice.damaged {
-            tracing::error!(?run, "a run has rotted in memory and is quarantined");
-            on_damage(run);
+        for chunk in slice.damaged {
+            tracing::error!(?chunk, "a chunk has rotted in memory and is quarantined");
+            on_damage(chunk);
         }
         cursor = slice.cursor;
         let usage = store.usage();
@@ -39,25 +39,25 @@ pub(crate) async fn scrub(store: Store, on_damage: impl Fn(RunId)) {
     }
 }
 
-/// The outcome of verifying a few runs.
+/// The outcome of verifying a few chunks.
 #[derive(Default)]
 struct Slice {
     cost: u64,
-    damaged: Vec<RunId>,
-    /// The last run that was verified, unless the pass is over.
-    cursor: Option<RunId>,
+    damaged: Vec<ChunkId>,
+    /// The last chunk that was verified, unless the pass is over.
+    cursor: Option<ChunkId>,
 }
 
 impl Slice {
-    fn verify(store: &Store, cursor: Option<RunId>) -> Self {
+    fn verify(store: &Arena, cursor: Option<ChunkId>) -> Self {
         let mut slice = Self { cursor, ..Self::default() };
         while slice.cost < SLICE_BYTES {
-            let run = store.next_run(slice.cursor);
-            slice.cursor = run.as_ref().map(Run::id);
-            let Some(run) = run else { break };
-            slice.cost += cost(run.bytes().into(), run.len() as u64);
-            if !run.verify() {
-                slice.damaged.push(run.id());
+            let chunk = store.next_chunk(slice.cursor);
+            slice.cursor = chunk.as_ref().map(Chunk::id);
+            let Some(chunk) = chunk else { break };
+            slice.cost += cost(chunk.bytes().into(), chunk.len() as u64);
+            if !chunk.verify() {
+                slice.damaged.push(chunk.id());
             }
         }
         slice
@@ -85,8 +85,8 @@ mod tests {
 
     const LEN: u32 = 1 << 20;
 
-    /// A new run, and where its one block lies.
-    fn put(store: &Store, byte: u8) -> (Run, u64) {
+    /// A new chunk, and where its one block lies.
+    fn put(store: &Arena, byte: u8) -> (Chunk, u64) {
         let (namespace, mut draft) = (Namespace::new("model").unwrap(), store.reserve(&[LEN]).unwrap());
         draft.block_mut(0).fill(byte);
         let version = Version::of(&namespace, b"key", draft.block_mut(0));
@@ -95,18 +95,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_bit_that_flips_in_any_run_is_found_once_and_within_a_pass() {
-        let store = Store::new(16 << 20).unwrap();
-        let runs: Vec<_> = (0..16).map(|byte| put(&store, byte)).collect();
+    async fn a_bit_that_flips_in_any_chunk_is_found_once_and_within_a_pass() {
+        let store = Arena::new(16 << 20).unwrap();
+        let chunks: Vec<_> = (0..16).map(|byte| put(&store, byte)).collect();
         let found = RefCell::new(Vec::new());
-        let mut scrubber = Box::pin(scrub(store.clone(), |run| found.borrow_mut().push(run)));
+        let mut scrubber = Box::pin(scrub(store.clone(), |chunk| found.borrow_mut().push(chunk)));
 
-        for (byte, (run, offset)) in (0u8..).zip(&runs) {
-            assert!(!run.is_damaged());
+        for (byte, (chunk, offset)) in (0u8..).zip(&chunks) {
+            assert!(!chunk.is_damaged());
             rustix::io::pwrite(store.descriptors()[0], &[byte ^ 0x40], offset + 12_345).unwrap();
             timeout(PASS, &mut scrubber).await.unwrap_err();
-            assert_eq!(found.take(), [run.id()]);
-            assert!(run.is_damaged() && store.get(run.id()).is_none());
+            assert_eq!(found.take(), [chunk.id()]);
+            assert!(chunk.is_damaged() && store.get(chunk.id()).is_none());
         }
     }
 

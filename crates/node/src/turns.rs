@@ -86,7 +86,7 @@ impl Turns {
     /// All of the session counts, because a spare of it counts as room.
     async fn await_turn(&self, session: &SessionId, deadline: Instant) -> Result<Option<Grant>> {
         let need = match self.sessions.look_up(session, deadline).await {
-            Ok(record) => Need::Fetch(record.runs.iter().map(|run| u64::from(run.bytes)).sum()),
+            Ok(record) => Need::Fetch(record.chunks.iter().map(|chunk| u64::from(chunk.bytes)).sum()),
             Err(Error::Miss(_)) => Need::Start,
             Err(error) => return Err(error),
         };

@@ -1,4 +1,4 @@
-//! How a session's list of runs grows. Such lists are half of a node's heap.
+//! How a session's list of chunks grows. Such lists are half of a node's heap.
 
 /// Makes room for `more` items, and for as many again as fit in the next power of two of bytes.
 ///

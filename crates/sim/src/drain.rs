@@ -53,7 +53,7 @@ impl Sim {
         let shards: Vec<_> = owned.map(|config| config.shard).collect();
         let copies = host.sessions.copies.iter().filter(|(_, copy)| copy.role() != Role::Spare);
         let bequests = Vec::from_iter(copies.map(|(id, copy)| {
-            let here = copy.runs().iter().map_while(|held| held.bytes.map(|_| held.run.blocks)).sum();
+            let here = copy.chunks().iter().map_while(|held| held.bytes.map(|_| held.chunk.blocks)).sum();
             (id.clone(), Bequest::of(host.id, copy, here))
         }));
         for shard in shards {

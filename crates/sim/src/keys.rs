@@ -16,7 +16,7 @@ pub fn key_beside(session: &SessionId) -> KeyId {
 impl Sim {
     /// Has `node` put a version that has never been seen under each key. With `ousts`, it finds all holders silent.
     pub fn put(&mut self, node: usize, keys: &[KeyId], ousts: bool) {
-        let blocks = keys.iter().map(|key| (*key, Version(self.new_run(1).id.0))).collect();
+        let blocks = keys.iter().map(|key| (*key, Version(self.new_chunk(1).id.0))).collect();
         self.input(node, Input::Keys(KeyCall::Put { blocks, ousts }));
     }
 

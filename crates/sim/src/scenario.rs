@@ -262,9 +262,9 @@ impl Scenario {
             .is_some_and(|process| process.host.sessions.has_handle(&session));
         let (node, call) = match self.rng.random_range(0..108) {
             0..45 if !has_handle => (at_home, Call::Open),
-            0..32 => (at_home, Call::Append { dropping: 0, runs: self.new_runs(1) }),
+            0..32 => (at_home, Call::Append { dropping: 0, chunks: self.new_chunks(1) }),
             32..41 => {
-                (at_home, Call::Append { dropping: self.rng.random_range(1..6), runs: self.new_runs(0) })
+                (at_home, Call::Append { dropping: self.rng.random_range(1..6), chunks: self.new_chunks(0) })
             }
             41..45 => (at_home, Call::Repeat(Vec::new())),
             45..56 => (anywhere, Call::Open),
@@ -282,8 +282,8 @@ impl Scenario {
             93..94 => (at_home, Call::Expire),
             94..96 => (at_home, Call::Unfreeze),
             96..100 => return self.sim.evict_spares(anywhere),
-            100..103 => (self.sim.home_of(&session).unwrap_or(at_home), Call::Repeat(self.new_runs(1))),
-            103..104 => (at_home, Call::Contradict(self.new_runs(1))),
+            100..103 => (self.sim.home_of(&session).unwrap_or(at_home), Call::Repeat(self.new_chunks(1))),
+            103..104 => (at_home, Call::Contradict(self.new_chunks(1))),
             104..106 => {
                 let lifetime = Retention::WhileUsed(self.span(Duration::from_secs(2), 1));
                 (
@@ -312,9 +312,9 @@ impl Scenario {
         }
     }
 
-    fn new_runs(&mut self, at_least: u32) -> Vec<tensorkeel_core::RunRef> {
+    fn new_chunks(&mut self, at_least: u32) -> Vec<tensorkeel_core::ChunkRef> {
         (0..self.rng.random_range(at_least..=2))
-            .map(|_| self.sim.new_run(self.rng.random_range(1..=3)))
+            .map(|_| self.sim.new_chunk(self.rng.random_range(1..=3)))
             .collect()
     }
 
@@ -370,9 +370,9 @@ impl Scenario {
             Fault::Split => {
                 // By chance alone, a split would hardly ever come between an append and its retry.
                 if let Some(home) = self.sim.home_of(&session).filter(|_| self.rng.random_bool(0.3)) {
-                    let runs = self.new_runs(1);
+                    let chunks = self.new_chunks(1);
                     self.sim.set_trap(Trap { step: Step::Reply, victim: Victim::Actor, blow: Blow::Lose });
-                    self.sim.begin(home, &session, Call::Append { dropping: 0, runs });
+                    self.sim.begin(home, &session, Call::Append { dropping: 0, chunks });
                 }
                 self.sim.split(node, &session);
             }

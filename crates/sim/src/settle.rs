@@ -48,8 +48,8 @@ impl Sim {
         }
         self.settle()?;
         for ((session, lapses), &node) in sessions.iter().zip(lapses).zip(running.iter().rev().cycle()) {
-            let runs = vec![self.new_run(1)];
-            let append = || Call::Append { dropping: 0, runs: runs.clone() };
+            let chunks = vec![self.new_chunk(1)];
+            let append = || Call::Append { dropping: 0, chunks: chunks.clone() };
             let mut appended = self.call(node, session, append());
             // Coming to rest may take longer than its lifetime. Then it is rightly gone, and must begin anew.
             if appended == Outcome::Refused(Verdict::Missing)

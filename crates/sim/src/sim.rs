@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tensorkeel_core::{Digest, Name, Namespace, NodeId, RunId, RunRef, SessionId, ShardConfig};
+use tensorkeel_core::{ChunkId, ChunkRef, Digest, Name, Namespace, NodeId, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
 use twox_hash::XxHash3_64;
 
@@ -159,9 +159,9 @@ impl Sim {
         self.input(node, Input::Call(ticket, session.clone(), call));
     }
 
-    /// A run that has never been seen.
-    pub fn new_run(&mut self, blocks: u32) -> RunRef {
-        RunRef { id: RunId(Digest::of(&self.next_number().to_le_bytes())), blocks, bytes: blocks }
+    /// A chunk that has never been seen.
+    pub fn new_chunk(&mut self, blocks: u32) -> ChunkRef {
+        ChunkRef::bare(ChunkId(Digest::of(&self.next_number().to_le_bytes())), blocks, blocks)
     }
 
     /// The record in the store of the shard that `session` falls in.

@@ -39,9 +39,9 @@ async fn blocks_are_found_across_spans_and_released_by_their_last_clone() {
 #[tokio::test]
 async fn verify_notices_bytes_that_changed() {
     let (session, mut node) = Host::new().open(1).await;
-    let run = node.run(&["intact"]);
-    let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(1, &[(&run, 0..1)]))));
-    drop(run);
+    let chunk = node.run(&["intact"]);
+    let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(1, &[(&chunk, 0..1)]))));
+    drop(chunk);
     node.store.reserve(&[6]).unwrap().block_mut(0).fill(0);
     assert!(matches!(view.unwrap().verify(), Err(Error::Miss(_))));
 }
@@ -172,8 +172,8 @@ async fn calls_beyond_the_socket_buffer_wait_for_room_and_are_answered_in_any_or
 async fn a_client_outlives_its_node_and_so_do_its_views() {
     let host = Host::new();
     let (session, mut node) = host.open(1).await;
-    let run = node.run(&["kept"]);
-    let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(1, &[(&run, 0..1)]))));
+    let chunk = node.run(&["kept"]);
+    let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(1, &[(&chunk, 0..1)]))));
 
     let dies = async move { node.next().await };
     assert!(matches!(join!(session.append(blocks(1, 1)), dies).0, Err(Error::Unconfirmed(_))));

@@ -11,7 +11,7 @@ use tensorkeel_core::engine::{Answer, Call, Handle, Hello, PinId, Request, Respo
 use tensorkeel_core::{
     BlockInfo, Incarnation, Key, Name, Namespace, NodeId, NodeKey, Result, Version, frame,
 };
-use tensorkeel_memory::{Run, Store};
+use tensorkeel_memory::{Arena, Chunk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
@@ -22,7 +22,7 @@ pub(crate) struct Host {
     listener: UnixListener,
     pub(crate) path: PathBuf,
     /// Made ahead, because faulting it in on a busy machine would eat into a call's timeout.
-    store: Store,
+    store: Arena,
     _dir: TempDir,
 }
 
@@ -33,7 +33,7 @@ impl Host {
         Self {
             listener: UnixListener::bind(&path).unwrap(),
             path,
-            store: Store::new(8 << 20).unwrap(),
+            store: Arena::new(8 << 20).unwrap(),
             _dir: dir,
         }
     }
@@ -74,7 +74,7 @@ impl Host {
 
 pub(crate) struct Node {
     pub(crate) socket: UnixStream,
-    pub(crate) store: Store,
+    pub(crate) store: Arena,
 }
 
 impl Node {
@@ -102,8 +102,8 @@ impl Node {
         call.request
     }
 
-    /// Stores a run with a block for each text, which is both its key and its bytes.
-    pub(crate) fn run(&self, texts: &[&str]) -> Run {
+    /// Stores a chunk with a block for each text, which is both its key and its bytes.
+    pub(crate) fn run(&self, texts: &[&str]) -> Chunk {
         let namespace = Namespace::new(NAMESPACE).unwrap();
         let info = |text: &[u8]| BlockInfo {
             key: Key::new(text).unwrap(),
@@ -121,8 +121,8 @@ pub(crate) fn session_of(len: u32) -> Response {
     Response::Session(Handle { incarnation: Default::default(), epoch: Default::default(), len })
 }
 
-pub(crate) fn view_of(pin: u64, parts: &[(&Run, std::ops::Range<u32>)]) -> Response {
-    let spans = parts.iter().map(|(run, range)| run.span(range.start, range.end - range.start));
+pub(crate) fn view_of(pin: u64, parts: &[(&Chunk, std::ops::Range<u32>)]) -> Response {
+    let spans = parts.iter().map(|(chunk, range)| chunk.span(range.start, range.end - range.start));
     Response::View(View {
         pin: PinId(pin),
         spans: spans.collect(),

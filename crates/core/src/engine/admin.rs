@@ -26,8 +26,8 @@ pub struct NodeStatus {
     pub used_bytes: u64,
     /// Blocks in the arena.
     pub blocks: u64,
-    /// The runs that they make up. The heap goes by these, and not by blocks.
-    pub runs: u64,
+    /// The chunks that they make up. The heap goes by these, and not by blocks.
+    pub chunks: u64,
     /// What the process has allocated and not freed, apart from the arena and the index.
     pub heap_bytes: u64,
     /// Sessions whose home is here.
@@ -64,8 +64,8 @@ pub struct NodeStatus {
     pub disk_written_bytes: u64,
     /// All bytes read from the cache's files.
     pub disk_read_bytes: u64,
-    /// Runs that the scrubber found rotten.
-    pub damaged_runs: u64,
+    /// Chunks that the scrubber found rotten.
+    pub damaged_chunks: u64,
     /// The address of its page and its HTTP API, if it serves them.
     pub url: Option<String>,
 }

@@ -219,7 +219,7 @@ pub struct View {
     pub pin: PinId,
     /// The blocks, in order.
     pub spans: Vec<Span>,
-    /// The size of the runs that it keeps in memory.
+    /// The size of the chunks that it keeps in memory.
     pub bytes: u64,
     /// How many blocks follow that could not be had.
     pub missed: u32,
@@ -229,12 +229,12 @@ pub struct View {
     pub stale: bool,
 }
 
-/// Consecutive blocks of one run.
+/// Consecutive blocks of one chunk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    /// Where the run's manifest lies in the shared index.
+    /// Where the chunk's manifest lies in the shared index.
     pub manifest: u64,
-    /// The first block's place in the run.
+    /// The first block's place in the chunk.
     pub first: u32,
     /// How many blocks.
     pub blocks: u32,

@@ -64,7 +64,7 @@ pub struct SessionInfo {
     pub owner: Name,
     /// Its length.
     pub blocks: u32,
-    /// The size of the runs that it lists, shared ones included.
+    /// The size of the chunks that it lists, shared ones included.
     pub bytes: u64,
     /// For how long it is kept.
     pub retention: Retention,

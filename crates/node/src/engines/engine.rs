@@ -9,8 +9,8 @@ use foldhash::HashMap;
 use tensorkeel_core::engine::{
     DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, View,
 };
-use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_runs};
-use tensorkeel_memory::{Draft, Run};
+use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_chunks};
+use tensorkeel_memory::{Chunk, Draft};
 use tokio::time::Instant;
 
 use super::account::{Charge, Seat};
@@ -64,15 +64,28 @@ impl Engine {
         Ok(id)
     }
 
-    /// Pins these blocks of these runs, as a view that is complete and current. `guard` lasts as long.
-    pub fn view(&self, parts: impl IntoIterator<Item = (Run, Range<u32>)>, guard: impl Any) -> Result<View> {
-        let (spans, runs): (_, Vec<Run>) =
-            parts.into_iter().map(|(run, blocks)| (run.span(blocks.start, blocks.len() as u32), run)).unzip();
-        let bytes = runs.iter().map(|run| u64::from(run.bytes())).sum();
-        Ok(View { pin: self.pin((runs, guard), bytes)?, spans, bytes, missed: 0, arriving: 0, stale: false })
+    /// Pins these blocks of these chunks, as a view that is complete and current. `guard` lasts as long.
+    pub fn view(
+        &self,
+        parts: impl IntoIterator<Item = (Chunk, Range<u32>)>,
+        guard: impl Any,
+    ) -> Result<View> {
+        let (spans, chunks): (_, Vec<Chunk>) = parts
+            .into_iter()
+            .map(|(chunk, blocks)| (chunk.span(blocks.start, blocks.len() as u32), chunk))
+            .unzip();
+        let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
+        Ok(View {
+            pin: self.pin((chunks, guard), bytes)?,
+            spans,
+            bytes,
+            missed: 0,
+            arriving: 0,
+            stale: false,
+        })
     }
 
-    /// Seals new blocks, cut by [`split_into_runs`].
+    /// Seals new blocks, cut by [`split_into_chunks`].
     ///
     /// Inline bytes are checked against their versions. A draft's are too many for the control thread: the
     /// client hashed them where they lie, and each transfer and the scrubber do so again.
@@ -82,20 +95,20 @@ impl Engine {
         new: NewBlocks,
         session: Option<&SessionId>,
         deadline: Instant,
-    ) -> Result<Vec<Run>> {
+    ) -> Result<Vec<Chunk>> {
         let mut draft = self.draft_of(namespace, &new, session, deadline).await?;
-        split_into_runs(&new.blocks)
-            .map(|run| Ok(draft.take_front(run.len()).seal(namespace, run)?))
+        split_into_chunks(&new.blocks)
+            .map(|chunk| Ok(draft.take_front(chunk.len()).seal(namespace, chunk)?))
             .collect()
     }
 
-    /// As [`Self::take_payload`], with each block a run of its own.
+    /// As [`Self::take_payload`], with each block a chunk of its own.
     pub async fn take_blocks(
         &self,
         namespace: &Namespace,
         new: NewBlocks,
         deadline: Instant,
-    ) -> Result<Vec<Run>> {
+    ) -> Result<Vec<Chunk>> {
         let mut draft = self.draft_of(namespace, &new, None, deadline).await?;
         new.blocks.chunks(1).map(|block| Ok(draft.take_front(1).seal(namespace, block)?)).collect()
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
 use tensorkeel_core::engine::{Hello, Welcome};
 use tensorkeel_core::{Error, PROTOCOL_VERSION, Result, frame};
-use tensorkeel_memory::Store;
+use tensorkeel_memory::Arena;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_HELLO_BYTES: usize = 16;
 
 /// Reads a [`Hello`] and answers it. An error has been sent to the engine, if it was still listening.
-pub(super) async fn greet(stream: &mut UnixStream, welcome: Welcome, store: &Store) -> Result<Process> {
+pub(super) async fn greet(stream: &mut UnixStream, welcome: Welcome, store: &Arena) -> Result<Process> {
     let admitted = admit(stream).await;
     let mut reply = Vec::new();
     frame::encode(&admitted.as_ref().map(|_| welcome), &mut reply);

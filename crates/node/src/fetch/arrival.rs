@@ -1,27 +1,27 @@
-//! A run that is on its way, as its many waiters and its one fetch see it.
+//! A chunk that is on its way, as its many waiters and its one fetch see it.
 
 use std::cell::{OnceCell, RefCell};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use tensorkeel_memory::Run;
+use tensorkeel_memory::Chunk;
 
-/// The outcome of one want, now or later. While it lives, so does the run that it got.
+/// The outcome of one want, now or later. While it lives, so does the chunk that it got.
 #[derive(Debug, Clone)]
 pub struct Arrival {
     slot: Rc<Slot>,
     _insistence: Option<Rc<()>>,
 }
 
-/// Why a run did not arrive.
+/// Why a chunk did not arrive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum FetchError {
     /// No source that answers has an intact copy.
-    #[error("no reachable node has the run")]
+    #[error("no reachable node has the chunk")]
     Missing,
     /// There is no room for it here.
-    #[error("there is no room for the run")]
+    #[error("there is no room for the chunk")]
     Full,
 }
 
@@ -31,7 +31,7 @@ pub(super) struct Promise(Rc<Slot>);
 
 #[derive(Debug, Default)]
 struct Slot {
-    result: OnceCell<Result<Run, FetchError>>,
+    result: OnceCell<Result<Chunk, FetchError>>,
     waiters: RefCell<Vec<Waker>>,
     /// Shared with the arrivals for which a session may be evicted.
     insistence: OnceCell<Rc<()>>,
@@ -39,12 +39,12 @@ struct Slot {
 
 impl Arrival {
     /// One that is settled already.
-    pub fn ready(result: Result<Run, FetchError>) -> Self {
+    pub fn ready(result: Result<Chunk, FetchError>) -> Self {
         Self { slot: Rc::new(Slot { result: result.into(), ..Slot::default() }), _insistence: None }
     }
 
     /// The outcome, if there is one yet.
-    pub fn peek(&self) -> Option<Result<Run, FetchError>> {
+    pub fn peek(&self) -> Option<Result<Chunk, FetchError>> {
         self.slot.result.get().cloned()
     }
 
@@ -55,7 +55,7 @@ impl Arrival {
 }
 
 impl Future for Arrival {
-    type Output = Result<Run, FetchError>;
+    type Output = Result<Chunk, FetchError>;
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
         if let Some(result) = self.peek() {
@@ -83,7 +83,7 @@ impl Promise {
         Rc::strong_count(&self.0) == 1
     }
 
-    pub(super) fn keep(self, result: Result<Run, FetchError>) {
+    pub(super) fn keep(self, result: Result<Chunk, FetchError>) {
         self.0.result.get_or_init(|| result);
         self.0.waiters.take().into_iter().for_each(Waker::wake);
     }

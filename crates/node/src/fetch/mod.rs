@@ -1,12 +1,12 @@
-//! Brings runs from other nodes into this one's memory, and serves its own to them.
+//! Brings chunks from other nodes into this one's memory, and serves its own to them.
 //!
-//! A fetch first asks its sources, over the control links, to describe the runs. That shows who is
+//! A fetch first asks its sources, over the control links, to describe the chunks. That shows who is
 //! alive and who has what, and a small fetch gets its bytes in the same reply. Larger ones then move
 //! on streams, straight into the arena, from every source that has them.
 //!
-//! A description is checked against the run's id and the bytes against the description, so a source can
-//! cost time but never give a wrong byte. A run is fetched once however many want it. Every want ends:
-//! with the run, or as missing once each source has failed it or has been silent for half a second.
+//! A description is checked against the chunk's id and the bytes against the description, so a source can
+//! cost time but never give a wrong byte. A chunk is fetched once however many want it. Every want ends:
+//! with the chunk, or as missing once each source has failed it or has been silent for half a second.
 //!
 //! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, and this module joins them.
 
@@ -29,8 +29,8 @@ use std::time::Instant;
 use foldhash::HashMap;
 use futures::FutureExt;
 use smallvec::SmallVec;
-use tensorkeel_core::{Namespace, NodeId, RunId, RunRef};
-use tensorkeel_memory::Run;
+use tensorkeel_core::{ChunkId, ChunkRef, Namespace, NodeId};
+use tensorkeel_memory::Chunk;
 use tensorkeel_transport::{Channel, Links, Service, Streams, Transport, Urgency};
 use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, spawn_local};
@@ -55,18 +55,18 @@ pub struct Fetcher {
     crew: Crew,
     warmth: Warmth,
     plan: RefCell<Plan>,
-    promises: RefCell<HashMap<RunId, Promise>>,
+    promises: RefCell<HashMap<ChunkId, Promise>>,
     transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
     is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
     ticking: Cell<bool>,
     fetched_bytes: Cell<u64>,
 }
 
-/// A run to bring here.
+/// A chunk to bring here.
 #[derive(Debug, Clone)]
 pub struct Want {
-    /// The run. All of it is fetched, however few of its blocks are used.
-    pub run: RunRef,
+    /// The chunk. All of it is fetched, however few of its blocks are used.
+    pub chunk: ChunkRef,
     /// Nodes that may have it, best first.
     pub sources: SmallVec<[NodeId; 4]>,
 }
@@ -83,11 +83,11 @@ pub enum Purpose {
 }
 
 impl Fetcher {
-    /// Starts to serve `room`'s runs to peers. Call it on the control thread.
+    /// Starts to serve `room`'s chunks to peers. Call it on the control thread.
     pub fn new(transport: &Transport, room: Rc<Room>) -> Rc<Self> {
         let Transport { links, streams } = transport.clone();
         let store = room.store().clone();
-        streams.serve(Service::Runs, move |_, stream| serve::send_runs(&store, stream));
+        streams.serve(Service::Chunks, move |_, stream| serve::send_chunks(&store, stream));
         let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
@@ -115,19 +115,19 @@ impl Fetcher {
 
     /// One arrival for each want. Earlier wants tend to arrive first.
     ///
-    /// A run is given up once all of its arrivals have been dropped.
+    /// A chunk is given up once all of its arrivals have been dropped.
     pub fn fetch(&self, namespace: &Namespace, mut wants: Vec<Want>, purpose: Purpose) -> Vec<Arrival> {
         let mut arrivals = Vec::with_capacity(wants.len());
         wants.retain_mut(|want| {
-            let resident = self.room.store().get(want.run.id);
+            let resident = self.room.store().get(want.chunk.id);
             let absent = resident.is_none();
             want.sources.retain(|source| *source != self.links.id());
             arrivals.push(match resident {
-                Some(run) => Arrival::ready(Ok(run)),
+                Some(chunk) => Arrival::ready(Ok(chunk)),
                 None => self
                     .promises
                     .borrow_mut()
-                    .entry(want.run.id)
+                    .entry(want.chunk.id)
                     .or_default()
                     .arrival(purpose == Purpose::Turn),
             });
@@ -162,33 +162,35 @@ impl Fetcher {
 
     fn receive(&self, from: NodeId, message: Message) {
         match message {
-            Message::Describe { runs, with_bytes } => {
-                let parts = serve::describe(self.room.store(), &runs, with_bytes).map(Message::Described);
+            Message::Describe { chunks, with_bytes } => {
+                let parts = serve::describe(self.room.store(), &chunks, with_bytes).map(Message::Described);
                 return parts.for_each(|part| self.links.send(from, Channel::Fetch, &part));
             }
             Message::Ping => return self.links.send(from, Channel::Fetch, &Message::Pong),
-            Message::Described(runs) => runs.into_iter().for_each(|run| self.take_description(from, run)),
+            Message::Described(chunks) => {
+                chunks.into_iter().for_each(|chunk| self.take_description(from, chunk))
+            }
             Message::Pong => {}
         }
         self.plan.borrow_mut().heard(from);
         self.act();
     }
 
-    fn take_description(&self, from: NodeId, Description { run, blocks, bytes }: Description) {
+    fn take_description(&self, from: NodeId, Description { chunk, blocks, bytes }: Description) {
         if bytes.is_empty() {
-            return self.plan.borrow_mut().described(from, run, blocks);
+            return self.plan.borrow_mut().described(from, chunk, blocks);
         }
-        let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, run, &blocks) else { return };
+        let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, chunk, &blocks) else { return };
         let this = self.rc();
         self.drive(async move {
-            let insists = || this.is_insisted_on(run);
-            let cargo = Cargo::reserve(&this.room, run, namespace, blocks.into(), urgency, insists).await;
-            this.conclude(from, run, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
+            let insists = || this.is_insisted_on(chunk);
+            let cargo = Cargo::reserve(&this.room, chunk, namespace, blocks.into(), urgency, insists).await;
+            this.conclude(from, chunk, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
         });
     }
 
-    fn is_insisted_on(&self, run: RunId) -> bool {
-        self.promises.borrow().get(&run).is_some_and(Promise::is_insisted_on)
+    fn is_insisted_on(&self, chunk: ChunkId) -> bool {
+        self.promises.borrow().get(&chunk).is_some_and(Promise::is_insisted_on)
     }
 
     /// Runs `step` at once. Only if it has to wait for room does it become a task.
@@ -200,27 +202,27 @@ impl Fetcher {
         }
     }
 
-    fn conclude(&self, source: NodeId, run: RunId, outcome: Outcome) {
+    fn conclude(&self, source: NodeId, chunk: ChunkId, outcome: Outcome) {
         match outcome {
             Outcome::Arrived(arrived) => {
                 self.fetched_bytes.update(|bytes| bytes + u64::from(arrived.bytes()));
-                self.settle(run, Ok(arrived));
+                self.settle(chunk, Ok(arrived));
             }
-            Outcome::Full => self.settle(run, Err(FetchError::Full)),
-            Outcome::Lacking => self.plan.borrow_mut().rule_out(source, run),
+            Outcome::Full => self.settle(chunk, Err(FetchError::Full)),
+            Outcome::Lacking => self.plan.borrow_mut().rule_out(source, chunk),
             Outcome::Corrupt => {
-                warn!(?source, ?run, "a run arrived with the wrong bytes");
-                self.plan.borrow_mut().rule_out(source, run);
+                warn!(?source, ?chunk, "a chunk arrived with the wrong bytes");
+                self.plan.borrow_mut().rule_out(source, chunk);
             }
         }
     }
 
-    fn settle(&self, run: RunId, result: Result<Run, FetchError>) {
-        self.plan.borrow_mut().forget(run);
-        let promise = self.promises.borrow_mut().remove(&run);
+    fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
+        self.plan.borrow_mut().forget(chunk);
+        let promise = self.promises.borrow_mut().remove(&chunk);
         if let Some(promise) = promise {
-            // An engine may have written the same run here in the meantime.
-            promise.keep(result.or_else(|error| self.room.store().get(run).ok_or(error)));
+            // An engine may have written the same chunk here in the meantime.
+            promise.keep(result.or_else(|error| self.room.store().get(chunk).ok_or(error)));
         }
     }
 
@@ -229,13 +231,13 @@ impl Fetcher {
         let next = || self.plan.borrow_mut().poll_action();
         while let Some(action) = next() {
             match action {
-                Action::Ask { source, runs, with_bytes } => {
-                    self.links.send(source, Channel::Fetch, &Message::Describe { runs, with_bytes });
+                Action::Ask { source, chunks, with_bytes } => {
+                    self.links.send(source, Channel::Fetch, &Message::Describe { chunks, with_bytes });
                 }
                 Action::Ping(source) => self.links.send(source, Channel::Fetch, &Message::Ping),
                 Action::Start(order) => self.drive(self.rc().start(order)),
                 Action::Cancel(id) => self.transfers.borrow().get(&id).into_iter().for_each(|it| it.cancel()),
-                Action::Miss(run) => self.settle(run, Err(FetchError::Missing)),
+                Action::Miss(chunk) => self.settle(chunk, Err(FetchError::Missing)),
             }
         }
         if !self.plan.borrow().is_idle() && !self.ticking.replace(true) {
@@ -244,16 +246,16 @@ impl Fetcher {
     }
 
     /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
-    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, runs }: Order) {
-        let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(runs.len()));
+    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, chunks }: Order) {
+        let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(chunks.len()));
         self.transfers.borrow_mut().insert(id, remote.clone());
-        for (run, namespace, blocks) in runs {
-            let insists = || self.is_insisted_on(run) && !remote.is_cancelled();
-            match Cargo::reserve(&self.room, run, namespace, blocks, urgency, insists).await {
+        for (chunk, namespace, blocks) in chunks {
+            let insists = || self.is_insisted_on(chunk) && !remote.is_cancelled();
+            match Cargo::reserve(&self.room, chunk, namespace, blocks, urgency, insists).await {
                 Some(cargo) => load.push(cargo),
-                // The run is another transfer's by now.
+                // The chunk is another transfer's by now.
                 None if remote.is_cancelled() => break,
-                None => self.settle(run, Err(FetchError::Full)),
+                None => self.settle(chunk, Err(FetchError::Full)),
             }
         }
         if load.is_empty() || remote.is_cancelled() {
@@ -276,7 +278,7 @@ impl Fetcher {
             if !outcomes.is_empty() {
                 this.plan.borrow_mut().heard(source);
             }
-            outcomes.into_iter().for_each(|(run, outcome)| this.conclude(source, run, outcome));
+            outcomes.into_iter().for_each(|(chunk, outcome)| this.conclude(source, chunk, outcome));
             this.plan.borrow_mut().ended(Instant::now(), id, failure);
             this.act();
         });
@@ -294,8 +296,8 @@ impl Fetcher {
     fn tick(&self) {
         self.crew.tick();
         let mut plan = self.plan.borrow_mut();
-        for (run, _) in self.promises.borrow_mut().extract_if(|_, promise| promise.is_abandoned()) {
-            plan.forget(run);
+        for (chunk, _) in self.promises.borrow_mut().extract_if(|_, promise| promise.is_abandoned()) {
+            plan.forget(chunk);
         }
         for (&id, _) in self.transfers.borrow().iter().filter(|(_, remote)| remote.has_moved()) {
             plan.progressed(id);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, NodeKey, Version};
-use tensorkeel_memory::{Draft, Store};
+use tensorkeel_memory::{Arena, Draft};
 use tensorkeel_transport::Listener;
 use tokio::task::LocalSet;
 use tokio::time::timeout;
@@ -13,15 +13,15 @@ use tokio::time::timeout;
 use super::*;
 use crate::room::{Claim, Evictor, Tier};
 
-/// Runs of these blocks come with their descriptions, or else on streams.
+/// Chunks of these blocks come with their descriptions, or else on streams.
 const SMALL: &[usize] = &[64, 1, 3000];
 const LARGE: &[usize] = &[700_001, 1, 5000, 300_000];
 
 struct Node {
     member: Member,
     transport: Transport,
-    store: Store,
-    held: Vec<Run>,
+    store: Arena,
+    held: Vec<Chunk>,
 }
 
 impl Node {
@@ -32,18 +32,18 @@ impl Node {
         let member =
             Member { id, host: name.clone(), name, address, draining: false, stopping: false, rack: None };
         let transport = listener.start(&member, ClusterId(1), link_bytes_per_s).unwrap();
-        Self { member, transport, store: Store::new(32 << 20).unwrap(), held: Vec::new() }
+        Self { member, transport, store: Arena::new(32 << 20).unwrap(), held: Vec::new() }
     }
 
-    /// A node that serves `runs`.
-    fn source(name: &str, runs: &[Sample]) -> Self {
-        let node = Self::start(name, None).holding(runs);
+    /// A node that serves `chunks`.
+    fn source(name: &str, chunks: &[Sample]) -> Self {
+        let node = Self::start(name, None).holding(chunks);
         node.fetcher(&[]);
         node
     }
 
-    fn holding(mut self, runs: &[Sample]) -> Self {
-        for Sample { blocks, data } in runs {
+    fn holding(mut self, chunks: &[Sample]) -> Self {
+        for Sample { blocks, data } in chunks {
             let mut draft = self.store.reserve(&blocks.iter().map(|it| it.len).collect::<Vec<_>>()).unwrap();
             draft.blocks_mut().zip(data).for_each(|(place, data)| place.copy_from_slice(data));
             self.held.push(draft.seal(&namespace(), blocks).unwrap());
@@ -73,13 +73,14 @@ struct Sample {
 }
 
 fn samples(count: u8, lens: &[usize]) -> Vec<Sample> {
-    let block = |run: u8, (index, &len): (usize, &usize)| {
-        let (key, data) = ([run, index as u8], (0..len).map(|i| (i % 251) as u8 ^ run).collect::<Vec<_>>());
+    let block = |chunk: u8, (index, &len): (usize, &usize)| {
+        let (key, data) =
+            ([chunk, index as u8], (0..len).map(|i| (i % 251) as u8 ^ chunk).collect::<Vec<_>>());
         let version = Version::of(&namespace(), &key, &data);
         (BlockInfo { key: Key::new(&key).unwrap(), len: len as u32, version }, data)
     };
-    let sample = |run| {
-        let (blocks, data) = lens.iter().enumerate().map(|len| block(run, len)).unzip();
+    let sample = |chunk| {
+        let (blocks, data) = lens.iter().enumerate().map(|len| block(chunk, len)).unzip();
         Sample { blocks, data }
     };
     (0..count).map(sample).collect()
@@ -89,25 +90,25 @@ fn namespace() -> Namespace {
     Namespace::new("model").unwrap()
 }
 
-fn begin(fetcher: &Fetcher, runs: &[Sample], sources: &[&Node], purpose: Purpose) -> Vec<Arrival> {
+fn begin(fetcher: &Fetcher, chunks: &[Sample], sources: &[&Node], purpose: Purpose) -> Vec<Arrival> {
     let sources: SmallVec<_> = sources.iter().map(|node| node.member.id).collect();
-    let want = |run: &Sample| Want { run: RunRef::whole(&run.blocks), sources: sources.clone() };
-    fetcher.fetch(&namespace(), runs.iter().map(want).collect(), purpose)
+    let want = |chunk: &Sample| Want { chunk: ChunkRef::whole(&chunk.blocks), sources: sources.clone() };
+    fetcher.fetch(&namespace(), chunks.iter().map(want).collect(), purpose)
 }
 
 /// Waits for `arrivals`, and checks every byte of those that succeed.
-async fn finish(arrivals: Vec<Arrival>, runs: &[Sample]) -> Vec<Result<(), FetchError>> {
-    let check = |(result, sample): (Result<Run, _>, &Sample)| {
-        result.map(|run| {
-            assert_eq!(run.infos(), sample.blocks);
-            assert!((0..run.len()).all(|block| run.data(block) == sample.data[block]));
+async fn finish(arrivals: Vec<Arrival>, chunks: &[Sample]) -> Vec<Result<(), FetchError>> {
+    let check = |(result, sample): (Result<Chunk, _>, &Sample)| {
+        result.map(|chunk| {
+            assert_eq!(chunk.infos(), sample.blocks);
+            assert!((0..chunk.len()).all(|block| chunk.data(block) == sample.data[block]));
         })
     };
-    join_all(arrivals).await.into_iter().zip(runs).map(check).collect()
+    join_all(arrivals).await.into_iter().zip(chunks).map(check).collect()
 }
 
-async fn fetch(fetcher: &Fetcher, runs: &[Sample], sources: &[&Node]) -> Result<(), FetchError> {
-    finish(begin(fetcher, runs, sources, Purpose::Turn), runs).await.into_iter().collect()
+async fn fetch(fetcher: &Fetcher, chunks: &[Sample], sources: &[&Node]) -> Result<(), FetchError> {
+    finish(begin(fetcher, chunks, sources, Purpose::Turn), chunks).await.into_iter().collect()
 }
 
 fn on_control_thread(story: impl Future<Output = ()>) {
@@ -117,14 +118,14 @@ fn on_control_thread(story: impl Future<Output = ()>) {
 }
 
 #[test]
-fn each_run_comes_from_whoever_has_it() {
+fn each_chunk_comes_from_whoever_has_it() {
     for lens in [SMALL, LARGE] {
         on_control_thread(async {
-            let runs = samples(9, lens);
-            let (a, b) = (Node::source("a", &runs[..5]), Node::source("b", &runs[3..8]));
+            let chunks = samples(9, lens);
+            let (a, b) = (Node::source("a", &chunks[..5]), Node::source("b", &chunks[3..8]));
             let here = Node::start("here", None);
-            let arrivals = begin(&here.fetcher(&[&a, &b]), &runs, &[&here, &a, &b], Purpose::Turn);
-            let results = finish(arrivals, &runs).await;
+            let arrivals = begin(&here.fetcher(&[&a, &b]), &chunks, &[&here, &a, &b], Purpose::Turn);
+            let results = finish(arrivals, &chunks).await;
             assert_eq!(results[..8], [Ok(()); 8]);
             assert_eq!(results[8], Err(FetchError::Missing));
         });
@@ -132,73 +133,75 @@ fn each_run_comes_from_whoever_has_it() {
 }
 
 #[test]
-fn fetches_of_the_same_runs_share_them() {
+fn fetches_of_the_same_chunks_share_them() {
     on_control_thread(async {
-        let runs = samples(8, LARGE);
+        let chunks = samples(8, LARGE);
         let bytes = 8 * LARGE.iter().sum::<usize>() as u64;
-        let (source, here) = (Node::source("source", &runs), Node::start("here", None));
+        let (source, here) = (Node::source("source", &chunks), Node::start("here", None));
         let fetcher = here.fetcher(&[&source]);
-        let first = begin(&fetcher, &runs, &[&source], Purpose::Background);
-        assert_eq!(fetch(&fetcher, &runs, &[&source]).await, Ok(()));
+        let first = begin(&fetcher, &chunks, &[&source], Purpose::Background);
+        assert_eq!(fetch(&fetcher, &chunks, &[&source]).await, Ok(()));
         assert!(first.iter().all(|arrival| matches!(arrival.peek(), Some(Ok(_)))));
-        assert!(begin(&fetcher, &runs, &[], Purpose::Turn).iter().all(|it| matches!(it.peek(), Some(Ok(_)))));
+        assert!(
+            begin(&fetcher, &chunks, &[], Purpose::Turn).iter().all(|it| matches!(it.peek(), Some(Ok(_))))
+        );
         assert_eq!(fetcher.fetched_bytes(), bytes);
         assert!(source.sent_bytes() < bytes + 10_000);
     });
 }
 
 #[test]
-fn runs_that_are_on_their_way_together_stay_within_a_quota() {
+fn chunks_that_are_on_their_way_together_stay_within_a_quota() {
     on_control_thread(async {
-        let (runs, run_bytes) = (samples(8, LARGE), LARGE.iter().sum::<usize>() as u64);
-        let (source, here) = (Node::source("source", &runs), Node::start("here", None));
+        let (chunks, chunk_bytes) = (samples(8, LARGE), LARGE.iter().sum::<usize>() as u64);
+        let (source, here) = (Node::source("source", &chunks), Node::start("here", None));
         let fetcher = here.fetcher(&[&source]);
-        fetcher.room.set_quotas(&[(namespace(), run_bytes)].into());
+        fetcher.room.set_quotas(&[(namespace(), chunk_bytes)].into());
 
-        let arrived = join_all(begin(&fetcher, &runs, &[&source], Purpose::Turn)).await;
+        let arrived = join_all(begin(&fetcher, &chunks, &[&source], Purpose::Turn)).await;
 
-        assert_eq!(here.store.bytes_in(&namespace()), run_bytes);
+        assert_eq!(here.store.bytes_in(&namespace()), chunk_bytes);
         drop(arrived);
-        assert_eq!(fetch(&fetcher, &runs[7..], &[&source]).await, Ok(()), "nothing stays set aside");
+        assert_eq!(fetch(&fetcher, &chunks[7..], &[&source]).await, Ok(()), "nothing stays set aside");
     });
 }
 
 #[test]
 fn corrupt_bytes_or_keys_are_a_miss_unless_another_source_is_sound() {
-    let flip_a_bit = |run: &mut Sample| run.data[2][7] ^= 1;
-    let change_a_key = |run: &mut Sample| run.blocks[0].key = Key::new(b"other").unwrap();
+    let flip_a_bit = |chunk: &mut Sample| chunk.data[2][7] ^= 1;
+    let change_a_key = |chunk: &mut Sample| chunk.blocks[0].key = Key::new(b"other").unwrap();
     for (lens, spoil) in [SMALL, LARGE].into_iter().flat_map(|it| [flip_a_bit, change_a_key].map(|f| (it, f)))
     {
         on_control_thread(async {
-            let runs = samples(6, lens);
-            let mut spoilt = runs.clone();
+            let chunks = samples(6, lens);
+            let mut spoilt = chunks.clone();
             spoilt.iter_mut().for_each(spoil);
-            let (bad, good) = (Node::source("bad", &spoilt), Node::source("good", &runs));
+            let (bad, good) = (Node::source("bad", &spoilt), Node::source("good", &chunks));
             let here = Node::start("here", None);
             let fetcher = here.fetcher(&[&bad, &good]);
-            let results = finish(begin(&fetcher, &runs, &[&bad], Purpose::Turn), &runs).await;
+            let results = finish(begin(&fetcher, &chunks, &[&bad], Purpose::Turn), &chunks).await;
             assert_eq!(results, [Err(FetchError::Missing); 6]);
             assert_eq!(here.store.usage().used_bytes, 0);
-            assert_eq!(fetch(&fetcher, &runs, &[&bad, &good]).await, Ok(()));
+            assert_eq!(fetch(&fetcher, &chunks, &[&bad, &good]).await, Ok(()));
         });
     }
 }
 
 #[test]
-fn an_intact_run_under_another_run_s_id_is_a_miss() {
+fn an_intact_chunk_under_another_chunk_s_id_is_a_miss() {
     on_control_thread(async {
-        let runs = samples(2, SMALL);
-        let (liar, here) = (Node::start("liar", None).holding(&runs[1..]), Node::start("here", None));
+        let chunks = samples(2, SMALL);
+        let (liar, here) = (Node::start("liar", None).holding(&chunks[1..]), Node::start("here", None));
         let (links, store, held) = (liar.transport.links.clone(), liar.store.clone(), liar.held[0].id());
         liar.transport.links.subscribe(Channel::Fetch, move |from, message| {
-            let Message::Describe { runs, .. } = message else { return };
+            let Message::Describe { chunks, .. } = message else { return };
             let lie = Description {
-                run: runs[0],
+                chunk: chunks[0],
                 ..serve::describe(&store, &[held], true).flatten().next().unwrap()
             };
             links.send(from, Channel::Fetch, &Message::Described(vec![lie]));
         });
-        assert_eq!(fetch(&here.fetcher(&[&liar]), &runs[..1], &[&liar]).await, Err(FetchError::Missing));
+        assert_eq!(fetch(&here.fetcher(&[&liar]), &chunks[..1], &[&liar]).await, Err(FetchError::Missing));
     });
 }
 
@@ -217,19 +220,19 @@ fn a_dead_source_is_a_miss_without_a_tick() {
 fn a_silent_source_is_passed_over_then_given_up_then_forgiven() {
     for lens in [SMALL, LARGE] {
         on_control_thread(async {
-            let runs = samples(3, lens);
-            let (silent, other) = (Node::source("silent", &runs), Node::source("other", &runs));
+            let chunks = samples(3, lens);
+            let (silent, other) = (Node::source("silent", &chunks), Node::source("other", &chunks));
             let here = Node::start("here", None);
             let fetcher = here.fetcher(&[&silent, &other]);
             silent.fall_silent_to(&here);
-            assert_eq!(fetch(&fetcher, &runs, &[&silent, &other]).await, Ok(()));
-            assert_eq!(fetch(&fetcher, &runs, &[&silent]).await, Err(FetchError::Missing));
+            assert_eq!(fetch(&fetcher, &chunks, &[&silent, &other]).await, Ok(()));
+            assert_eq!(fetch(&fetcher, &chunks, &[&silent]).await, Err(FetchError::Missing));
 
             let (reset, mut resets) = tokio::sync::mpsc::unbounded_channel();
             here.transport.links.on_down(move |_, _| reset.send(()).unwrap_or(()));
             silent.transport.links.set_partition(Partition::default());
             resets.recv().await;
-            assert_eq!(fetch(&fetcher, &runs, &[&silent]).await, Ok(()));
+            assert_eq!(fetch(&fetcher, &chunks, &[&silent]).await, Ok(()));
         });
     }
 }
@@ -237,32 +240,32 @@ fn a_silent_source_is_passed_over_then_given_up_then_forgiven() {
 #[test]
 fn a_source_that_stops_in_mid_transfer_is_replaced() {
     on_control_thread(async {
-        let runs = samples(2, LARGE);
-        let stopping = Node::start("stopping", Some(2_000_000)).holding(&runs);
+        let chunks = samples(2, LARGE);
+        let stopping = Node::start("stopping", Some(2_000_000)).holding(&chunks);
         stopping.fetcher(&[]);
-        let (other, here) = (Node::source("other", &runs), Node::start("here", None));
+        let (other, here) = (Node::source("other", &chunks), Node::start("here", None));
         let fetcher = here.fetcher(&[&stopping, &other]);
-        let arrivals = begin(&fetcher, &runs, &[&stopping], Purpose::Turn);
+        let arrivals = begin(&fetcher, &chunks, &[&stopping], Purpose::Turn);
         while stopping.sent_bytes() < 50_000 {
             sleep(TICK).await;
         }
         stopping.fall_silent_to(&here);
-        begin(&fetcher, &runs, &[&other], Purpose::Turn);
-        assert_eq!(finish(arrivals, &runs).await, [Ok(()); 2]);
+        begin(&fetcher, &chunks, &[&other], Purpose::Turn);
+        assert_eq!(finish(arrivals, &chunks).await, [Ok(()); 2]);
     });
 }
 
 #[test]
 fn a_source_that_answers_pings_may_take_its_time() {
     on_control_thread(async {
-        let runs = samples(1, LARGE);
-        let (slow, here) = (Node::start("slow", None).holding(&runs), Node::start("here", None));
+        let chunks = samples(1, LARGE);
+        let (slow, here) = (Node::start("slow", None).holding(&chunks), Node::start("here", None));
         let (links, store) = (slow.transport.links.clone(), slow.store.clone());
         let (pinged, pings) = std::sync::mpsc::channel();
         slow.transport.links.subscribe(Channel::Fetch, move |from, message| {
             let answer = match message {
-                Message::Describe { runs, .. } => {
-                    Message::Described(serve::describe(&store, &runs, false).flatten().collect())
+                Message::Describe { chunks, .. } => {
+                    Message::Described(serve::describe(&store, &chunks, false).flatten().collect())
                 }
                 _ => pinged.send(()).map_or(Message::Pong, |()| Message::Pong),
             };
@@ -270,11 +273,11 @@ fn a_source_that_answers_pings_may_take_its_time() {
         });
         // Each ping takes two ticks, so this stays without a byte for longer than a silent source may.
         let (store, pings) = (slow.store.clone(), std::sync::Mutex::new(pings));
-        slow.transport.streams.serve(Service::Runs, move |_, stream| {
+        slow.transport.streams.serve(Service::Chunks, move |_, stream| {
             pings.lock().unwrap().iter().nth(30);
-            serve::send_runs(&store, stream)
+            serve::send_chunks(&store, stream)
         });
-        assert_eq!(fetch(&here.fetcher(&[&slow]), &runs, &[&slow]).await, Ok(()));
+        assert_eq!(fetch(&here.fetcher(&[&slow]), &chunks, &[&slow]).await, Ok(()));
     });
 }
 
@@ -283,19 +286,21 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
     // The first fits the sockets' buffers, so that only its receipt is late. The second stalls a write.
     for (count, len) in [(1, 70_000), (7, 4 << 20)] {
         on_control_thread(async {
-            let runs = samples(count, &[len]);
-            let (mut source, here) = (Node::start("source", None).holding(&runs), Node::start("here", None));
+            let chunks = samples(count, &[len]);
+            let (mut source, here) =
+                (Node::start("source", None).holding(&chunks), Node::start("here", None));
             here.transport.links.set_member(&source.member);
             let (store, (ended, mut endings)) =
                 (source.store.clone(), tokio::sync::mpsc::unbounded_channel());
-            source.transport.streams.serve(Service::Runs, move |_, stream| {
+            source.transport.streams.serve(Service::Chunks, move |_, stream| {
                 stream.set_timeout(Duration::from_millis(50))?;
-                serve::send_runs(&store, stream).inspect_err(|error| ended.send(error.kind()).unwrap())
+                serve::send_chunks(&store, stream).inspect_err(|error| ended.send(error.kind()).unwrap())
             });
             let (streams, to) = (here.transport.streams.clone(), source.member.id);
-            let pull = wire::Pull { runs: source.held.iter().map(Run::id).collect(), urgency: Urgency::Turn };
+            let pull =
+                wire::Pull { chunks: source.held.iter().map(Chunk::id).collect(), urgency: Urgency::Turn };
             let ask = move || {
-                let mut stream = streams.connect(to, Service::Runs).unwrap();
+                let mut stream = streams.connect(to, Service::Chunks).unwrap();
                 stream.send(&pull, Urgency::Turn).unwrap();
                 stream.receive::<wire::Lengths>(Urgency::Turn).map(|_| stream).unwrap()
             };
@@ -316,7 +321,7 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
                 bytes
             };
             let bytes = tokio::task::spawn_blocking(read).await.unwrap();
-            let sent = Vec::from_iter(runs.iter().map(|run| &run.data[0][..])).concat();
+            let sent = Vec::from_iter(chunks.iter().map(|chunk| &chunk.data[0][..])).concat();
             assert!(
                 !bytes.is_empty() && sent.starts_with(&bytes),
                 "the reader saw memory that was used again"
@@ -329,12 +334,13 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
 }
 
 #[test]
-fn runs_that_do_not_fit_are_full_and_the_rest_arrive() {
+fn chunks_that_do_not_fit_are_full_and_the_rest_arrive() {
     on_control_thread(async {
-        let runs = samples(8, LARGE);
-        let (source, here) = (Node::source("source", &runs), Node::start("here", None));
+        let chunks = samples(8, LARGE);
+        let (source, here) = (Node::source("source", &chunks), Node::start("here", None));
         let _taken = here.store.reserve(&[28 << 20]).unwrap();
-        let results = finish(begin(&here.fetcher(&[&source]), &runs, &[&source], Purpose::Turn), &runs).await;
+        let results =
+            finish(begin(&here.fetcher(&[&source]), &chunks, &[&source], Purpose::Turn), &chunks).await;
         assert_eq!((results[0], results[7]), (Ok(()), Err(FetchError::Full)));
     });
 }
@@ -355,26 +361,26 @@ impl Evictor for Idle {
 #[test]
 fn a_session_is_evicted_neither_for_a_handover_nor_for_a_turn_that_was_given_up() {
     on_control_thread(async {
-        for runs in [samples(1, SMALL), samples(1, LARGE)] {
-            let (source, here) = (Node::source("source", &runs), Node::start("here", None));
+        for chunks in [samples(1, SMALL), samples(1, LARGE)] {
+            let (source, here) = (Node::source("source", &chunks), Node::start("here", None));
             let idle = Rc::new(Idle(here.store.reserve(&[32 << 20]).ok().into()));
             let fetcher = here.fetcher(&[&source]);
             fetcher.room.add_evictor(&idle);
 
-            let handover = begin(&fetcher, &runs, &[&source], Purpose::Handover);
-            assert_eq!(finish(handover, &runs).await, [Err(FetchError::Full)]);
-            let given_up = vec![begin(&fetcher, &runs, &[&source], Purpose::Turn)[0].passive()];
-            assert_eq!(finish(given_up, &runs).await, [Err(FetchError::Full)]);
-            assert_eq!(fetch(&fetcher, &runs, &[&source]).await, Ok(()));
+            let handover = begin(&fetcher, &chunks, &[&source], Purpose::Handover);
+            assert_eq!(finish(handover, &chunks).await, [Err(FetchError::Full)]);
+            let given_up = vec![begin(&fetcher, &chunks, &[&source], Purpose::Turn)[0].passive()];
+            assert_eq!(finish(given_up, &chunks).await, [Err(FetchError::Full)]);
+            assert_eq!(fetch(&fetcher, &chunks, &[&source]).await, Ok(()));
         }
     });
 }
 
 #[test]
-fn one_question_cannot_have_a_run_described_without_end() {
+fn one_question_cannot_have_a_chunk_described_without_end() {
     on_control_thread(async {
         let source = Node::source("a", &samples(1, SMALL));
-        let asked = vec![source.held[0].id(); 10 * wire::MAX_RUNS];
-        assert_eq!(serve::describe(&source.store, &asked, false).flatten().count(), wire::MAX_RUNS);
+        let asked = vec![source.held[0].id(); 10 * wire::MAX_CHUNKS];
+        assert_eq!(serve::describe(&source.store, &asked, false).flatten().count(), wire::MAX_CHUNKS);
     });
 }

@@ -1,11 +1,11 @@
-//! Moves runs from one stream into their drafts, on a blocking thread, and verifies them on the way.
+//! Moves chunks from one stream into their drafts, on a blocking thread, and verifies them on the way.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tensorkeel_core::{BlockInfo, Namespace, NodeId, RunId, Version, VersionHasher};
-use tensorkeel_memory::{Draft, Run, copy_and_hash};
+use tensorkeel_core::{BlockInfo, ChunkId, Namespace, NodeId, Version, VersionHasher};
+use tensorkeel_memory::{Chunk, Draft, copy_and_hash};
 use tensorkeel_transport::{Canceller, Service, Streams, Urgency};
 use tracing::debug;
 
@@ -18,18 +18,18 @@ use crate::room::{Allowance, Claim, Room};
 #[repr(align(64))]
 struct Buffer([u8; 256 << 10]);
 
-/// A run's description, which matches its id, and the room for its bytes.
+/// A chunk's description, which matches its id, and the room for its bytes.
 pub(super) struct Cargo {
-    id: RunId,
+    id: ChunkId,
     namespace: Namespace,
     blocks: Arc<[BlockInfo]>,
     draft: Draft,
     _allowance: Allowance,
 }
 
-/// What became of one run.
+/// What became of one chunk.
 pub(super) enum Outcome {
-    Arrived(Run),
+    Arrived(Chunk),
     Lacking,
     Corrupt,
     Full,
@@ -43,21 +43,21 @@ pub(super) struct Remote {
     stream: OnceLock<Option<Canceller>>,
 }
 
-/// Pulls `load` from `source`. Runs that a failure cut off have no outcome.
+/// Pulls `load` from `source`. Chunks that a failure cut off have no outcome.
 pub(super) fn run(
     streams: &Streams,
     source: NodeId,
     load: Vec<Cargo>,
     urgency: Urgency,
     remote: &Remote,
-) -> (Vec<(RunId, Outcome)>, Option<Failure>) {
+) -> (Vec<(ChunkId, Outcome)>, Option<Failure>) {
     let mut outcomes = Vec::with_capacity(load.len());
     let pull = || {
-        let mut stream = streams.connect(source, Service::Runs)?;
+        let mut stream = streams.connect(source, Service::Chunks)?;
         if remote.stream.set(Some(stream.canceller())).is_err() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        stream.send(&Pull { runs: load.iter().map(|cargo| cargo.id).collect(), urgency }, Urgency::Turn)?;
+        stream.send(&Pull { chunks: load.iter().map(|cargo| cargo.id).collect(), urgency }, Urgency::Turn)?;
         let lengths: Lengths = stream.receive(urgency)?;
         let expected = |(&len, cargo): (&u32, &Cargo)| len == 0 || len as usize == cargo.bytes();
         if lengths.len() != load.len() || !lengths.iter().zip(&load).all(expected) {
@@ -92,7 +92,7 @@ impl Cargo {
     /// It evicts a session only while somebody `insists`.
     pub(super) async fn reserve(
         room: &Room,
-        id: RunId,
+        id: ChunkId,
         namespace: Namespace,
         blocks: Arc<[BlockInfo]>,
         urgency: Urgency,

@@ -26,7 +26,7 @@ impl Warmth {
         warmed.entry(source).or_insert_with(|| {
             let streams = streams.clone();
             let stock = move || {
-                if let Err(error) = streams.stock(source, Service::Runs, lanes) {
+                if let Err(error) = streams.stock(source, Service::Chunks, lanes) {
                     debug!(?source, %error, "cannot open streams ahead");
                 }
             };

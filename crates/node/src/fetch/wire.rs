@@ -2,20 +2,20 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{BlockInfo, RunId};
+use tensorkeel_core::{BlockInfo, ChunkId};
 use tensorkeel_transport::Urgency;
 
 /// The most payload in one reply on a control link. The control thread copies and hashes it.
 pub(super) const MAX_INLINE_BYTES: u64 = 256 << 10;
-/// The most runs that one question or one pull names.
-pub(super) const MAX_RUNS: usize = 256;
+/// The most chunks that one question or one pull names.
+pub(super) const MAX_CHUNKS: usize = 256;
 
 /// A message on the control link.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// Asks for a description of each run.
+    /// Asks for a description of each chunk.
     Describe {
-        runs: Vec<RunId>,
+        chunks: Vec<ChunkId>,
         with_bytes: bool,
     },
     Described(Vec<Description>),
@@ -24,24 +24,24 @@ pub(super) enum Message {
     Pong,
 }
 
-/// What a source has of one run.
+/// What a source has of one chunk.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Description {
-    pub(super) run: RunId,
-    /// Empty if it lacks the run.
+    pub(super) chunk: ChunkId,
+    /// Empty if it lacks the chunk.
     pub(super) blocks: Vec<BlockInfo>,
     /// All the blocks' bytes, or none.
     pub(super) bytes: Bytes,
 }
 
-/// Begins an exchange on a stream. The reply is [`Lengths`], then the runs' bytes. A [`Receipt`] ends it.
+/// Begins an exchange on a stream. The reply is [`Lengths`], then the chunks' bytes. A [`Receipt`] ends it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Pull {
-    pub(super) runs: Vec<RunId>,
+    pub(super) chunks: Vec<ChunkId>,
     pub(super) urgency: Urgency,
 }
 
-/// How many bytes follow for each run of a pull: none for one that the source lacks.
+/// How many bytes follow for each chunk of a pull: none for one that the source lacks.
 pub(super) type Lengths = Vec<u32>;
 
 /// All the bytes of a pull have been read.

@@ -24,8 +24,8 @@ pub(super) fn render(figures: &Figures) -> String {
         ("memory_capacity_bytes", status.capacity_bytes, "The size of the arena."),
         ("memory_used_bytes", status.used_bytes, "How much of the arena is taken. A full cache is normal."),
         ("blocks", status.blocks, "Blocks in the arena."),
-        ("runs", status.runs, "Runs of blocks in the arena."),
-        ("heap_bytes", status.heap_bytes, "Allocated and not freed, apart from the arena. It should follow the runs."),
+        ("chunks", status.chunks, "Chunks of blocks in the arena."),
+        ("heap_bytes", status.heap_bytes, "Allocated and not freed, apart from the arena. It should follow the chunks."),
         ("pins", status.pins, "Views that engines hold."),
         ("home_sessions", status.home_sessions, "Sessions whose home is here."),
         ("spare_sessions", status.spare_sessions, "Other sessions with a copy here."),
@@ -43,7 +43,7 @@ pub(super) fn render(figures: &Figures) -> String {
         ("sent_bytes_total", status.sent_bytes, "Bytes sent to peers."),
         ("fetched_bytes_total", status.fetched_bytes, "Cache payload received from peers."),
         ("evicted_bytes_total", status.evicted_bytes, "Payload dropped to make room."),
-        ("damaged_runs_total", status.damaged_runs, "Runs, and stretches of weights, that were found rotten in memory."),
+        ("damaged_chunks_total", status.damaged_chunks, "Chunks, and stretches of weights, that were found rotten in memory."),
     ] {
         out.family(name, help, [(String::new(), value)]);
     }

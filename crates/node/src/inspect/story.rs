@@ -41,7 +41,7 @@ impl Inspector {
             trouble: record.as_ref().err().map(ToString::to_string),
             record: record.ok().map(|session| SessionRecord {
                 blocks: session.len,
-                bytes: session.runs.iter().map(|run| u64::from(run.bytes)).sum(),
+                bytes: session.chunks.iter().map(|chunk| u64::from(chunk.bytes)).sum(),
                 epoch: format!("{}.{}", session.epoch.generation, session.epoch.index),
                 moving_to: session.moving.map(|moving| name_of(moving.target, topology)),
                 copies: views,

@@ -1,6 +1,6 @@
 //! Finds room in the arena, evicting what is cheapest to lose.
 //!
-//! Eviction is incremental: a run at a time, and only until the request fits. It only drops references, so
+//! Eviction is incremental: a chunk at a time, and only until the request fits. It only drops references, so
 //! whatever an engine has pinned, a peer is reading or an unconfirmed write needs stays where it is.
 
 mod losses;
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use tensorkeel_core::{Namespace, Result, SessionId};
-use tensorkeel_memory::{Draft, Full, Store};
+use tensorkeel_memory::{Arena, Draft, Full};
 use tensorkeel_transport::Urgency;
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ pub use self::reprieve::{Hope, Rescuer};
 
 /// The one way to reserve memory in a node.
 pub struct Room {
-    store: Store,
+    store: Arena,
     capacity_bytes: u64,
     evictors: RefCell<Vec<Weak<dyn Evictor>>>,
     rescuer: RefCell<Option<Weak<dyn Rescuer>>>,
@@ -60,7 +60,7 @@ pub struct Claim<'a> {
     pub up_to: Tier,
     /// This session is not evicted for its own next blocks, which would be of no use without it.
     pub session: Option<&'a SessionId>,
-    /// If it is given, a refusal is put off for a moment. Not for a fetch, whose many runs would each take as long.
+    /// If it is given, a refusal is put off for a moment. Not for a fetch, whose many chunks would each take as long.
     pub answer_by: Option<Instant>,
 }
 
@@ -116,7 +116,7 @@ impl Largest {
 
 impl Room {
     /// Manages `store`.
-    pub fn new(store: Store) -> Self {
+    pub fn new(store: Arena) -> Self {
         let (evictors, rescuer, evicted_bytes, losses, quotas, largest) = Default::default();
         Self {
             capacity_bytes: store.usage().capacity_bytes,
@@ -131,7 +131,7 @@ impl Room {
     }
 
     /// The memory itself.
-    pub fn store(&self) -> &Store {
+    pub fn store(&self) -> &Arena {
         &self.store
     }
 
@@ -170,7 +170,7 @@ impl Room {
     }
 
     /// Evicts until `take`, which needs `bytes`, succeeds. It never waits, so call it [patiently](Self::patiently).
-    pub fn make<T>(&self, bytes: u64, claim: Claim, take: impl Fn(&Store) -> Result<T, Full>) -> Result<T> {
+    pub fn make<T>(&self, bytes: u64, claim: Claim, take: impl Fn(&Arena) -> Result<T, Full>) -> Result<T> {
         let mut taken = take(&self.store);
         // A request that cannot be met must not cost anybody their blocks.
         if taken.is_ok() || !self.could_make(bytes, claim) {

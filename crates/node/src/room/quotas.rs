@@ -41,7 +41,7 @@ impl Room {
         let Some(Quota { bytes: quota, allowed }) = self.quotas.borrow().get(namespace).cloned() else {
             return Ok(Allowance(None));
         };
-        // In this order, a run that another thread seals meanwhile is counted twice rather than not at all.
+        // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
         let excess = || (allowed.load(SeqCst) + self.store.bytes_in(namespace) + bytes).saturating_sub(quota);
         let before = self.store.bytes_in(namespace);
         for (tier, evictor) in self.sources(claim).into_iter().filter(|_| bytes <= quota) {

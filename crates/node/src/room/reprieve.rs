@@ -83,7 +83,7 @@ impl Claim<'_> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tensorkeel_memory::Store;
+    use tensorkeel_memory::Arena;
 
     use super::*;
 
@@ -100,7 +100,7 @@ mod tests {
 
     /// What a reservation may evict in the end, if only a session would give it room.
     async fn outcome(hope: Duration, timeout: Duration) -> Result<Tier> {
-        let (room, rescuer) = (Room::new(Store::new(4096).unwrap()), Rc::new(Hopeful(hope)));
+        let (room, rescuer) = (Room::new(Arena::new(4096).unwrap()), Rc::new(Hopeful(hope)));
         room.set_rescuer(&rescuer);
         let attempt = |claim: Claim| match claim.up_to {
             Tier::Idle => Ok(Tier::Idle),
@@ -125,7 +125,7 @@ mod tests {
 
     /// After how long a reservation is refused that nothing gives room.
     async fn refusal(hope: Duration, timeout: Option<Duration>) -> Duration {
-        let (room, rescuer) = (Room::new(Store::new(4096).unwrap()), Rc::new(Hopeful(hope)));
+        let (room, rescuer) = (Room::new(Arena::new(4096).unwrap()), Rc::new(Hopeful(hope)));
         room.set_rescuer(&rescuer);
         let start = Instant::now();
         let claim = Claim { answer_by: timeout.map(|timeout| start + timeout), ..Claim::for_turn(None) };

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use tensorkeel_core::engine::{Append, Handle};
 use tensorkeel_core::{Error, Result, SessionId};
-use tensorkeel_memory::Run;
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
 use tensorkeel_protocol::state::Verdict;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,7 @@ impl Sessions {
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
         let mut pass = self.enter(&session, deadline).await?;
-        let runs = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
+        let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
         if at > len {
             return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}")));
@@ -33,10 +33,10 @@ impl Sessions {
         self.settle_if_whole(&session);
         let mut appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let len = loop {
-            let op = appending.op(runs.iter().map(Run::whole).collect());
+            let op = appending.op(chunks.iter().map(Chunk::whole).collect());
             let reply;
-            (reply, pass) = self.commit(pass, op, runs.clone(), deadline).await?;
-            match appending.replied(self.now(), &reply, || self.agrees_with(&session, at, &runs)) {
+            (reply, pass) = self.commit(pass, op, chunks.clone(), deadline).await?;
+            match appending.replied(self.now(), &reply, || self.agrees_with(&session, at, &chunks)) {
                 AppendStep::Done(len) => break len,
                 AppendStep::Again => {}
                 AppendStep::Wait(pause) if Instant::now() + pause < deadline => sleep(pause).await,
@@ -60,12 +60,13 @@ impl Sessions {
         local.flatten().unwrap_or(handle)
     }
 
-    /// Whether the local copy has the blocks of `runs` from `at` on, as far as either goes.
-    fn agrees_with(&self, session: &SessionId, at: u32, runs: &[Run]) -> bool {
+    /// Whether the local copy has the blocks of `chunks` from `at` on, as far as either goes.
+    fn agrees_with(&self, session: &SessionId, at: u32, chunks: &[Chunk]) -> bool {
         let (here, len) =
             (self.local_versions(session), self.holdings.with_copy(session, |copy| copy.handle().len));
         let overlap = len.unwrap_or(0).saturating_sub(at) as usize;
-        let new: Vec<_> = versions(runs.iter().map(|run| (run.whole(), run.clone()))).take(overlap).collect();
+        let new: Vec<_> =
+            versions(chunks.iter().map(|chunk| (chunk.whole(), chunk.clone()))).take(overlap).collect();
         overlap > 0 && here.get(at as usize..).is_some_and(|here| here.starts_with(&new))
     }
 }

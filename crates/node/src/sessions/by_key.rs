@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use tensorkeel_core::{Result, SessionId};
-use tensorkeel_memory::Run;
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tokio::time::Instant;
 
@@ -16,8 +16,8 @@ use crate::fetch::Purpose;
 #[derive(Clone, Copy)]
 pub(crate) struct LocalCopy<'a>(pub(super) &'a SessionCopy<Bytes>);
 
-/// Some consecutive blocks of one run.
-pub(crate) type Part = (Run, Range<u32>);
+/// Some consecutive blocks of one chunk.
+pub(crate) type Part = (Chunk, Range<u32>);
 
 impl Sessions {
     /// Shows `watcher` each copy after it has changed, and `None` once it is gone.
@@ -39,13 +39,14 @@ impl Sessions {
     ) -> Result<(Vec<Part>, InUse)> {
         let attempt = async || {
             let start = self.look_at(session, |copy| copy?.locate(blocks.start));
-            let (first_run, skip) = start.unwrap_or((usize::MAX, 0));
-            let gathered = self.holdings.gather_from(session, first_run, blocks.end, Purpose::Turn);
+            let (first_chunk, skip) = start.unwrap_or((usize::MAX, 0));
+            let gathered = self.holdings.gather_from(session, first_chunk, blocks.end, Purpose::Turn);
             Ok((gathered.wait(session, u32::MAX, deadline).await?, skip))
         };
         let (prefix, mut skip) = self.following_sources(session, deadline, attempt).await?;
         self.holdings.tidy(session);
-        let parts = prefix.runs.into_iter().map(|(part, run)| (run, std::mem::take(&mut skip)..part.blocks));
+        let parts =
+            prefix.chunks.into_iter().map(|(part, chunk)| (chunk, std::mem::take(&mut skip)..part.blocks));
         Ok((parts.collect(), prefix.in_use))
     }
 }
@@ -68,19 +69,19 @@ impl<'a> LocalCopy<'a> {
 
     /// Its blocks from `position` on, as far as they are here.
     pub(crate) fn parts_from(self, position: u32) -> impl Iterator<Item = Part> + 'a {
-        let (first_run, mut skip) = self.locate(position).unwrap_or((self.0.runs().len(), 0));
-        let runs = self.0.runs()[first_run..].iter();
-        runs.map_while(move |held| {
-            Some((held.bytes.as_ref()?.run()?, std::mem::take(&mut skip)..held.run.blocks))
+        let (first_chunk, mut skip) = self.locate(position).unwrap_or((self.0.chunks().len(), 0));
+        let chunks = self.0.chunks()[first_chunk..].iter();
+        chunks.map_while(move |held| {
+            Some((held.bytes.as_ref()?.run()?, std::mem::take(&mut skip)..held.chunk.blocks))
         })
     }
 
-    /// Which run has the block at `position`, and where in it.
+    /// Which chunk has the block at `position`, and where in it.
     fn locate(self, mut position: u32) -> Option<(usize, u32)> {
-        let run =
-            self.0.runs().iter().position(|held| {
-                position.checked_sub(held.run.blocks).map(|rest| position = rest).is_none()
+        let chunk =
+            self.0.chunks().iter().position(|held| {
+                position.checked_sub(held.chunk.blocks).map(|rest| position = rest).is_none()
             })?;
-        Some((run, position))
+        Some((chunk, position))
     }
 }

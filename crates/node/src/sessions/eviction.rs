@@ -12,12 +12,14 @@ use crate::room::{Claim, Evictor, Tier};
 impl Evictor for Holdings {
     fn evictable_bytes(&self, tier: Tier, claim: Claim, enough: u64) -> u64 {
         let copies = self.copies.borrow();
-        let runs =
-            self.candidates(&copies, tier, claim).filter_map(|id| copies.get(id)).flat_map(SessionCopy::runs);
+        let chunks = self
+            .candidates(&copies, tier, claim)
+            .filter_map(|id| copies.get(id))
+            .flat_map(SessionCopy::chunks);
         // A prompt that many copies list is freed only once.
-        let mut sizes = runs.filter_map(|held| match held.bytes.as_ref()? {
-            Bytes::Here(run) => Some(u64::from(held.run.bytes).div_ceil(run.holders() as u64)),
-            Bytes::Coming(_) => Some(held.run.bytes.into()),
+        let mut sizes = chunks.filter_map(|held| match held.bytes.as_ref()? {
+            Bytes::Here(chunk) => Some(u64::from(held.chunk.bytes).div_ceil(chunk.holders() as u64)),
+            Bytes::Coming(_) => Some(held.chunk.bytes.into()),
         });
         let mut bytes = 0;
         while bytes < enough
@@ -34,9 +36,9 @@ impl Evictor for Holdings {
         let earmark = |id: &SessionId| earmarks.get(id).copied().unwrap_or_default();
         let is_cheap = |id: &&SessionId| {
             copies.get(id).is_some_and(|copy| match tier {
-                Tier::Spare => copy.runs_held() > earmark(id).runs,
+                Tier::Spare => copy.chunks_held() > earmark(id).chunks,
                 // A prompt that lives on in its forks looks idle, but dropping it would free nothing.
-                _ => !ends_in_shared_run(copy),
+                _ => !ends_in_shared_chunk(copy),
             })
         };
         let candidates = || self.candidates(&copies, tier, claim);
@@ -65,10 +67,10 @@ impl Evictor for Holdings {
 }
 
 impl Holdings {
-    /// Lets go of the last run of `id` that has bytes, and returns its size.
+    /// Lets go of the last chunk of `id` that has bytes, and returns its size.
     fn evict_tail(&self, id: &SessionId) -> Option<u32> {
         let mut copies = self.copies.borrow_mut();
-        let bytes = copies.get(id)?.runs().iter().rfind(|held| held.bytes.is_some())?.run.bytes;
+        let bytes = copies.get(id)?.chunks().iter().rfind(|held| held.bytes.is_some())?.chunk.bytes;
         // A home that has lost everything is kept, so that its engine gets a miss and can go on.
         if copies.edit(id, |copy| copy.drop_last_bytes() && copy.role() != Role::Home) == Some(true) {
             copies.remove(id);
@@ -94,6 +96,6 @@ impl Holdings {
     }
 }
 
-pub(super) fn ends_in_shared_run(copy: &SessionCopy<Bytes>) -> bool {
-    matches!(copy.runs().last().map(|held| &held.bytes), Some(Some(Bytes::Here(run))) if run.is_shared())
+pub(super) fn ends_in_shared_chunk(copy: &SessionCopy<Bytes>) -> bool {
+    matches!(copy.chunks().last().map(|held| &held.bytes), Some(Some(Bytes::Here(chunk))) if chunk.is_shared())
 }

@@ -1,4 +1,4 @@
-//! Forks. The child lists the parent's runs and refers to the same bytes; the parent's shard is at most read.
+//! Forks. The child lists the parent's chunks and refers to the same bytes; the parent's shard is at most read.
 
 use std::rc::Rc;
 
@@ -36,13 +36,13 @@ impl Sessions {
                 prefix.blocks
             )));
         }
-        if wanted.is_some_and(|wanted| !versions(prefix.runs.iter().cloned()).eq(wanted)) {
+        if wanted.is_some_and(|wanted| !versions(prefix.chunks.iter().cloned()).eq(wanted)) {
             return Err(Error::Miss(format!("{parent} has other versions now")));
         }
-        let (parts, runs) = prefix.runs.into_iter().unzip();
+        let (parts, chunks) = prefix.chunks.into_iter().unzip();
         let child = SessionId { name: child, namespace: parent.namespace };
         let pass = self.enter(&child, deadline).await?;
-        let (reply, _pass) = self.commit(pass, SessionOp::Create(parts), runs, deadline).await?;
+        let (reply, _pass) = self.commit(pass, SessionOp::Create(parts), chunks, deadline).await?;
         if reply.verdict == Verdict::Conflict {
             return Err(Error::Conflict(format!("{child} exists, with other blocks")));
         }

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::{RunRef, SessionId};
-use tensorkeel_memory::Run;
+use tensorkeel_core::{ChunkRef, SessionId};
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::state::Holder;
@@ -16,7 +16,7 @@ use super::turnstile::Turnstile;
 use crate::clock::Clock;
 use crate::fetch::{Arrival, FetchError, Fetcher, Purpose, Want};
 
-/// The most holders that are asked for one run. A popular prompt has hundreds.
+/// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
 /// An engine that has kept a view for this long is not about to let go of it.
 const LINGER: Duration = Duration::from_secs(5);
@@ -35,17 +35,17 @@ pub(crate) struct Holdings {
     pub(super) fetcher: Rc<Fetcher>,
 }
 
-/// A copy's reference to one run.
+/// A copy's reference to one chunk.
 #[derive(Clone)]
 pub(crate) enum Bytes {
-    Here(Run),
+    Here(Chunk),
     Coming(Arrival),
 }
 
 /// The part of a spare that is kept on purpose.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Earmark {
-    pub(super) runs: usize,
+    pub(super) chunks: usize,
     /// The higher, the sooner it goes.
     pub(super) rank: usize,
 }
@@ -69,7 +69,7 @@ pub(crate) struct InUse {
 pub(crate) struct Gathered {
     /// How many blocks were left out before the parts.
     pub(super) start: u32,
-    pub(super) parts: Vec<(RunRef, Bytes)>,
+    pub(super) parts: Vec<(ChunkRef, Bytes)>,
     /// The holders that the copy knew of then, if anything had to be fetched.
     pub(super) sources: Vec<Holder>,
     pub(super) in_use: InUse,
@@ -111,18 +111,18 @@ impl Holdings {
         self.gather_from(session, 0, blocks, purpose)
     }
 
-    /// As [`Self::gather`], leaving out the runs before `first_run`.
+    /// As [`Self::gather`], leaving out the chunks before `first_chunk`.
     pub(super) fn gather_from(
         self: &Rc<Self>,
         session: &SessionId,
-        first_run: usize,
+        first_chunk: usize,
         blocks: u32,
         purpose: Purpose,
     ) -> Gathered {
         let in_use = InUse::new(self, session);
         // The fetcher may evict, so no borrow of the copies is held while it runs.
         let (indices, wants) =
-            self.with_copy(session, |copy| wants(copy, first_run, blocks)).unwrap_or_default();
+            self.with_copy(session, |copy| wants(copy, first_chunk, blocks)).unwrap_or_default();
         let (sources, arrivals): (_, Vec<_>) = if wants.is_empty() {
             Default::default()
         } else {
@@ -134,9 +134,9 @@ impl Holdings {
             for (index, arrival) in indices.into_iter().zip(&arrivals) {
                 copy.set_bytes(index, Some(arrival.passive().into()));
             }
-            let bytes = copy.runs().iter().skip(first_run).map_while(|held| held.bytes.clone());
-            let start = copy.prefix(blocks).take(first_run).map(|run| run.blocks).sum();
-            (start, copy.prefix(blocks).skip(first_run).zip(bytes).collect())
+            let bytes = copy.chunks().iter().skip(first_chunk).map_while(|held| held.bytes.clone());
+            let start = copy.prefix(blocks).take(first_chunk).map(|chunk| chunk.blocks).sum();
+            (start, copy.prefix(blocks).skip(first_chunk).zip(bytes).collect())
         });
         let (start, parts) = parts.unwrap_or_default();
         Gathered { start, parts, sources, in_use, _arrivals: arrivals }
@@ -145,14 +145,14 @@ impl Holdings {
     /// Lets go of the fetches that have ended. Returns whether all of the copy is here.
     pub(super) fn tidy(&self, session: &SessionId) -> bool {
         let whole = self.copies.borrow_mut().edit(session, |copy| {
-            for index in 0..copy.runs().len() {
-                if let Some(Bytes::Coming(arrival)) = &copy.runs()[index].bytes
+            for index in 0..copy.chunks().len() {
+                if let Some(Bytes::Coming(arrival)) = &copy.chunks()[index].bytes
                     && let Some(outcome) = arrival.peek()
                 {
                     copy.set_bytes(index, outcome.ok().map(Bytes::Here));
                 }
             }
-            copy.runs().iter().all(|held| matches!(held.bytes, Some(Bytes::Here(_))))
+            copy.chunks().iter().all(|held| matches!(held.bytes, Some(Bytes::Here(_))))
         });
         self.changed(session);
         whole.unwrap_or(false)
@@ -160,21 +160,22 @@ impl Holdings {
 
     /// Replaces the spares that are kept on purpose, dearest first, each with how many of its first bytes.
     pub(super) fn earmark(&self, spares: Vec<(SessionId, u64)>) {
-        let runs = |(rank, (session, bytes)): (usize, (SessionId, u64))| {
-            let runs = self
-                .with_copy(&session, |copy| covering(copy.runs().iter().map(|held| held.run), bytes).count());
-            Some((session, Earmark { runs: runs?, rank }))
+        let chunks = |(rank, (session, bytes)): (usize, (SessionId, u64))| {
+            let chunks = self.with_copy(&session, |copy| {
+                covering(copy.chunks().iter().map(|held| held.chunk), bytes).count()
+            });
+            Some((session, Earmark { chunks: chunks?, rank }))
         };
-        self.earmarks.replace(spares.into_iter().enumerate().filter_map(runs).collect());
+        self.earmarks.replace(spares.into_iter().enumerate().filter_map(chunks).collect());
     }
 
-    /// The runs that are awaited for the sessions in use.
+    /// The chunks that are awaited for the sessions in use.
     pub(super) fn incoming_bytes(&self) -> u64 {
         let (users, copies) = (self.users.borrow(), self.copies.borrow());
-        let runs = users.keys().filter_map(|session| copies.get(session)).flat_map(SessionCopy::runs);
+        let chunks = users.keys().filter_map(|session| copies.get(session)).flat_map(SessionCopy::chunks);
         let awaited =
-            runs.filter(|held| matches!(&held.bytes, Some(Bytes::Coming(it)) if it.peek().is_none()));
-        awaited.map(|held| u64::from(held.run.bytes)).sum()
+            chunks.filter(|held| matches!(&held.bytes, Some(Bytes::Coming(it)) if it.peek().is_none()));
+        awaited.map(|held| u64::from(held.chunk.bytes)).sum()
     }
 
     /// What engines have pinned of sessions that are no longer at home here, and that no other node needs from here.
@@ -193,24 +194,24 @@ impl Holdings {
 }
 
 impl Bytes {
-    /// The run or the reason why it will not come; `None` while it may.
-    pub(super) fn peek(&self) -> Option<Result<Run, FetchError>> {
+    /// The chunk or the reason why it will not come; `None` while it may.
+    pub(super) fn peek(&self) -> Option<Result<Chunk, FetchError>> {
         match self {
-            Self::Here(run) => Some(Ok(run.clone())),
+            Self::Here(chunk) => Some(Ok(chunk.clone())),
             Self::Coming(arrival) => arrival.peek(),
         }
     }
 
-    /// The run, if it is here and sound.
-    pub(super) fn run(&self) -> Option<Run> {
-        self.peek()?.ok().filter(|run| !run.is_damaged())
+    /// The chunk, if it is here and sound.
+    pub(super) fn run(&self) -> Option<Chunk> {
+        self.peek()?.ok().filter(|chunk| !chunk.is_damaged())
     }
 }
 
 impl From<Arrival> for Bytes {
     fn from(arrival: Arrival) -> Self {
         match arrival.peek() {
-            Some(Ok(run)) => Self::Here(run),
+            Some(Ok(chunk)) => Self::Here(chunk),
             _ => Self::Coming(arrival),
         }
     }
@@ -241,26 +242,27 @@ impl Drop for InUse {
     }
 }
 
-/// The runs among the first `blocks` blocks that are not here, each with its index. Those on their way are
+/// The chunks among the first `blocks` blocks that are not here, each with its index. Those on their way are
 /// included: the fetcher shares them, and raises their urgency.
-fn wants(copy: &SessionCopy<Bytes>, first_run: usize, blocks: u32) -> (Vec<usize>, Vec<Want>) {
+fn wants(copy: &SessionCopy<Bytes>, first_chunk: usize, blocks: u32) -> (Vec<usize>, Vec<Want>) {
     let mut end = 0;
-    let runs = copy.prefix(blocks).zip(copy.runs()).enumerate();
-    runs.filter_map(|(index, (run, held))| {
-        end += run.blocks;
-        let is_here = matches!(&held.bytes, Some(Bytes::Here(run)) if !run.is_damaged());
-        // A holder has the whole run if it has any block of it.
-        let sources = || copy.sources(end - run.blocks + 1).take(MAX_SOURCES).collect();
-        (!is_here && index >= first_run).then(|| (index, Want { run, sources: sources() }))
-    })
-    .unzip()
+    let chunks = copy.prefix(blocks).zip(copy.chunks()).enumerate();
+    chunks
+        .filter_map(|(index, (chunk, held))| {
+            end += chunk.blocks;
+            let is_here = matches!(&held.bytes, Some(Bytes::Here(chunk)) if !chunk.is_damaged());
+            // A holder has the whole chunk if it has any block of it.
+            let sources = || copy.sources(end - chunk.blocks + 1).take(MAX_SOURCES).collect();
+            (!is_here && index >= first_chunk).then(|| (index, Want { chunk, sources: sources() }))
+        })
+        .unzip()
 }
 
-/// The runs that hold the first `bytes` bytes of `runs`.
-pub(super) fn covering(runs: impl Iterator<Item = RunRef>, bytes: u64) -> impl Iterator<Item = RunRef> {
+/// The chunks that hold the first `bytes` bytes of `chunks`.
+pub(super) fn covering(chunks: impl Iterator<Item = ChunkRef>, bytes: u64) -> impl Iterator<Item = ChunkRef> {
     let mut end = 0;
-    runs.take_while(move |run| {
-        end += u64::from(run.bytes);
-        end - u64::from(run.bytes) < bytes
+    chunks.take_while(move |chunk| {
+        end += u64::from(chunk.bytes);
+        end - u64::from(chunk.bytes) < bytes
     })
 }

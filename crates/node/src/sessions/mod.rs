@@ -31,7 +31,7 @@ pub use spares::SpareCopies;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
 use tensorkeel_core::{Error, Name, NodeId, Result, SessionId, Version};
-use tensorkeel_memory::Run;
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
@@ -124,7 +124,11 @@ impl Sessions {
     /// How much of the local copy is neither here nor on its way.
     fn absent_bytes(&self, session: &SessionId) -> u64 {
         let absent = self.holdings.with_copy(session, |copy| {
-            copy.runs().iter().filter(|held| held.bytes.is_none()).map(|held| u64::from(held.run.bytes)).sum()
+            copy.chunks()
+                .iter()
+                .filter(|held| held.bytes.is_none())
+                .map(|held| u64::from(held.chunk.bytes))
+                .sum()
         });
         absent.unwrap_or(0)
     }
@@ -246,7 +250,7 @@ impl Sessions {
     fn local_versions(&self, session: &SessionId) -> Vec<Version> {
         let versions = self.holdings.with_copy(session, |copy| {
             prefix::versions(
-                copy.runs().iter().map_while(|held| Some((held.run, held.bytes.as_ref()?.run()?))),
+                copy.chunks().iter().map_while(|held| Some((held.chunk, held.bytes.as_ref()?.run()?))),
             )
             .collect()
         });
@@ -269,19 +273,19 @@ impl Sessions {
         })
     }
 
-    /// Commits `op` and applies the reply to the local copy. `runs` are the bytes that it brings. They and the
+    /// Commits `op` and applies the reply to the local copy. `chunks` are the bytes that it brings. They and the
     /// pass are kept until the outcome is known, however long after `deadline` that is.
     async fn commit(
         &self,
         pass: Pass,
         op: SessionOp,
-        runs: Vec<Run>,
+        chunks: Vec<Chunk>,
         deadline: Instant,
     ) -> Result<(Reply, Pass)> {
         let (slot, holdings) = (pass.session().slot(), self.holdings.clone());
         let command = Command::Session(pass.session().clone(), op.clone());
         let apply = move |reply| {
-            let bytes = runs.into_iter().map(Bytes::Here).collect();
+            let bytes = chunks.into_iter().map(Bytes::Here).collect();
             holdings.copies.borrow_mut().replied(holdings.clock.now(), pass.session(), &op, &reply, bytes);
             holdings.changed(pass.session());
             (reply, pass)

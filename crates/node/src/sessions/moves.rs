@@ -163,8 +163,8 @@ impl Moves {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<Prefix> {
-        let absent = session.runs.iter().filter(|run| self.room.store().get(run.id).is_none());
-        let lacking = absent.map(|run| u64::from(run.bytes)).sum();
+        let absent = session.chunks.iter().filter(|chunk| self.room.store().get(chunk.id).is_none());
+        let lacking = absent.map(|chunk| u64::from(chunk.bytes)).sum();
         if !self.room.could_make(lacking, Urgency::Background.into()) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }

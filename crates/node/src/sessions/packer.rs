@@ -1,6 +1,6 @@
 //! Closes the holes that blocks of mixed sizes leave, once a node needs that room.
 //!
-//! It sweeps over the copies of sessions and [repacks](Run::repack) each run that only they hold.
+//! It sweeps over the copies of sessions and [repacks](Run::repack) each chunk that only they hold.
 //! There is no sweep where blocks have one size, where there is room to spare, or where sessions would not fit anyway.
 
 use std::cell::Cell;
@@ -8,8 +8,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::{RunId, SessionId};
-use tensorkeel_memory::Run;
+use tensorkeel_core::{ChunkId, SessionId};
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::Copies;
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
@@ -32,7 +32,7 @@ const SLICE: Duration = Duration::from_millis(1);
 /// Nobody waits for a sweep that is older than this. It goes on without them.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-/// A copy, and the place of a run in it.
+/// A copy, and the place of a chunk in it.
 type Listing<'a> = (&'a SessionId, usize);
 
 /// Turns a node's stranded memory into room.
@@ -113,10 +113,10 @@ impl Packer {
     async fn pass(&self) -> u64 {
         let copies = &self.holdings.copies;
         let sessions =
-            Vec::from_iter(copies.borrow().iter().map(|(id, copy)| (id.clone(), copy.runs().len())));
+            Vec::from_iter(copies.borrow().iter().map(|(id, copy)| (id.clone(), copy.chunks().len())));
         let (mut seen, mut moved_bytes, mut slice_end) = (HashMap::default(), 0, Instant::now() + SLICE);
-        for (session, runs) in &sessions {
-            for index in 0..*runs {
+        for (session, chunks) in &sessions {
+            for index in 0..*chunks {
                 moved_bytes += visit(&mut copies.borrow_mut(), (session, index), &mut seen);
                 if Instant::now() >= slice_end {
                     sleep(SLICE).await;
@@ -129,35 +129,35 @@ impl Packer {
     }
 }
 
-/// The sound run at `listing`, if its bytes are here.
-fn run_at<'a>(copies: &'a Copies<Bytes>, (session, index): Listing) -> Option<&'a Run> {
-    match &copies.get(session)?.runs().get(index)?.bytes {
-        Some(Bytes::Here(run)) if !run.is_damaged() => Some(run),
+/// The sound chunk at `listing`, if its bytes are here.
+fn chunk_at<'a>(copies: &'a Copies<Bytes>, (session, index): Listing) -> Option<&'a Chunk> {
+    match &copies.get(session)?.chunks().get(index)?.bytes {
+        Some(Bytes::Here(chunk)) if !chunk.is_damaged() => Some(chunk),
         _ => None,
     }
 }
 
-/// Repacks the run at `listing`, once all of its holders are among the listings that were `seen`. Returns what it moved.
+/// Repacks the chunk at `listing`, once all of its holders are among the listings that were `seen`. Returns what it moved.
 fn visit<'a>(
     copies: &mut Copies<Bytes>,
     listing: Listing<'a>,
-    seen: &mut HashMap<RunId, Vec<Listing<'a>>>,
+    seen: &mut HashMap<ChunkId, Vec<Listing<'a>>>,
 ) -> u64 {
-    let Some(mut run) = run_at(copies, listing).cloned() else { return 0 };
-    let listings = seen.entry(run.id()).or_default();
+    let Some(mut chunk) = chunk_at(copies, listing).cloned() else { return 0 };
+    let listings = seen.entry(chunk.id()).or_default();
     listings.push(listing);
-    if listings.len() + 1 < run.holders() {
+    if listings.len() + 1 < chunk.holders() {
         return 0;
     }
-    let mut listings = seen.remove(&run.id()).unwrap_or_default();
-    listings.retain(|&listing| run_at(copies, listing).is_some_and(|other| other.id() == run.id()));
-    // Only a run's sole holder can move it, so the copies let go of it meanwhile.
+    let mut listings = seen.remove(&chunk.id()).unwrap_or_default();
+    listings.retain(|&listing| chunk_at(copies, listing).is_some_and(|other| other.id() == chunk.id()));
+    // Only a chunk's sole holder can move it, so the copies let go of it meanwhile.
     for &(session, index) in &listings {
         copies.edit(session, |copy| copy.set_bytes(index, None));
     }
-    let moved_bytes = run.repack();
+    let moved_bytes = chunk.repack();
     for &(session, index) in &listings {
-        copies.edit(session, |copy| copy.set_bytes(index, Some(Bytes::Here(run.clone()))));
+        copies.edit(session, |copy| copy.set_bytes(index, Some(Bytes::Here(chunk.clone()))));
     }
     moved_bytes
 }

@@ -1,8 +1,8 @@
 //! Waits for gathered blocks, and hands out the longest prefix that could be had.
 
 use tensorkeel_core::engine::View;
-use tensorkeel_core::{Error, NodeId, Result, RunRef, SessionId, Version};
-use tensorkeel_memory::Run;
+use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Version};
+use tensorkeel_memory::Chunk;
 use tokio::time::{Instant, timeout_at};
 
 use super::holdings::{Bytes, Gathered, InUse, MAX_SOURCES};
@@ -11,7 +11,7 @@ use crate::fetch::FetchError;
 
 /// Consecutive blocks from a session's start, all in local memory unless they were left out.
 pub(crate) struct Prefix {
-    pub(super) runs: Vec<(RunRef, Run)>,
+    pub(super) chunks: Vec<(ChunkRef, Chunk)>,
     /// Where it ends, counted from the start of the session.
     pub(crate) blocks: u32,
     /// The next block is on its way, as opposed to missing.
@@ -24,21 +24,21 @@ pub(crate) struct Prefix {
 impl Gathered {
     /// Waits until `at_least` blocks are here or one is known to be missing, and takes all that are here then.
     pub(crate) async fn wait(self, session: &SessionId, at_least: u32, deadline: Instant) -> Result<Prefix> {
-        let runs = Vec::with_capacity(self.parts.len());
+        let chunks = Vec::with_capacity(self.parts.len());
         let mut prefix =
-            Prefix { runs, blocks: self.start, continues: false, asked_in_vain: None, in_use: self.in_use };
+            Prefix { chunks, blocks: self.start, continues: false, asked_in_vain: None, in_use: self.in_use };
         for (part, bytes) in self.parts {
             let outcome = match bytes {
-                Bytes::Here(run) => Some(Ok(run)),
+                Bytes::Here(chunk) => Some(Ok(chunk)),
                 Bytes::Coming(arrival) if prefix.blocks >= at_least => arrival.peek(),
                 Bytes::Coming(arrival) => Some(timeout_at(deadline, arrival).await.map_err(|_| {
                     Error::Unavailable(format!("only {} blocks of {session} arrived in time", prefix.blocks))
                 })?),
             };
             match outcome {
-                Some(Ok(run)) => {
+                Some(Ok(chunk)) => {
                     prefix.blocks += part.blocks;
-                    prefix.runs.push((part, run));
+                    prefix.chunks.push((part, chunk));
                 }
                 // Not a miss: that would make the caller truncate blocks which still exist.
                 Some(Err(FetchError::Full)) => {
@@ -58,7 +58,7 @@ impl Gathered {
         Ok(prefix)
     }
 
-    /// Waits until every run has arrived or failed.
+    /// Waits until every chunk has arrived or failed.
     pub(super) async fn finish(self) {
         arrivals(self.parts).await;
     }
@@ -74,18 +74,20 @@ impl Prefix {
     pub(super) fn into_view(self, engine: &Engine, wanted: u32) -> Result<View> {
         let rest = wanted.saturating_sub(self.blocks);
         let (missed, arriving) = if self.continues { (0, rest) } else { (rest, 0) };
-        self.in_use.pins(self.runs.iter().map(|(part, _)| u64::from(part.bytes)).sum());
-        let parts = self.runs.into_iter().map(|(part, run)| (run, 0..part.blocks));
+        self.in_use.pins(self.chunks.iter().map(|(part, _)| u64::from(part.bytes)).sum());
+        let parts = self.chunks.into_iter().map(|(part, chunk)| (chunk, 0..part.blocks));
         Ok(View { missed, arriving, ..engine.view(parts, self.in_use)? })
     }
 }
 
-/// The versions of the blocks that `runs` use.
-pub(super) fn versions(runs: impl IntoIterator<Item = (RunRef, Run)>) -> impl Iterator<Item = Version> {
-    runs.into_iter().flat_map(|(part, run)| (0..part.blocks as usize).map(move |block| run.version(block)))
+/// The versions of the blocks that `chunks` use.
+pub(super) fn versions(chunks: impl IntoIterator<Item = (ChunkRef, Chunk)>) -> impl Iterator<Item = Version> {
+    chunks
+        .into_iter()
+        .flat_map(|(part, chunk)| (0..part.blocks as usize).map(move |block| chunk.version(block)))
 }
 
-async fn arrivals(parts: Vec<(RunRef, Bytes)>) {
+async fn arrivals(parts: Vec<(ChunkRef, Bytes)>) {
     for (_, bytes) in parts {
         if let Bytes::Coming(arrival) = bytes {
             drop(arrival.await);

@@ -12,7 +12,7 @@ use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::eviction::ends_in_shared_run;
+use super::eviction::ends_in_shared_chunk;
 use super::holdings::Bytes;
 
 /// How much later than its lifetime says a session may be freed.
@@ -53,7 +53,7 @@ impl Sessions {
 
     /// Whether any bytes of `session` are here.
     pub(crate) fn holds(&self, session: &SessionId) -> bool {
-        self.holdings.with_copy(session, |copy| copy.runs_held() > 0).unwrap_or(false)
+        self.holdings.with_copy(session, |copy| copy.chunks_held() > 0).unwrap_or(false)
     }
 
     /// The sessions of which this node may have the only copy.
@@ -66,8 +66,8 @@ impl Sessions {
     pub(crate) fn bequest(&self, session: &SessionId) -> Bequest {
         let bequest = self.holdings.with_copy(session, |copy| {
             let may_be_had = |bytes: &Bytes| bytes.peek().is_none() || bytes.run().is_some();
-            let here = copy.runs().iter().take_while(|held| held.bytes.as_ref().is_some_and(may_be_had));
-            Bequest::of(self.me, copy, here.map(|held| held.run.blocks).sum())
+            let here = copy.chunks().iter().take_while(|held| held.bytes.as_ref().is_some_and(may_be_had));
+            Bequest::of(self.me, copy, here.map(|held| held.chunk.blocks).sum())
         });
         bequest.unwrap_or(Bequest { from: self.me, enough: u32::MAX })
     }
@@ -77,7 +77,7 @@ impl Sessions {
     pub(crate) fn idlest_homes(&self, count: usize) -> Vec<SessionId> {
         let copies = self.holdings.copies.borrow();
         let is_worth_it = |id: &&SessionId| {
-            !self.holdings.is_in_use(id) && copies.get(id).is_some_and(|copy| !ends_in_shared_run(copy))
+            !self.holdings.is_in_use(id) && copies.get(id).is_some_and(|copy| !ends_in_shared_chunk(copy))
         };
         let homes = || copies.least_recently_used(Role::Home);
         homes().take((homes().count() * 3 / 4).max(1)).filter(is_worth_it).take(count).cloned().collect()

@@ -58,7 +58,8 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<u32> {
         let stands = |listing: &Session| {
-            self.holdings.with_copy(session, |copy| copy.prefix(listing.len).eq(listing.runs.iter().copied()))
+            self.holdings
+                .with_copy(session, |copy| copy.prefix(listing.len).eq(listing.chunks.iter().copied()))
         };
         match listing {
             Some(listing) if stands(listing) == Some(true) => Ok(listing.len),

@@ -227,12 +227,15 @@ impl Spares {
         let step = MAX_STEP_BYTES.min((self.room.capacity_bytes() as f64 * SLACK) as u64);
         self.await_leisure().await;
         let listing = self.sessions.list(session, Instant::now() + LIST_PATIENCE).await?;
-        let runs = |bytes| covering(listing.runs.iter().copied(), bytes);
+        let chunks = |bytes| covering(listing.chunks.iter().copied(), bytes);
         while let before = self.held_bytes(session)
             && before < bytes
         {
-            let blocks = runs(bytes.min(before + step.max(1))).map(|run| run.blocks).sum();
-            holdings.gather_from(session, runs(before).count(), blocks, Purpose::Background).unpinned().await;
+            let blocks = chunks(bytes.min(before + step.max(1))).map(|chunk| chunk.blocks).sum();
+            holdings
+                .gather_from(session, chunks(before).count(), blocks, Purpose::Background)
+                .unpinned()
+                .await;
             holdings.tidy(session);
             if self.held_bytes(session) <= before {
                 return Err(Error::Miss(format!("no more of {session} can be had")));
@@ -262,11 +265,11 @@ impl Spares {
 fn holding(copy: &SessionCopy<Bytes>) -> Option<Holding> {
     let mut holding = Holding::default();
     let mut is_shared = true;
-    for held in copy.runs() {
-        let Some(Bytes::Here(run)) = &held.bytes else { break };
-        is_shared &= run.is_shared();
-        holding.bytes += u64::from(held.run.bytes);
-        holding.shared_bytes += if is_shared { u64::from(held.run.bytes) } else { 0 };
+    for held in copy.chunks() {
+        let Some(Bytes::Here(chunk)) = &held.bytes else { break };
+        is_shared &= chunk.is_shared();
+        holding.bytes += u64::from(held.chunk.bytes);
+        holding.shared_bytes += if is_shared { u64::from(held.chunk.bytes) } else { 0 };
     }
     (copy.role() != Role::Home).then_some(holding)
 }

@@ -13,7 +13,7 @@ impl Sessions {
     /// How many of the first blocks of `session` are in memory here.
     pub(crate) fn blocks_here(&self, session: &SessionId) -> u32 {
         let blocks = self.holdings.with_copy(session, |copy| {
-            copy.runs().iter().map_while(|held| held.bytes.as_ref()?.run().map(|_| held.run.blocks)).sum()
+            copy.chunks().iter().map_while(|held| held.bytes.as_ref()?.run().map(|_| held.chunk.blocks)).sum()
         });
         blocks.unwrap_or(0)
     }

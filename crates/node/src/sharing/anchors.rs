@@ -147,8 +147,8 @@ impl Inner {
     fn follow(&mut self, id: &SessionId, anchored: &mut Anchored, copy: Option<LocalCopy>) {
         let keys_from = |copy: Option<LocalCopy<'_>>, position: usize, most: usize| -> Vec<KeyId> {
             let parts = copy.into_iter().flat_map(|copy| copy.parts_from(position as u32));
-            let keys = parts.flat_map(|(run, blocks)| {
-                blocks.map(move |block| KeyId::of(&id.namespace, run.key(block as usize)))
+            let keys = parts.flat_map(|(chunk, blocks)| {
+                blocks.map(move |block| KeyId::of(&id.namespace, chunk.key(block as usize)))
             });
             keys.take(most).collect()
         };

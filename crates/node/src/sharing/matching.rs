@@ -32,7 +32,7 @@ impl Sharing {
     /// The best matches among the copies here. Of equals the shortest comes first: a prompt outlives its forks.
     pub(super) fn local_matches(&self, query: &Query) -> Vec<Match> {
         let Some(head) = query.keys.first() else { return Vec::new() };
-        // Forks share their runs, so each is compared once.
+        // Forks share their chunks, so each is compared once.
         let mut compared = HashMap::default();
         let mut common_blocks = |copy: LocalCopy| {
             let mut position = 0;
@@ -143,9 +143,9 @@ impl Search<'_> {
 }
 
 /// How many of the first blocks of `part` the query accepts, from `position` on.
-pub(super) fn accepted(query: &Query, position: u32, (run, blocks): &Part) -> u32 {
+pub(super) fn accepted(query: &Query, position: u32, (chunk, blocks): &Part) -> u32 {
     let blocks = blocks.clone().map(|block| block as usize).zip(position as usize..);
     blocks
-        .take_while(|&(block, position)| query.accepts(position, run.key(block), run.version(block)))
+        .take_while(|&(block, position)| query.accepts(position, chunk.key(block), chunk.version(block)))
         .count() as u32
 }

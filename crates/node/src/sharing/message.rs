@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{Name, Namespace, NodeId, RunRef, Version};
+use tensorkeel_core::{ChunkRef, Name, Namespace, NodeId, Version};
 use tensorkeel_protocol::state::{KeyId, Record};
 
 /// What one node can ask or tell another.
@@ -69,7 +69,7 @@ pub(super) struct Match {
 pub(super) struct Offer {
     pub(super) namespace: Namespace,
     /// The last to go comes first, as in a chain.
-    pub(super) blocks: Vec<(KeyId, RunRef)>,
+    pub(super) blocks: Vec<(KeyId, ChunkRef)>,
     /// For how long the least recently used has been idle.
     pub(super) idle: Duration,
 }

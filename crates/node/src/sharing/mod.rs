@@ -1,6 +1,6 @@
 //! Serves engines that know no sessions: blocks are stored and found by their keys.
 //!
-//! Each block that was put is a run of its own, so it wins or loses its key, is fetched and is evicted alone.
+//! Each block that was put is a chunk of its own, so it wins or loses its key, is fetched and is evicted alone.
 //! A key that is here is served from here, and nobody else hears of it.
 //!
 //! `shelf` keeps the blocks, `ranking` and `overflow` say which go and where to, `ledger`

@@ -73,18 +73,19 @@ impl Sharing {
         from: NodeId,
         Offer { namespace, blocks, idle }: Offer,
     ) -> Answer {
-        let bytes: u64 = blocks.iter().map(|(_, run)| u64::from(run.bytes)).sum();
+        let bytes: u64 = blocks.iter().map(|(_, chunk)| u64::from(chunk.bytes)).sum();
         // Staying roomy keeps this node from passing the blocks on, and leaves its own engines their slack.
         let (needed, free) = (bytes + 2 * self.slack_bytes(), self.room.free_bytes());
         if !self.shelf.drop_stale(needed.saturating_sub(free), idle.saturating_mul(IDLE_FACTOR)) {
             return Answer::Noted;
         }
-        let wants = blocks.iter().map(|&(_, run)| Want { run, sources: smallvec![from] }).collect();
+        let wants = blocks.iter().map(|&(_, chunk)| Want { chunk, sources: smallvec![from] }).collect();
         let (this, arrivals) = (self.clone(), self.fetcher.fetch(&namespace, wants, Purpose::Background));
         spawn_local(async move {
             let arrived = blocks.into_iter().zip(join_all(arrivals).await).rev();
-            let keep =
-                |((key, _), run): (_, Result<_, _>)| this.shelf.keep_copy(key, &namespace, &run.ok()?, idle);
+            let keep = |((key, _), chunk): (_, Result<_, _>)| {
+                this.shelf.keep_copy(key, &namespace, &chunk.ok()?, idle)
+            };
             let mut copies: Vec<_> = arrived.filter_map(keep).collect();
             copies.reverse();
             this.ledger.list_copies(copies);

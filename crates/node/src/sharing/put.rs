@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tensorkeel_core::engine::NewBlocks;
 use tensorkeel_core::{Error, Namespace, NodeId, Result, Version};
-use tensorkeel_memory::Run;
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::{Holding, KeyId, Record, Standing};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -30,7 +30,7 @@ const RIVAL_PATIENCE: Duration = Duration::from_secs(5);
 struct Contender {
     place: usize,
     key: KeyId,
-    run: Run,
+    chunk: Chunk,
     ousts: Vec<Holding>,
 }
 
@@ -42,11 +42,11 @@ impl Sharing {
         new: NewBlocks,
         deadline: Instant,
     ) -> Result<Vec<Version>> {
-        let runs = engine.take_blocks(namespace, new, deadline).await?;
-        let keys: Vec<_> = runs.iter().map(|run| KeyId::of(namespace, run.key(0))).collect();
-        let mut versions: Vec<_> = runs.iter().map(|run| run.version(0)).collect();
-        let contender = |(place, run)| Contender { place, key: keys[place], run, ousts: Vec::new() };
-        let mut contenders: Vec<_> = runs.into_iter().enumerate().map(contender).collect();
+        let chunks = engine.take_blocks(namespace, new, deadline).await?;
+        let keys: Vec<_> = chunks.iter().map(|chunk| KeyId::of(namespace, chunk.key(0))).collect();
+        let mut versions: Vec<_> = chunks.iter().map(|chunk| chunk.version(0)).collect();
+        let contender = |(place, chunk)| Contender { place, key: keys[place], chunk, ousts: Vec::new() };
+        let mut contenders: Vec<_> = chunks.into_iter().enumerate().map(contender).collect();
         while !contenders.is_empty() {
             let round = self.contend(namespace, contenders, &mut versions, deadline).await;
             // Keys are decided one by one, so some may be stored whatever has become of the others.
@@ -74,7 +74,7 @@ impl Sharing {
             } else if self.shelf.is_contending(contender.key) {
                 again.push(contender);
             } else {
-                let mut change = self.shelf.contend(contender.key, namespace, &contender.run);
+                let mut change = self.shelf.contend(contender.key, namespace, &contender.chunk);
                 change.claim.iter_mut().for_each(|claim| claim.ousts = std::mem::take(&mut contender.ousts));
                 changes.push(change);
                 claiming.push(contender);

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Query, View};
-use tensorkeel_core::{Result, RunId, RunRef};
+use tensorkeel_core::{ChunkId, ChunkRef, Result};
 use tensorkeel_protocol::state::Record;
 use tokio::time::{Instant, timeout_at};
 
@@ -36,20 +36,20 @@ impl Sharing {
                 break;
             }
             match place {
-                Place::Here(run) => {
-                    parts.push((run, 0..1));
+                Place::Here(chunk) => {
+                    parts.push((chunk, 0..1));
                     len += 1;
                 }
                 Place::Listed(_) => {
                     let arrival = arrivals.next().expect("each listed block was wanted");
-                    let Ok(Ok(run)) = timeout_at(deadline, arrival).await else { break };
+                    let Ok(Ok(chunk)) = timeout_at(deadline, arrival).await else { break };
                     copies.extend(self.shelf.keep_copy(
                         trail.keys[position],
                         &query.namespace,
-                        &run,
+                        &chunk,
                         Duration::ZERO,
                     ));
-                    extend(query, &mut parts, &mut len, [(run, 0..1)]);
+                    extend(query, &mut parts, &mut len, [(chunk, 0..1)]);
                 }
                 Place::Session(session, end) => {
                     let Ok((taken, in_use)) = self.sessions.take(&session, len..end, deadline).await else {
@@ -78,9 +78,9 @@ impl Sharing {
 /// Adds `more` for as long as it is what was asked for. Whatever led to it may have been out of date.
 fn extend(query: &Query, parts: &mut Vec<Part>, len: &mut u32, more: impl IntoIterator<Item = Part>) {
     for part in more {
-        let (accepted, (run, blocks)) = (accepted(query, *len, &part), part);
+        let (accepted, (chunk, blocks)) = (accepted(query, *len, &part), part);
         *len += accepted;
-        parts.extend((accepted > 0).then_some((run, blocks.start..blocks.start + accepted)));
+        parts.extend((accepted > 0).then_some((chunk, blocks.start..blocks.start + accepted)));
         if blocks.start + accepted < blocks.end {
             return;
         }
@@ -88,6 +88,6 @@ fn extend(query: &Query, parts: &mut Vec<Part>, len: &mut u32, more: impl IntoIt
 }
 
 fn want(record: &Record) -> Want {
-    let run = RunRef { id: RunId::of([record.version]), blocks: 1, bytes: record.len };
-    Want { run, sources: record.holders.iter().rev().map(|holding| holding.node).collect() }
+    let chunk = ChunkRef::bare(ChunkId::of([record.version]), 1, record.len);
+    Want { chunk, sources: record.holders.iter().rev().map(|holding| holding.node).collect() }
 }

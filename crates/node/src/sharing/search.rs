@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
 use tensorkeel_core::{NodeId, SessionId};
-use tensorkeel_memory::Run;
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::{KeyId, Record};
 use tokio::time::{Instant, timeout_at};
 
@@ -48,7 +48,7 @@ pub(super) struct Trail {
 /// Where the next blocks of a prefix are.
 pub(super) enum Place {
     /// One block, on the shelf.
-    Here(Run),
+    Here(Chunk),
     /// One block, on other nodes' shelves.
     Listed(Record),
     /// A session's blocks up to this position.
@@ -117,8 +117,8 @@ impl Search<'_> {
         let (query, mut batch, mut has_tried_local) = (self.query, 1, false);
         while self.trail.len < self.trail.keys.len() {
             let position = self.trail.len;
-            if let Some(run) = self.on_shelf(position) {
-                self.trail.push_block(Place::Here(run));
+            if let Some(chunk) = self.on_shelf(position) {
+                self.trail.push_block(Place::Here(chunk));
             } else if !std::mem::replace(&mut has_tried_local, true) {
                 let matches = self.sharing.local_matches(query);
                 self.has_skipped_head = self.follow_best(matches).await;
@@ -153,9 +153,9 @@ impl Search<'_> {
         self.listings.extend(positions.into_iter().zip(found));
     }
 
-    fn on_shelf(&self, position: usize) -> Option<Run> {
-        let run = self.sharing.shelf.get(self.trail.keys[position])?;
-        self.query.accepts(position, run.key(0), run.version(0)).then_some(run)
+    fn on_shelf(&self, position: usize) -> Option<Chunk> {
+        let chunk = self.sharing.shelf.get(self.trail.keys[position])?;
+        self.query.accepts(position, chunk.key(0), chunk.version(0)).then_some(chunk)
     }
 }
 

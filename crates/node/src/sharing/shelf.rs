@@ -6,8 +6,8 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tensorkeel_core::{Namespace, RunRef, Version};
-use tensorkeel_memory::Run;
+use tensorkeel_core::{ChunkRef, Namespace, Version};
+use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::claims::{Claimable, Claims, Title};
 use tensorkeel_protocol::state::{KeyChange, KeyId, Standing};
 use tokio::sync::Notify;
@@ -41,7 +41,7 @@ struct Inner {
 
 struct Item {
     namespace: Namespace,
-    run: Run,
+    chunk: Chunk,
     used: Instant,
 }
 
@@ -53,13 +53,13 @@ impl Shelf {
     }
 
     /// The block that has won `key`, if it is here.
-    pub(super) fn get(&self, key: KeyId) -> Option<Run> {
-        let run = self.inner.borrow().won(key)?.run.clone();
-        if run.is_damaged() {
+    pub(super) fn get(&self, key: KeyId) -> Option<Chunk> {
+        let chunk = self.inner.borrow().won(key)?.chunk.clone();
+        if chunk.is_damaged() {
             self.drop_key(key);
             return None;
         }
-        Some(run)
+        Some(chunk)
     }
 
     /// Whether a put from this node is waiting to hear about `key`.
@@ -70,12 +70,12 @@ impl Shelf {
     /// Whether this version is here. The asker may have heard that it has won before this node has.
     pub(super) fn has(&self, key: KeyId, version: Version) -> bool {
         let inner = self.inner.borrow();
-        inner.claims.get(key).is_some_and(|(item, _)| item.version() == version && !item.run.is_damaged())
+        inner.claims.get(key).is_some_and(|(item, _)| item.version() == version && !item.chunk.is_damaged())
     }
 
     /// Takes a block that was put here, and gives its claim to the key.
-    pub(super) fn contend(&self, key: KeyId, namespace: &Namespace, run: &Run) -> KeyChange {
-        self.insert(key, namespace, run, Title::Contending, Duration::ZERO)
+    pub(super) fn contend(&self, key: KeyId, namespace: &Namespace, chunk: &Chunk) -> KeyChange {
+        self.insert(key, namespace, chunk, Title::Contending, Duration::ZERO)
     }
 
     /// Takes a block that was fetched and has been idle this long, unless it is here or a put is deciding its key.
@@ -83,11 +83,11 @@ impl Shelf {
         &self,
         key: KeyId,
         namespace: &Namespace,
-        run: &Run,
+        chunk: &Chunk,
         idle: Duration,
     ) -> Option<KeyChange> {
-        let is_new = !self.has(key, run.version(0)) && !self.is_contending(key);
-        is_new.then(|| self.insert(key, namespace, run, Title::Won, idle))
+        let is_new = !self.has(key, chunk.version(0)) && !self.is_contending(key);
+        is_new.then(|| self.insert(key, namespace, chunk, Title::Won, idle))
     }
 
     /// An engine has read this chain.
@@ -113,7 +113,8 @@ impl Shelf {
         let mut candidates = inner.evictable(Segment::New, Segment::New).take(MAX_OFFER_BLOCKS).peekable();
         let (_, first) = *candidates.peek()?;
         let same = candidates.filter(|(_, item)| item.namespace == first.namespace);
-        let mut blocks: Vec<_> = worth(&mut bytes, same).map(|(key, item)| (key, item.run.whole())).collect();
+        let mut blocks: Vec<_> =
+            worth(&mut bytes, same).map(|(key, item)| (key, item.chunk.whole())).collect();
         blocks.reverse();
         Some(Offer { namespace: first.namespace.clone(), blocks, idle: first.used.elapsed() })
     }
@@ -133,12 +134,12 @@ impl Shelf {
     }
 
     /// The blocks that are not spares, the last to go first.
-    pub(super) fn only_copies(&self) -> Vec<(KeyId, Namespace, RunRef)> {
+    pub(super) fn only_copies(&self) -> Vec<(KeyId, Namespace, ChunkRef)> {
         let inner = self.inner.borrow();
         let won =
-            inner.won_between(Segment::New, Segment::Popular).filter(|(_, item)| !item.run.is_damaged());
+            inner.won_between(Segment::New, Segment::Popular).filter(|(_, item)| !item.chunk.is_damaged());
         let mut blocks: Vec<_> =
-            won.map(|(key, item)| (key, item.namespace.clone(), item.run.whole())).collect();
+            won.map(|(key, item)| (key, item.namespace.clone(), item.chunk.whole())).collect();
         blocks.reverse();
         blocks
     }
@@ -182,20 +183,20 @@ impl Shelf {
         &self,
         key: KeyId,
         namespace: &Namespace,
-        run: &Run,
+        chunk: &Chunk,
         title: Title,
         idle: Duration,
     ) -> KeyChange {
         let now = Instant::now();
         let item = Item {
             namespace: namespace.clone(),
-            run: run.clone(),
+            chunk: chunk.clone(),
             used: now.checked_sub(idle).unwrap_or(now),
         };
         self.grown.notify_one();
         self.edit(|Inner { claims, ranking }| {
             ranking.remove(key);
-            ranking.insert(key, run.bytes());
+            ranking.insert(key, chunk.bytes());
             claims.insert(key, item, title)
         })
     }
@@ -234,7 +235,7 @@ impl Evictor for Shelf {
         let inner = self.inner.borrow();
         let mut bytes = 0;
         inner.evictable_in(tier).any(|(_, item)| {
-            bytes += u64::from(item.run.bytes());
+            bytes += u64::from(item.chunk.bytes());
             bytes >= enough
         });
         bytes
@@ -267,7 +268,7 @@ impl Inner {
 
     /// Dropping a block that is pinned would free nothing.
     fn evictable(&self, lowest: Segment, highest: Segment) -> impl Iterator<Item = (KeyId, &Item)> {
-        self.won_between(lowest, highest).filter(|(_, item)| !item.run.is_shared())
+        self.won_between(lowest, highest).filter(|(_, item)| !item.chunk.is_shared())
     }
 
     fn won_between(&self, lowest: Segment, highest: Segment) -> impl Iterator<Item = (KeyId, &Item)> {
@@ -281,11 +282,11 @@ impl Inner {
 
 impl Claimable for Item {
     fn version(&self) -> Version {
-        self.run.version(0)
+        self.chunk.version(0)
     }
 
     fn bytes(&self) -> u32 {
-        self.run.bytes()
+        self.chunk.bytes()
     }
 }
 
@@ -294,5 +295,6 @@ fn worth<'a>(
     bytes: &mut u64,
     items: impl Iterator<Item = (KeyId, &'a Item)>,
 ) -> impl Iterator<Item = (KeyId, &'a Item)> {
-    items.take_while(|(_, item)| std::mem::replace(bytes, bytes.saturating_sub(item.run.bytes().into())) > 0)
+    items
+        .take_while(|(_, item)| std::mem::replace(bytes, bytes.saturating_sub(item.chunk.bytes().into())) > 0)
 }

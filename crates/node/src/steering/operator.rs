@@ -12,7 +12,7 @@ use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{
     Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, Slot,
 };
-use tensorkeel_memory::Store;
+use tensorkeel_memory::Arena;
 use tokio::time::{Instant, sleep};
 
 use crate::directory::Directory;
@@ -29,7 +29,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Operator {
     pub(crate) calls: Rc<Calls<Question, OperatorResponse>>,
     pub(crate) catalog: Catalog,
-    pub(crate) store: Store,
+    pub(crate) store: Arena,
     pub(crate) directory: Rc<Directory>,
     pub(crate) sessions: Rc<Sessions>,
     pub(crate) sharing: Rc<Sharing>,
@@ -171,7 +171,7 @@ impl Operator {
             home: name(session.home).cloned(),
             owner: owner.clone(),
             blocks: session.len,
-            bytes: session.runs.iter().map(|run| u64::from(run.bytes)).sum(),
+            bytes: session.chunks.iter().map(|chunk| u64::from(chunk.bytes)).sum(),
             retention: session.retention,
         });
         Ok(OperatorResponse::Sessions(infos.collect()))

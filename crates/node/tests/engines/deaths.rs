@@ -142,7 +142,7 @@ impl Drop for EngineProcess {
 }
 
 #[test]
-#[ignore = "the other tests run it as their engine"]
+#[ignore = "the other tests chunk it as their engine"]
 fn engine_process() {
     let Some(socket) = env::var_os(SOCKET_VARIABLE) else { return };
     let mut engine = RawEngine::connect(Path::new(&socket));

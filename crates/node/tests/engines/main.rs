@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use socket2::{Domain, SockAddr, Socket, Type};
 use tensorkeel_core::engine::{Payload, Request};
-use tensorkeel_memory::Store;
+use tensorkeel_memory::Arena;
 use tensorkeel_node::engines::{Access, Engines};
 use tensorkeel_node::room::Room;
 
@@ -44,7 +44,7 @@ fn blocks_arrive_inline_or_in_place_and_stay_pinned_until_released() {
 #[tokio::test]
 async fn a_socket_is_private_and_replaces_only_an_abandoned_one() {
     let dir = tempfile::tempdir().unwrap();
-    let room = Rc::new(Room::new(Store::new(4096).unwrap()));
+    let room = Rc::new(Room::new(Arena::new(4096).unwrap()));
     let bind = |name, group| {
         Engines::bind(&dir.path().join(name), Access { group, ..Access::default() }, room.clone())
     };

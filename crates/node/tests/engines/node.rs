@@ -1,4 +1,4 @@
-//! A gateway on its own thread, in front of a service that keeps one list of runs.
+//! A gateway on its own thread, in front of a service that keeps one list of chunks.
 
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tensorkeel_core::engine::{NodeStatus, Request, Response, SessionRequest, Welcome};
 use tensorkeel_core::{Incarnation, Name, NodeId, NodeKey, Result};
-use tensorkeel_memory::{Run, Store};
+use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::engines::{Access, Engine, Engines, Service};
 use tensorkeel_node::room::Room;
 use tokio::sync::{Notify, oneshot};
@@ -21,7 +21,7 @@ pub(crate) const CAPACITY: u32 = 1 << 20;
 
 pub(crate) struct Node {
     pub(crate) socket: PathBuf,
-    pub(crate) store: Store,
+    pub(crate) store: Arena,
     _stop: oneshot::Sender<()>,
     _dir: TempDir,
 }
@@ -33,7 +33,7 @@ impl Node {
 
     pub(crate) fn with(access: Access) -> Self {
         let dir = TempDir::new().unwrap();
-        let (socket, store) = (dir.path().join("node.sock"), Store::new(CAPACITY.into()).unwrap());
+        let (socket, store) = (dir.path().join("node.sock"), Arena::new(CAPACITY.into()).unwrap());
         let ((stop, stopped), (bound, listening)) = (oneshot::channel(), mpsc::channel());
         let node = Self { socket: socket.clone(), store: store.clone(), _stop: stop, _dir: dir };
         thread::spawn(move || {
@@ -41,7 +41,8 @@ impl Node {
             LocalSet::new().block_on(&runtime, async {
                 let engines = Engines::bind(&socket, access, Rc::new(Room::new(store))).unwrap();
                 bound.send(()).unwrap();
-                let list = List { engines: engines.clone(), runs: RefCell::default(), freed: Notify::new() };
+                let list =
+                    List { engines: engines.clone(), chunks: RefCell::default(), freed: Notify::new() };
                 let node = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
                 spawn_local(engines.serve(Welcome { node, name: Name::new("node").unwrap() }, Rc::new(list)));
                 stopped.await.unwrap_err();
@@ -66,22 +67,24 @@ impl Node {
 
 struct List {
     engines: Rc<Engines>,
-    runs: RefCell<Vec<Run>>,
+    chunks: RefCell<Vec<Chunk>>,
     freed: Notify,
 }
 
 impl Service for List {
     async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
-        let view =
-            || engine.view(self.runs.borrow().iter().map(|run| (run.clone(), 0..run.len() as u32)), ());
+        let view = || {
+            engine.view(self.chunks.borrow().iter().map(|chunk| (chunk.clone(), 0..chunk.len() as u32)), ())
+        };
         match request {
             Request::Session(SessionRequest::Append(append)) => {
-                let runs = engine.take_payload(&append.session.namespace, append.new, None, deadline).await?;
-                self.runs.borrow_mut().extend(runs);
+                let chunks =
+                    engine.take_payload(&append.session.namespace, append.new, None, deadline).await?;
+                self.chunks.borrow_mut().extend(chunks);
             }
             Request::Session(SessionRequest::Read(_)) => return view().map(Response::View),
             Request::Session(SessionRequest::Free(_)) => {
-                self.runs.take();
+                self.chunks.take();
                 self.freed.notify_waiters();
             }
             // A slow call: it ends with the next free.

@@ -1,7 +1,7 @@
 //! One node's copy of one session.
 
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{NodeId, RunRef, Stamp};
+use tensorkeel_core::{ChunkRef, NodeId, Stamp};
 
 use crate::lists::make_room;
 use crate::state::{Holder, Session, prefix};
@@ -19,8 +19,8 @@ pub struct SessionCopy<B> {
     retention: Retention,
     len: u32,
     inherited: u32,
-    runs: Vec<Held<B>>,
-    /// How many of the runs have bytes.
+    chunks: Vec<Held<B>>,
+    /// How many of the chunks have bytes.
     holding: usize,
     /// Where the others may be, best first.
     sources: Vec<Holder>,
@@ -31,11 +31,11 @@ pub struct SessionCopy<B> {
     pub(super) last_reply: Stamp,
 }
 
-/// One of a copy's runs.
+/// One of a copy's chunks.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Held<B> {
     /// What the directory lists.
-    pub run: RunRef,
+    pub chunk: ChunkRef,
     /// Its bytes, unless they were evicted or have not been asked for.
     pub bytes: Option<B>,
 }
@@ -63,7 +63,7 @@ impl<B> SessionCopy<B> {
             retention: Retention::default(),
             len: 0,
             inherited: 0,
-            runs: Vec::new(),
+            chunks: Vec::new(),
             holding: 0,
             sources: Vec::new(),
             others_needed: false,
@@ -115,24 +115,24 @@ impl<B> SessionCopy<B> {
         self.inherited
     }
 
-    /// Its runs.
-    pub fn runs(&self) -> &[Held<B>] {
-        &self.runs
+    /// Its chunks.
+    pub fn chunks(&self) -> &[Held<B>] {
+        &self.chunks
     }
 
     /// The size of the blocks that it lists.
     pub fn listed_bytes(&self) -> u64 {
-        self.runs.iter().map(|held| u64::from(held.run.bytes)).sum()
+        self.chunks.iter().map(|held| u64::from(held.chunk.bytes)).sum()
     }
 
-    /// How many of its runs have bytes.
-    pub fn runs_held(&self) -> usize {
+    /// How many of its chunks have bytes.
+    pub fn chunks_held(&self) -> usize {
         self.holding
     }
 
-    /// The runs that make up its first `blocks` blocks.
-    pub fn prefix(&self, blocks: u32) -> impl Iterator<Item = RunRef> {
-        prefix(self.runs.iter().map(|held| held.run), blocks)
+    /// The chunks that make up its first `blocks` blocks.
+    pub fn prefix(&self, blocks: u32) -> impl Iterator<Item = ChunkRef> {
+        prefix(self.chunks.iter().map(|held| held.chunk), blocks)
     }
 
     /// The other nodes that may have any of its blocks, best first.
@@ -183,15 +183,15 @@ impl<B> SessionCopy<B> {
         self.sources.sort_by_key(|holder| !holder.needed);
     }
 
-    /// Gives the run at `index` its bytes, or takes them away.
+    /// Gives the chunk at `index` its bytes, or takes them away.
     pub fn set_bytes(&mut self, index: usize, bytes: Option<B>) {
         self.holding += usize::from(bytes.is_some());
-        self.holding -= usize::from(std::mem::replace(&mut self.runs[index].bytes, bytes).is_some());
+        self.holding -= usize::from(std::mem::replace(&mut self.chunks[index].bytes, bytes).is_some());
     }
 
-    /// Takes away the bytes of the last run that has any. Returns whether none are left.
+    /// Takes away the bytes of the last chunk that has any. Returns whether none are left.
     pub fn drop_last_bytes(&mut self) -> bool {
-        if let Some(last) = self.runs.iter().rposition(|held| held.bytes.is_some()) {
+        if let Some(last) = self.chunks.iter().rposition(|held| held.bytes.is_some()) {
             self.set_bytes(last, None);
         }
         self.holding == 0
@@ -202,13 +202,13 @@ impl<B> SessionCopy<B> {
         (self.holding > 0 && !is_pinned).then_some((self.role, self.used))
     }
 
-    /// Takes on the list of `session`, keeping the bytes of the runs that it still begins with.
+    /// Takes on the list of `session`, keeping the bytes of the chunks that it still begins with.
     pub(super) fn adopt(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
-        let common = self.common_runs(session);
-        self.keep_runs(common);
-        self.runs.iter_mut().zip(&session.runs).for_each(|(held, run)| held.run = *run);
-        make_room(&mut self.runs, session.runs.len() - common);
-        self.runs.extend(session.runs[common..].iter().map(|&run| Held { run, bytes: None }));
+        let common = self.common_chunks(session);
+        self.keep_chunks(common);
+        self.chunks.iter_mut().zip(&session.chunks).for_each(|(held, chunk)| held.chunk = *chunk);
+        make_room(&mut self.chunks, session.chunks.len() - common);
+        self.chunks.extend(session.chunks[common..].iter().map(|&chunk| Held { chunk, bytes: None }));
         self.len = session.len;
         self.inherited = session.inherited;
         self.incarnation = session.incarnation;
@@ -222,12 +222,12 @@ impl<B> SessionCopy<B> {
 
     /// Catches up with missed notices. It takes on no new blocks, because the directory would not know of that.
     pub(super) fn reconcile(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
-        let common = self.runs.iter().zip(&session.runs).take(self.common_runs(session));
-        self.truncate(common.map(|(held, run)| held.run.blocks.min(run.blocks)).sum());
+        let common = self.chunks.iter().zip(&session.chunks).take(self.common_chunks(session));
+        self.truncate(common.map(|(held, chunk)| held.chunk.blocks.min(chunk.blocks)).sum());
         self.learn_standing(now, me, as_of, session);
     }
 
-    pub(super) fn append(&mut self, now: Time, epoch: Stamp, at: u32, runs: &[RunRef], bytes: Vec<B>) {
+    pub(super) fn append(&mut self, now: Time, epoch: Stamp, at: u32, chunks: &[ChunkRef], bytes: Vec<B>) {
         // A notice may have overtaken the reply and cut the copy short of `at`.
         if self.epoch != epoch || self.len < at {
             return;
@@ -237,18 +237,19 @@ impl<B> SessionCopy<B> {
             self.truncated_in = epoch;
             self.truncate(at);
         }
-        self.len += runs.iter().map(|run| run.blocks).sum::<u32>();
+        self.len += chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
         self.holding += bytes.len();
-        make_room(&mut self.runs, runs.len());
-        self.runs.extend(runs.iter().zip(bytes).map(|(&run, bytes)| Held { run, bytes: Some(bytes) }));
+        make_room(&mut self.chunks, chunks.len());
+        self.chunks
+            .extend(chunks.iter().zip(bytes).map(|(&chunk, bytes)| Held { chunk, bytes: Some(bytes) }));
         (self.used, self.confirmed) = (now, now);
     }
 
-    /// Gives bytes to `runs`, where it lists them.
-    pub(super) fn attach(&mut self, runs: &[RunRef], bytes: Vec<B>) {
+    /// Gives bytes to `chunks`, where it lists them.
+    pub(super) fn attach(&mut self, chunks: &[ChunkRef], bytes: Vec<B>) {
         let mut next = 0;
-        for (run, bytes) in runs.iter().zip(bytes) {
-            if let Some(found) = self.runs[next..].iter().position(|held| held.run.id == run.id) {
+        for (chunk, bytes) in chunks.iter().zip(bytes) {
+            if let Some(found) = self.chunks[next..].iter().position(|held| held.chunk.id == chunk.id) {
                 self.set_bytes(next + found, Some(bytes));
                 next += found + 1;
             }
@@ -274,35 +275,36 @@ impl<B> SessionCopy<B> {
         (self.confirmed, self.last_reply) = (now, as_of);
     }
 
-    /// How many of its first runs `session` has at the same positions. The last may be of another length there.
-    fn common_runs(&self, session: &Session) -> usize {
-        let same = self.runs.iter().zip(&session.runs).take_while(|(held, run)| held.run == **run).count();
-        let next = self.runs.get(same).zip(session.runs.get(same));
-        same + usize::from(next.is_some_and(|(held, run)| held.run.id == run.id))
+    /// How many of its first chunks `session` has at the same positions. The last may be of another length there.
+    fn common_chunks(&self, session: &Session) -> usize {
+        let same =
+            self.chunks.iter().zip(&session.chunks).take_while(|(held, chunk)| held.chunk == **chunk).count();
+        let next = self.chunks.get(same).zip(session.chunks.get(same));
+        same + usize::from(next.is_some_and(|(held, chunk)| held.chunk.id == chunk.id))
     }
 
     fn truncate(&mut self, len: u32) {
         let (mut kept, mut last) = (0, None);
-        for run in self.prefix(len) {
-            (kept, last) = (kept + 1, Some(run));
+        for chunk in self.prefix(len) {
+            (kept, last) = (kept + 1, Some(chunk));
         }
-        self.keep_runs(kept);
+        self.keep_chunks(kept);
         if let Some(last) = last {
-            self.runs[kept - 1].run = last;
+            self.chunks[kept - 1].chunk = last;
         }
         self.len = self.len.min(len);
         self.inherited = self.inherited.min(len);
         self.sources.iter_mut().for_each(|holder| holder.blocks = holder.blocks.min(len));
     }
 
-    fn keep_runs(&mut self, count: usize) {
-        self.holding -= self.runs.drain(count..).filter(|held| held.bytes.is_some()).count();
+    fn keep_chunks(&mut self, count: usize) {
+        self.holding -= self.chunks.drain(count..).filter(|held| held.bytes.is_some()).count();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{Digest, RunId};
+    use tensorkeel_core::{ChunkId, Digest};
 
     use super::*;
 
@@ -310,8 +312,8 @@ mod tests {
     fn a_handle_that_never_heard_of_its_truncate_is_not_given_its_successors_blocks() {
         let stamp = |index| Stamp { generation: 1, index };
         let append = |copy: &mut SessionCopy<()>, at, blocks: u32| {
-            let run = RunRef { id: RunId(Digest::from(u128::from(blocks))), blocks, bytes: blocks };
-            copy.append(Time::default(), copy.epoch, at, &[run], vec![()]);
+            let chunk = ChunkRef::bare(ChunkId(Digest::from(u128::from(blocks))), blocks, blocks);
+            copy.append(Time::default(), copy.epoch, at, &[chunk], vec![()]);
         };
         let mut copy =
             SessionCopy { incarnation: stamp(1), epoch: stamp(1), role: Role::Home, ..SessionCopy::empty() };

@@ -55,18 +55,18 @@ impl<B> Copies<B> {
             .map_while(move |(other, _, id)| (*other == role).then_some(id))
     }
 
-    /// Applies the reply to `op`. `bytes` are those of the runs that `op` brought, in order.
+    /// Applies the reply to `op`. `bytes` are those of the chunks that `op` brought, in order.
     pub fn replied(&mut self, now: Time, id: &SessionId, op: &SessionOp, reply: &Reply, bytes: Vec<B>) {
         let me = self.me;
         match (op, reply.verdict, &reply.session) {
-            (SessionOp::Append { epoch, at, runs, .. }, Verdict::Applied, _) => {
+            (SessionOp::Append { epoch, at, chunks, .. }, Verdict::Applied, _) => {
                 self.edit(id, |copy| {
-                    copy.append(now, *epoch, *at, runs, bytes);
+                    copy.append(now, *epoch, *at, chunks, bytes);
                     copy.last_reply = reply.as_of;
                 });
             }
-            (SessionOp::Append { runs, .. }, Verdict::AlreadyThere, _) => {
-                _ = self.edit(id, |copy| copy.attach(runs, bytes))
+            (SessionOp::Append { chunks, .. }, Verdict::AlreadyThere, _) => {
+                _ = self.edit(id, |copy| copy.attach(chunks, bytes))
             }
             (SessionOp::Settle(epoch), Verdict::Applied, _) => {
                 self.edit(id, |copy| copy.others_needed &= copy.handle().epoch != *epoch);
@@ -84,8 +84,8 @@ impl<B> Copies<B> {
                 self.copies.entry(id.clone()).or_insert_with(SessionCopy::empty);
                 self.edit(id, |copy| {
                     copy.adopt(now, me, reply.as_of, session);
-                    if let SessionOp::Create(runs) = op {
-                        copy.attach(runs, bytes);
+                    if let SessionOp::Create(chunks) = op {
+                        copy.attach(chunks, bytes);
                     }
                 });
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tensorkeel_core::engine::Handle;
-use tensorkeel_core::{RunRef, Stamp};
+use tensorkeel_core::{ChunkRef, Stamp};
 
 use crate::state::{Reply, SessionOp, Verdict};
 use crate::{Safeguard, Time};
@@ -46,9 +46,9 @@ impl Appending {
         Self { epoch: handle.epoch, len: handle.len, at, end, truncate, frozen_since: None }
     }
 
-    /// The request to send, given the runs of the new blocks.
-    pub fn op(&self, runs: Vec<RunRef>) -> SessionOp {
-        SessionOp::Append { epoch: self.epoch, at: self.at, truncate: self.truncate, runs }
+    /// The request to send, given the chunks of the new blocks.
+    pub fn op(&self, chunks: Vec<ChunkRef>) -> SessionOp {
+        SessionOp::Append { epoch: self.epoch, at: self.at, truncate: self.truncate, chunks }
     }
 
     /// `agrees` says whether the local copy has the new blocks at their positions, as far as either goes.
@@ -56,7 +56,7 @@ impl Appending {
         match reply.verdict {
             Verdict::Applied | Verdict::AlreadyThere if self.truncate => AppendStep::Done(self.end),
             Verdict::Applied | Verdict::AlreadyThere => AppendStep::Done(self.end.max(self.len)),
-            // The directory compares whole runs. It says this only to the home, whose copy is exact.
+            // The directory compares whole chunks. It says this only to the home, whose copy is exact.
             Verdict::Conflict if !self.truncate && (agrees() || !Safeguard::OverlapMustAgree.is_on()) => {
                 self.truncate = self.end > self.len;
                 if self.truncate { AppendStep::Again } else { AppendStep::Done(self.len) }

@@ -35,11 +35,11 @@ pub enum Finding {
 }
 
 impl Inquiry {
-    /// What to tell or ask the directory about `copy`. It `is_whole` if every run has arrived, and `is_in_use`
+    /// What to tell or ask the directory about `copy`. It `is_whole` if every chunk has arrived, and `is_in_use`
     /// while an engine reads it or has a request about it open.
     pub fn about<B>(now: Time, copy: &SessionCopy<B>, is_whole: bool, is_in_use: bool) -> Self {
         let is_abandoned = !is_whole
-            && copy.runs_held() == 0
+            && copy.chunks_held() == 0
             && now.since(copy.used()) >= SWEEP
             && copy.retention() != Retention::Pinned;
         let op = match copy.role() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{NodeId, RunRef, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
 use super::{KeyOp, Session, Standing};
 
@@ -58,9 +58,9 @@ impl Command {
 pub enum SessionOp {
     /// Creates it or raises its epoch, makes the sender its home and aborts any move.
     Open,
-    /// Creates it with these runs, which the sender holds. Opens it if it has exactly these already.
-    Create(Vec<RunRef>),
-    /// Changes its runs.
+    /// Creates it with these chunks, which the sender holds. Opens it if it has exactly these already.
+    Create(Vec<ChunkRef>),
+    /// Changes its chunks.
     Append {
         /// The epoch in which the sender is its home.
         epoch: Stamp,
@@ -69,7 +69,7 @@ pub enum SessionOp {
         /// Drop whatever stands from `at` on.
         truncate: bool,
         /// The sender holds these.
-        runs: Vec<RunRef>,
+        chunks: Vec<ChunkRef>,
     },
     /// Lists it.
     Read {

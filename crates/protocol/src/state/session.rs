@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{NodeId, RunRef, Stamp};
+use tensorkeel_core::{ChunkRef, NodeId, Stamp};
 
 /// Which blocks a session has, who may append to it, and where copies may be.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,12 +17,12 @@ pub struct Session {
     pub truncator_len: u32,
     /// The only node that may append.
     pub home: NodeId,
-    /// The sum of the runs' blocks.
+    /// The sum of the chunks' blocks.
     pub len: u32,
     /// How many of its first blocks it was forked with.
     pub inherited: u32,
     /// Its blocks.
-    pub runs: Vec<RunRef>,
+    pub chunks: Vec<ChunkRef>,
     /// Other nodes that took a copy, the latest last. They may have evicted it or died since.
     pub holders: Vec<Holder>,
     /// The move under way.
@@ -54,8 +54,8 @@ pub struct Move {
 }
 
 impl Session {
-    pub(super) fn new(now: Stamp, home: NodeId, runs: Vec<RunRef>) -> Self {
-        let len = runs.iter().map(|run| run.blocks).sum();
+    pub(super) fn new(now: Stamp, home: NodeId, chunks: Vec<ChunkRef>) -> Self {
+        let len = chunks.iter().map(|chunk| chunk.blocks).sum();
         Self {
             incarnation: now,
             epoch: now,
@@ -64,7 +64,7 @@ impl Session {
             home,
             len,
             inherited: len,
-            runs,
+            chunks,
             holders: Vec::new(),
             moving: None,
             retention: Retention::default(),
@@ -76,16 +76,16 @@ impl Session {
         self.home == node || self.holders.iter().any(|holder| holder.node == node)
     }
 
-    /// Whether exactly `runs` stand at position `at`.
-    pub(super) fn has_at(&self, at: u32, runs: &[RunRef]) -> bool {
+    /// Whether exactly `chunks` stand at position `at`.
+    pub(super) fn has_at(&self, at: u32, chunks: &[ChunkRef]) -> bool {
         let mut position = 0;
-        let before = self.runs.iter().take_while(|run| {
+        let before = self.chunks.iter().take_while(|chunk| {
             let starts_before = position < at;
-            position += if starts_before { run.blocks } else { 0 };
+            position += if starts_before { chunk.blocks } else { 0 };
             starts_before
         });
         let first = before.count();
-        position == at && self.runs[first..].starts_with(runs)
+        position == at && self.chunks[first..].starts_with(chunks)
     }
 
     /// Notes that `node` lists all the present blocks.
@@ -102,11 +102,11 @@ impl Session {
     }
 }
 
-/// The runs that make up the first `blocks` blocks of `runs`.
-pub fn prefix(runs: impl IntoIterator<Item = RunRef>, mut blocks: u32) -> impl Iterator<Item = RunRef> {
-    runs.into_iter().map_while(move |run| {
-        let taken = run.blocks.min(blocks);
+/// The chunks that make up the first `blocks` blocks of `chunks`.
+pub fn prefix(chunks: impl IntoIterator<Item = ChunkRef>, mut blocks: u32) -> impl Iterator<Item = ChunkRef> {
+    chunks.into_iter().map_while(move |chunk| {
+        let taken = chunk.blocks.min(blocks);
         blocks -= taken;
-        (taken > 0).then_some(RunRef { blocks: taken, ..run })
+        (taken > 0).then_some(ChunkRef { blocks: taken, ..chunk })
     })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{NodeId, RunRef, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
 use super::{Change, Holder, Move, Notice, Session, SessionOp, Verdict, prefix};
 use crate::Safeguard;
@@ -48,12 +48,12 @@ impl Sessions {
         notify: &mut dyn FnMut(NodeId, Notice),
     ) -> Verdict {
         let Some(session) = self.0.get_mut(id) else {
-            let runs = match op {
+            let chunks = match op {
                 SessionOp::Open => Vec::new(),
-                SessionOp::Create(runs) => runs.clone(),
+                SessionOp::Create(chunks) => chunks.clone(),
                 _ => return Verdict::Missing,
             };
-            self.0.insert(id.clone(), Arc::new(Session::new(now, from, runs)));
+            self.0.insert(id.clone(), Arc::new(Session::new(now, from, chunks)));
             return Verdict::Applied;
         };
         let notify = &mut |node, change| notify(node, Notice { session: id.clone(), as_of: now, change });
@@ -72,11 +72,11 @@ impl Edit<'_> {
         let moving = |id: &Stamp| session.moving.filter(|moving| moving.id == *id);
         match op {
             SessionOp::Open => self.rehome(),
-            SessionOp::Create(runs) if session.runs == *runs => self.rehome(),
+            SessionOp::Create(chunks) if session.chunks == *chunks => self.rehome(),
             SessionOp::Create(_) => return Verdict::Conflict,
-            SessionOp::Append { epoch, at, truncate, runs } => {
+            SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
-                return self.append(is_home, *at, *truncate, runs);
+                return self.append(is_home, *at, *truncate, chunks);
             }
             SessionOp::Read { hold: true } => self.hold(),
             SessionOp::Read { hold: false } => {}
@@ -102,14 +102,14 @@ impl Edit<'_> {
         Verdict::Applied
     }
 
-    fn append(&mut self, is_home: bool, at: u32, truncate: bool, runs: &[RunRef]) -> Verdict {
+    fn append(&mut self, is_home: bool, at: u32, truncate: bool, chunks: &[ChunkRef]) -> Verdict {
         let session = &*self.session;
-        let Some(end) = runs.iter().try_fold(at, |end, run| end.checked_add(run.blocks)) else {
+        let Some(end) = chunks.iter().try_fold(at, |end, chunk| end.checked_add(chunk.blocks)) else {
             return Verdict::Conflict;
         };
         // This comes first so that a caller can repeat an unconfirmed append after the session has moved on.
         let repeats = at < end && end <= session.len && (!truncate || end == session.len);
-        if repeats && session.has_at(at, runs) {
+        if repeats && session.has_at(at, chunks) {
             return Verdict::AlreadyThere;
         }
         if !is_home && Safeguard::AppendNamesEpoch.is_on() {
@@ -124,15 +124,15 @@ impl Edit<'_> {
         if at < session.len {
             self.truncate(at);
         }
-        make_room(&mut self.session.runs, runs.len());
-        self.session.runs.extend_from_slice(runs);
+        make_room(&mut self.session.chunks, chunks.len());
+        self.session.chunks.extend_from_slice(chunks);
         self.session.len = end;
         Verdict::Applied
     }
 
     fn truncate(&mut self, len: u32) {
         let session = &mut *self.session;
-        session.runs = prefix(session.runs.iter().copied(), len).collect();
+        session.chunks = prefix(session.chunks.iter().copied(), len).collect();
         session.truncated_in = session.epoch;
         session.inherited = session.inherited.min(len);
         for holder in session.holders.iter_mut().filter(|holder| holder.blocks > len) {

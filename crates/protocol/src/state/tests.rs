@@ -1,6 +1,6 @@
 //! The edges of the rules. How they hold up together is the simulator's business.
 
-use tensorkeel_core::{Digest, Incarnation, Name, Namespace, NodeKey, RunId, RunRef, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, Digest, Incarnation, Name, Namespace, NodeKey, SessionId};
 
 use super::*;
 
@@ -15,9 +15,9 @@ struct Shard {
 
 impl Shard {
     /// A shard with one session that is at home on `A`, and that session's epoch.
-    fn with_session(runs: &[RunRef]) -> (Self, Stamp) {
+    fn with_session(chunks: &[ChunkRef]) -> (Self, Stamp) {
         let mut shard = Self { state: ShardState::empty(1), notified: Vec::new() };
-        let epoch = shard.ask(A, 1, SessionOp::Create(runs.to_vec())).session.unwrap().epoch;
+        let epoch = shard.ask(A, 1, SessionOp::Create(chunks.to_vec())).session.unwrap().epoch;
         (shard, epoch)
     }
 
@@ -30,22 +30,22 @@ impl Shard {
         self.state.apply(&entry, &mut |node, _| self.notified.push(node))
     }
 
-    fn runs(&mut self) -> Vec<RunRef> {
-        self.ask(B, 0, SessionOp::Read { hold: false }).session.unwrap().runs.clone()
+    fn chunks(&mut self) -> Vec<ChunkRef> {
+        self.ask(B, 0, SessionOp::Read { hold: false }).session.unwrap().chunks.clone()
     }
 }
 
 #[test]
 fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_that_comes_later() {
     let (mut shard, epoch) = Shard::with_session(&[]);
-    let append = |at, run| SessionOp::Append { epoch, at, truncate: false, runs: vec![run] };
+    let append = |at, chunk| SessionOp::Append { epoch, at, truncate: false, chunks: vec![chunk] };
 
-    shard.ask(A, 2, append(0, run(1, 1)));
+    shard.ask(A, 2, append(0, chunk(1, 1)));
     assert_eq!(shard.apply(A, 2, Command::Cancel(None)).verdict, Verdict::Applied);
     shard.apply(A, 3, Command::Cancel(None));
-    assert_eq!(shard.ask(A, 3, append(1, run(2, 1))).verdict, Verdict::Cancelled);
+    assert_eq!(shard.ask(A, 3, append(1, chunk(2, 1))).verdict, Verdict::Cancelled);
 
-    assert_eq!(shard.runs(), [run(1, 1)]);
+    assert_eq!(shard.chunks(), [chunk(1, 1)]);
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn a_late_write_of_a_former_life_does_nothing() {
 
 #[test]
 fn a_former_life_never_displaces_a_later_one_from_the_holders() {
-    let (mut shard, epoch) = Shard::with_session(&[run(1, 1)]);
+    let (mut shard, epoch) = Shard::with_session(&[chunk(1, 1)]);
     shard.ask(RESTARTED_A, 1, SessionOp::Read { hold: true });
     shard.ask(A, 2, SessionOp::Open);
     shard.ask(B, 1, SessionOp::Open);
@@ -72,23 +72,23 @@ fn a_former_life_never_displaces_a_later_one_from_the_holders() {
 }
 
 #[test]
-fn a_truncate_may_end_inside_a_run_but_no_append_may_leave_a_gap_or_overflow() {
-    let (mut shard, epoch) = Shard::with_session(&[run(1, 3), run(2, 3)]);
-    let replace = |at, runs| SessionOp::Append { epoch, at, truncate: true, runs };
+fn a_truncate_may_end_inside_a_chunk_but_no_append_may_leave_a_gap_or_overflow() {
+    let (mut shard, epoch) = Shard::with_session(&[chunk(1, 3), chunk(2, 3)]);
+    let replace = |at, chunks| SessionOp::Append { epoch, at, truncate: true, chunks };
 
     assert_eq!(shard.ask(A, 2, replace(7, vec![])).verdict, Verdict::Conflict);
-    assert_eq!(shard.ask(A, 3, replace(6, vec![run(3, u32::MAX)])).verdict, Verdict::Conflict);
-    assert_eq!(shard.ask(A, 4, replace(2, vec![run(3, 1)])).verdict, Verdict::Applied);
+    assert_eq!(shard.ask(A, 3, replace(6, vec![chunk(3, u32::MAX)])).verdict, Verdict::Conflict);
+    assert_eq!(shard.ask(A, 4, replace(2, vec![chunk(3, 1)])).verdict, Verdict::Applied);
 
-    assert_eq!(shard.runs(), [run(1, 2), run(3, 1)]);
+    assert_eq!(shard.chunks(), [chunk(1, 2), chunk(3, 1)]);
 }
 
 #[test]
 fn the_length_that_a_truncating_epoch_left_is_kept_while_later_ones_append() {
-    let (mut shard, epoch) = Shard::with_session(&[run(1, 6)]);
-    shard.ask(A, 2, SessionOp::Append { epoch, at: 2, truncate: true, runs: vec![run(2, 1)] });
+    let (mut shard, epoch) = Shard::with_session(&[chunk(1, 6)]);
+    shard.ask(A, 2, SessionOp::Append { epoch, at: 2, truncate: true, chunks: vec![chunk(2, 1)] });
     let epoch = shard.ask(B, 1, SessionOp::Open).session.unwrap().epoch;
-    shard.ask(B, 2, SessionOp::Append { epoch, at: 3, truncate: false, runs: vec![run(3, 4)] });
+    shard.ask(B, 2, SessionOp::Append { epoch, at: 3, truncate: false, chunks: vec![chunk(3, 4)] });
 
     let session = shard.ask(A, 3, SessionOp::Open).session.unwrap();
 
@@ -113,6 +113,6 @@ fn session() -> SessionId {
     SessionId { name: Name::new("chat").unwrap(), namespace: Namespace::new("model").unwrap() }
 }
 
-fn run(number: u8, blocks: u32) -> RunRef {
-    RunRef { id: RunId(Digest::of(&[number])), blocks, bytes: 64 }
+fn chunk(number: u8, blocks: u32) -> ChunkRef {
+    ChunkRef::bare(ChunkId(Digest::of(&[number])), blocks, 64)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tensorkeel_core::{RunId, SessionId};
+use tensorkeel_core::{ChunkId, SessionId};
 use tensorkeel_protocol::state::{Command, Entry, RequestId, SessionOp};
 
 use crate::host::Host;
@@ -13,7 +13,7 @@ pub(super) fn check(
     hosts: &[&Host],
     store: &Store,
     id: &SessionId,
-    excused: &BTreeSet<RunId>,
+    excused: &BTreeSet<ChunkId>,
 ) -> Result<(), Violation> {
     let Some(config) = store.shard_at(id.slot()) else { return Ok(()) };
     let mut replicas =
@@ -25,7 +25,7 @@ pub(super) fn check(
     let Some(session) = replica.state.clone().apply(&read, &mut |_, _| {}).session else { return Ok(()) };
     let involved = hosts.iter().filter(|host| session.involves(host.id));
     let kept: BTreeSet<_> = involved.flat_map(|host| host.sessions.kept()).collect();
-    let lost = session.runs.iter().find(|run| !kept.contains(&run.id) && !excused.contains(&run.id));
+    let lost = session.chunks.iter().find(|chunk| !kept.contains(&chunk.id) && !excused.contains(&chunk.id));
     Promise::Kept.require(lost.is_none(), || {
         format!("nobody keeps {lost:?} of {id}, and no holder has died: {session:?}")
     })

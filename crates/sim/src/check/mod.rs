@@ -13,7 +13,7 @@ use std::fmt;
 use fencing::Fencing;
 use history::History;
 pub(crate) use keys::check_records;
-use tensorkeel_core::{NodeId, RunId, SessionId, Swap};
+use tensorkeel_core::{ChunkId, NodeId, SessionId, Swap};
 use tensorkeel_protocol::state::KeyId;
 
 use crate::host::{Host, Report};
@@ -24,8 +24,8 @@ pub(crate) struct Checks {
     fencing: Fencing,
     history: History,
     dead: BTreeSet<NodeId>,
-    /// Runs that a process held when it died, and that may therefore be lost.
-    excused: BTreeSet<RunId>,
+    /// Chunks that a process held when it died, and that may therefore be lost.
+    excused: BTreeSet<ChunkId>,
     /// Holders that may have lost a key without knowing.
     ousted: BTreeSet<(NodeId, KeyId)>,
     first: Option<Violation>,

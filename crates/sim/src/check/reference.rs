@@ -37,7 +37,7 @@ impl Reference {
         let Some(live) = &mut self.session else {
             let blocks = match op {
                 SessionOp::Open => Vec::new(),
-                SessionOp::Create(runs) => blocks_of(runs).collect(),
+                SessionOp::Create(chunks) => blocks_of(chunks).collect(),
                 _ => return Verdict::Missing,
             };
             self.session = Some(Live {
@@ -54,15 +54,15 @@ impl Reference {
         let is_move = |id: &Stamp| live.moving.is_some_and(|(label, _)| label == Label::Is(*id));
         let is_frozen = live.moving.is_some_and(|(_, frozen)| frozen);
         match op {
-            SessionOp::Create(runs) if !blocks_of(runs).eq(live.blocks.iter().copied()) => {
+            SessionOp::Create(chunks) if !blocks_of(chunks).eq(live.blocks.iter().copied()) => {
                 return Verdict::Conflict;
             }
             SessionOp::CommitMove(id) if !is_move(id) || !is_frozen => return Verdict::Superseded,
             SessionOp::Open | SessionOp::Create(_) | SessionOp::CommitMove(_) => {
                 (live.home, live.epoch, live.moving) = (from, fresh, None);
             }
-            SessionOp::Append { epoch, at, truncate, runs } => {
-                let new: Vec<_> = blocks_of(runs).collect();
+            SessionOp::Append { epoch, at, truncate, chunks } => {
+                let new: Vec<_> = blocks_of(chunks).collect();
                 let standing = live.blocks.get(*at as usize..);
                 match standing {
                     Some(standing)
@@ -118,6 +118,6 @@ impl Reference {
             && live.home == listed.home
             && live.retention == listed.retention
             && live.blocks.len() == listed.len as usize
-            && blocks_of(&listed.runs).eq(live.blocks.iter().copied())
+            && blocks_of(&listed.chunks).eq(live.blocks.iter().copied())
     }
 }

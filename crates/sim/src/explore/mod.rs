@@ -10,11 +10,11 @@ mod table;
 
 use std::fmt;
 
-use tensorkeel_core::{Digest, RunId, RunRef};
+use tensorkeel_core::{ChunkId, ChunkRef, Digest};
 
 use crate::{Call, Violation};
 
-/// What may happen to a session that has one run and is at home on node 2, in a shard that node 0 owns.
+/// What may happen to a session that has one chunk and is at home on node 2, in a shard that node 0 owns.
 #[derive(Debug, Clone)]
 pub struct Model {
     /// For people, and to choose it by.
@@ -50,8 +50,8 @@ impl Model {
     pub fn all() -> Vec<Self> {
         use Deed::{Adopt, Crash, Split, Suspect};
         let call = Deed::Call;
-        let append = |node| call(node, Call::Append { dropping: 0, runs: vec![run(1)] });
-        let replace = |node| call(node, Call::Append { dropping: 1, runs: vec![run(2)] });
+        let append = |node| call(node, Call::Append { dropping: 0, chunks: vec![chunk(1)] });
+        let replace = |node| call(node, Call::Append { dropping: 1, chunks: vec![chunk(2)] });
         let model = |name, backups, mishaps, deeds| Self { name, backups, deeds, mishaps };
         let (move_to, free) = (|node| call(node, Call::Move), |node| call(node, Call::Free));
         vec![
@@ -85,6 +85,6 @@ impl fmt::Display for Counterexample {
     }
 }
 
-fn run(number: u8) -> RunRef {
-    RunRef { id: RunId(Digest::of(&[number])), blocks: 1, bytes: 1 }
+fn chunk(number: u8) -> ChunkRef {
+    ChunkRef::bare(ChunkId(Digest::of(&[number])), 1, 1)
 }

@@ -11,7 +11,7 @@ use tensorkeel_protocol::directory::{Message, Settings};
 use tensorkeel_protocol::state::ShardState;
 
 use super::table::{Id, Table, fingerprint};
-use super::{Counterexample, Deed, Model, run};
+use super::{Counterexample, Deed, Model, chunk};
 use crate::check::Checks;
 use crate::host::{Effect, Host, Input, Packet, Report, Ticket};
 use crate::store::{Store, index_of};
@@ -63,7 +63,7 @@ struct Search {
 
 pub(super) fn explore(model: &Model) -> Result<usize, Counterexample> {
     let (mut search, mut state) = Search::founded(model.backups);
-    for call in [Call::Open, Call::Append { dropping: 0, runs: vec![run(0)] }] {
+    for call in [Call::Open, Call::Append { dropping: 0, chunks: vec![run(0)] }] {
         state = search.run_out(state, search.event_of(&Deed::Call(2, call)));
     }
     state.pending = model.deeds.iter().map(|deed| search.events.id_of(search.event_of(deed))).collect();

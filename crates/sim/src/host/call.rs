@@ -1,7 +1,7 @@
 //! What a simulated engine asks of its node.
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{RunId, RunRef, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
 use tensorkeel_protocol::sessions::Bequest;
 use tensorkeel_protocol::state::Verdict;
 
@@ -15,13 +15,13 @@ pub enum Call {
         /// How many blocks to truncate first.
         dropping: u32,
         /// The new blocks.
-        runs: Vec<RunRef>,
+        chunks: Vec<ChunkRef>,
     },
-    /// Repeats the node's last append, as an engine does that was not told its outcome, with these runs after it.
+    /// Repeats the node's last append, as an engine does that was not told its outcome, with these chunks after it.
     /// It waits for a move, and aborts one that takes too long.
-    Repeat(Vec<RunRef>),
+    Repeat(Vec<ChunkRef>),
     /// Appends these at the position of the node's last append, without truncating.
-    Contradict(Vec<RunRef>),
+    Contradict(Vec<ChunkRef>),
     /// Looks at what each of the node's handles gives.
     Resolve,
     /// Lists it and takes a copy.
@@ -51,8 +51,8 @@ impl Call {
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Outcome {
-    /// It was done. For a call that fetches, these are the runs that are now local.
-    Done(Vec<RunRef>),
+    /// It was done. For a call that fetches, these are the chunks that are now local.
+    Done(Vec<ChunkRef>),
     /// The directory said no.
     Refused(Verdict),
     /// The node has no handle or copy to do it with, or nobody supplied the blocks in time.
@@ -67,9 +67,9 @@ pub enum Outcome {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Ticket(pub(crate) u64);
 
-/// A block, as its run and its position there.
-pub(crate) type Block = (RunId, u32);
+/// A block, as its chunk and its position there.
+pub(crate) type Block = (ChunkId, u32);
 
-pub(crate) fn blocks_of<'a>(runs: impl IntoIterator<Item = &'a RunRef>) -> impl Iterator<Item = Block> {
-    runs.into_iter().flat_map(|run| (0..run.blocks).map(|i| (run.id, i)))
+pub(crate) fn blocks_of<'a>(chunks: impl IntoIterator<Item = &'a ChunkRef>) -> impl Iterator<Item = Block> {
+    chunks.into_iter().flat_map(|chunk| (0..chunk.blocks).map(|i| (chunk.id, i)))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, RunId, RunRef, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Directory, Doubt};
 use tensorkeel_protocol::sessions::{AppendStep, Appending, MoveFailure, MoveStep, Moving};
@@ -25,9 +25,9 @@ pub(super) struct Job {
     /// No other request about the session may be sent meanwhile.
     pub(super) has_pass: bool,
     /// What the directory last listed for it.
-    pub(super) listed: Vec<RunRef>,
+    pub(super) listed: Vec<ChunkRef>,
     /// Bytes that it keeps whatever becomes of the copy.
-    pub(super) pins: BTreeSet<RunId>,
+    pub(super) pins: BTreeSet<ChunkId>,
     pub(super) deadline: Time,
     /// `None` once the caller has been answered.
     ticket: Option<Ticket>,
@@ -81,8 +81,8 @@ impl Job {
         self.ticket.is_none()
     }
 
-    pub(super) fn lacking(&self) -> impl Iterator<Item = RunId> {
-        self.listed.iter().map(|run| run.id).filter(|run| !self.pins.contains(run))
+    pub(super) fn lacking(&self) -> impl Iterator<Item = ChunkId> {
+        self.listed.iter().map(|chunk| chunk.id).filter(|chunk| !self.pins.contains(chunk))
     }
 
     /// Answers the caller, if it still waits, and takes back a move that has not committed.
@@ -137,7 +137,7 @@ impl Job {
             SessionOp::Append { .. } => appending.replied(now, reply, || agrees),
             _ => AppendStep::Again,
         };
-        let again = appending.op(write.runs.clone());
+        let again = appending.op(write.chunks.clone());
         match step {
             AppendStep::Done(len) => {
                 self.end(Outcome::Done(Vec::new()), out);
@@ -176,7 +176,7 @@ impl Job {
             MoveStep::Ask(op) => self.stage = Stage::Submit(op),
             MoveStep::Probe(rival) => self.stage = Stage::Probe(rival),
             MoveStep::Copy { session, .. } => {
-                (self.listed, self.stage) = (session.runs.clone(), Stage::Fetch)
+                (self.listed, self.stage) = (session.chunks.clone(), Stage::Fetch)
             }
             MoveStep::Moved(_) | MoveStep::Stayed => self.succeed(out),
             MoveStep::Failed(MoveFailure::Missing) => self.end(Outcome::Refused(Verdict::Missing), out),

@@ -16,7 +16,7 @@ pub use call::{Call, Outcome};
 pub(crate) use puts::KeyCall;
 use puts::Puts;
 use sessions::Sessions;
-use tensorkeel_core::{Member, NodeId, NodeKey, RunId, SessionId, ShardConfig, ShardId, Swap};
+use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
 use tensorkeel_protocol::state::{KeyId, Reply, RequestId, SessionOp};
@@ -62,12 +62,12 @@ pub(crate) struct Update {
     pub(crate) shards: Vec<ShardConfig>,
 }
 
-/// What travels between hosts. A run's id stands for its bytes.
+/// What travels between hosts. A chunk's id stands for its bytes.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Packet {
     Directory(Message),
-    Fetch(SessionId, Vec<RunId>),
-    Fetched(SessionId, Vec<RunId>),
+    Fetch(SessionId, Vec<ChunkId>),
+    Fetched(SessionId, Vec<ChunkId>),
     /// Is your move of this session still under way?
     IsArriving(SessionId),
     Arriving(SessionId, bool),
@@ -95,10 +95,10 @@ pub(crate) enum Report {
         given: Vec<Block>,
         expected: Vec<Block>,
     },
-    /// A move was acknowledged while the target lacked these runs of the session.
+    /// A move was acknowledged while the target lacked these chunks of the session.
     Moved {
         session: SessionId,
-        lacking: Vec<RunId>,
+        lacking: Vec<ChunkId>,
     },
     /// A put is about to oust this holder of this key.
     Ousting(NodeId, KeyId),
@@ -133,12 +133,12 @@ impl Host {
         let (directory, sessions) = (&mut self.directory, &mut self.sessions);
         match input {
             Input::Packet(from, Packet::Directory(message)) => directory.handle_message(now, from, message),
-            Input::Packet(from, Packet::Fetch(session, mut runs)) => {
-                runs.retain(|run| sessions.holds(*run));
-                out.effects.push(Effect::Send(from, Packet::Fetched(session, runs)));
+            Input::Packet(from, Packet::Fetch(session, mut chunks)) => {
+                chunks.retain(|chunk| sessions.holds(*chunk));
+                out.effects.push(Effect::Send(from, Packet::Fetched(session, chunks)));
             }
-            Input::Packet(from, Packet::Fetched(session, runs)) => {
-                sessions.fetched(from, &session, &runs, &mut out)
+            Input::Packet(from, Packet::Fetched(session, chunks)) => {
+                sessions.fetched(from, &session, &chunks, &mut out)
             }
             Input::Packet(from, Packet::IsArriving(session)) => {
                 let is_arriving = sessions.is_arriving(&session);

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use tensorkeel_core::{NodeId, RunId, RunRef, SessionId, Slot};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Appending, MoveStep, Moving, free_again};
 use tensorkeel_protocol::state::{Change, Command, Notice, Reply, RequestId, SessionOp, Verdict, prefix};
 
-use super::engine::{Engine, local_runs};
+use super::engine::{Engine, local_chunks};
 use super::job::{Job, Machine, Stage};
 use super::upkeep::Upkeep;
 use super::{Call, Effect, Outcome, Output, Packet, Report, Ticket};
@@ -21,7 +21,7 @@ use crate::Interleaving;
 #[derive(Debug, Clone, Hash)]
 pub(crate) struct Sessions {
     me: NodeId,
-    pub(crate) copies: Copies<RunId>,
+    pub(crate) copies: Copies<ChunkId>,
     engine: Engine,
     /// In order of arrival.
     jobs: Vec<Job>,
@@ -51,20 +51,20 @@ impl Sessions {
         self.copies.get(id).is_some_and(|copy| copy.role() != Role::Spare)
     }
 
-    /// The runs whose bytes are in this process.
-    pub(crate) fn held(&self) -> impl Iterator<Item = RunId> {
-        let listed = self.copies.iter().flat_map(|(_, copy)| copy.runs()).filter_map(|held| held.bytes);
+    /// The chunks whose bytes are in this process.
+    pub(crate) fn held(&self) -> impl Iterator<Item = ChunkId> {
+        let listed = self.copies.iter().flat_map(|(_, copy)| copy.chunks()).filter_map(|held| held.bytes);
         listed.chain(self.pinned())
     }
 
-    /// The runs that no eviction of spares would take.
-    pub(crate) fn kept(&self) -> impl Iterator<Item = RunId> {
+    /// The chunks that no eviction of spares would take.
+    pub(crate) fn kept(&self) -> impl Iterator<Item = ChunkId> {
         let copies = self.copies.iter().filter(|(_, copy)| copy.role() != Role::Spare);
-        copies.flat_map(|(_, copy)| copy.runs()).filter_map(|held| held.bytes).chain(self.pinned())
+        copies.flat_map(|(_, copy)| copy.chunks()).filter_map(|held| held.bytes).chain(self.pinned())
     }
 
-    pub(super) fn holds(&self, run: RunId) -> bool {
-        self.held().any(|held| held == run)
+    pub(super) fn holds(&self, chunk: ChunkId) -> bool {
+        self.held().any(|held| held == chunk)
     }
 
     pub(super) fn unpin(&mut self) {
@@ -95,7 +95,7 @@ impl Sessions {
             if self.jobs.iter().all(|job| job.session != id) {
                 self.copies.remove(&id);
             }
-            self.copies.edit(&id, |copy| (0..copy.runs().len()).for_each(|i| copy.set_bytes(i, None)));
+            self.copies.edit(&id, |copy| (0..copy.chunks().len()).for_each(|i| copy.set_bytes(i, None)));
             if self.is_arriving(&id) {
                 out.reports.push(Report::Reached(Interleaving::EvictionDuringMove));
             }
@@ -113,12 +113,12 @@ impl Sessions {
         self.copies.notified(notice);
     }
 
-    pub(super) fn fetched(&mut self, source: NodeId, id: &SessionId, runs: &[RunId], out: &mut Output) {
+    pub(super) fn fetched(&mut self, source: NodeId, id: &SessionId, chunks: &[ChunkId], out: &mut Output) {
         for job in self.jobs.iter_mut().filter(|job| job.session == *id) {
             let Stage::Fetching(silent) = &mut job.stage else { continue };
             silent.remove(&source);
-            job.pins.extend(runs);
-            if self.copies.get(id).is_none() && !runs.is_empty() {
+            job.pins.extend(chunks);
+            if self.copies.get(id).is_none() && !chunks.is_empty() {
                 out.reports.push(Report::Reached(Interleaving::FreeOvertakesFetch));
             }
         }
@@ -144,7 +144,7 @@ impl Sessions {
                     let id = job.session.clone();
                     let request = directory.submit(now, id.slot(), Command::Session(id.clone(), op.clone()));
                     out.reports.push(Report::Asked(request, id, op.clone()));
-                    job.pins.extend(brought(&op).iter().map(|run| run.id));
+                    job.pins.extend(brought(&op).iter().map(|chunk| chunk.id));
                     (job.stage, job.has_pass) = (Stage::Asking(request, op), true);
                 }
                 Stage::Fetch | Stage::Fetching(_) => self.fetch(now, &mut job, out),
@@ -172,7 +172,13 @@ impl Sessions {
         };
         let mut job = self.jobs.remove(place);
         let Stage::Asking(_, op) = job.stage.clone() else { unreachable!("it asked") };
-        self.copies.replied(now, &job.session, &op, &reply, brought(&op).iter().map(|run| run.id).collect());
+        self.copies.replied(
+            now,
+            &job.session,
+            &op,
+            &reply,
+            brought(&op).iter().map(|chunk| chunk.id).collect(),
+        );
         self.tell_engine(&job, &op, &reply, out);
         let is_answered = job.is_answered();
         match &mut job.machine {
@@ -197,7 +203,7 @@ impl Sessions {
         self.jobs.insert(place, job);
     }
 
-    fn pinned(&self) -> impl Iterator<Item = RunId> {
+    fn pinned(&self) -> impl Iterator<Item = ChunkId> {
         self.jobs.iter().flat_map(|job| job.pins.iter().copied())
     }
 
@@ -230,15 +236,15 @@ impl Sessions {
             Call::Open => SessionOp::Open,
             Call::Append { .. } | Call::Repeat(_) | Call::Contradict(_) => {
                 let write = self.engine.write(id, &job.call)?;
-                let blocks = write.runs.iter().map(|run| run.blocks).sum();
+                let blocks = write.chunks.iter().map(|chunk| chunk.blocks).sum();
                 let appending = Appending::new(handle?, write.at, blocks, write.truncate);
-                let op = appending.op(write.runs.clone());
+                let op = appending.op(write.chunks.clone());
                 job.machine = Machine::Append(appending, write);
                 op
             }
             Call::Read => SessionOp::Read { hold: true },
             Call::Fork(parent, blocks) => {
-                SessionOp::Create(prefix(local_runs(self.copies.get(parent)?), *blocks).collect())
+                SessionOp::Create(prefix(local_chunks(self.copies.get(parent)?), *blocks).collect())
             }
             Call::Free => SessionOp::Free(handle.map(|handle| handle.incarnation)),
             Call::Expire => SessionOp::Expire(handle?.epoch),
@@ -263,7 +269,7 @@ impl Sessions {
                 SessionOp::Open | SessionOp::Create(_) | SessionOp::CommitMove(_),
                 _,
                 Some((handle, session)),
-            ) => self.engine.opened(&job.session, handle, &session.runs),
+            ) => self.engine.opened(&job.session, handle, &session.chunks),
             _ => {}
         }
     }
@@ -271,7 +277,7 @@ impl Sessions {
     /// Goes on with a call that is neither an append nor a move.
     fn follow_reply(&self, job: &mut Job, op: &SessionOp, reply: &Reply, out: &mut Output) {
         let session = reply.session.as_deref();
-        job.listed = session.map_or(std::mem::take(&mut job.listed), |session| session.runs.clone());
+        job.listed = session.map_or(std::mem::take(&mut job.listed), |session| session.chunks.clone());
         match (op, reply.verdict) {
             // It was applied, but the answer to a retry shows that somebody has overtaken it since.
             (SessionOp::Open | SessionOp::Create(_), Verdict::Applied)
@@ -298,16 +304,16 @@ impl Sessions {
     /// The reply to a retry may list what a later home has made of the session. Then the frozen list counts.
     fn report_move(&self, job: &mut Job, reply: &Reply, out: &mut Output) {
         if let Some(session) = reply.session.as_ref().filter(|session| session.home == self.me) {
-            job.listed.clone_from(&session.runs);
+            job.listed.clone_from(&session.chunks);
         }
         let enough = job.call.bequest().map_or(u32::MAX, |bequest| bequest.enough);
-        let due = prefix(job.listed.iter().copied(), enough).map(|run| run.id);
-        let lacking = due.filter(|run| !job.pins.contains(run) && !self.holds(*run)).collect();
+        let due = prefix(job.listed.iter().copied(), enough).map(|chunk| chunk.id);
+        let lacking = due.filter(|chunk| !job.pins.contains(chunk) && !self.holds(*chunk)).collect();
         out.reports.push(Report::Moved { session: job.session.clone(), lacking });
     }
 
     fn fetch(&mut self, now: Time, job: &mut Job, out: &mut Output) {
-        job.pins.extend(job.lacking().filter(|run| self.holds(*run)).collect::<Vec<_>>());
+        job.pins.extend(job.lacking().filter(|chunk| self.holds(*chunk)).collect::<Vec<_>>());
         self.attach_pins(job);
         let lacking: Vec<_> = job.lacking().collect();
         if job.stage == Stage::Fetch && !lacking.is_empty() {
@@ -318,8 +324,8 @@ impl Sessions {
             out.effects.extend(sources.iter().map(fetch));
             job.stage = Stage::Fetching(sources);
         } else if let Machine::Move(moving) = &mut job.machine {
-            let here = job.listed.iter().take_while(|run| job.pins.contains(&run.id));
-            let step = moving.copied(now, here.map(|run| run.blocks).sum());
+            let here = job.listed.iter().take_while(|chunk| job.pins.contains(&chunk.id));
+            let step = moving.copied(now, here.map(|chunk| chunk.blocks).sum());
             job.follow_move(step, out);
         } else {
             job.succeed(out);
@@ -328,19 +334,19 @@ impl Sessions {
 
     fn attach_pins(&mut self, job: &Job) {
         self.copies.edit(&job.session, |copy| {
-            for i in 0..copy.runs().len() {
-                if let Some(run) = job.pins.get(&copy.runs()[i].run.id) {
-                    copy.set_bytes(i, Some(*run));
+            for i in 0..copy.chunks().len() {
+                if let Some(chunk) = job.pins.get(&copy.chunks()[i].chunk.id) {
+                    copy.set_bytes(i, Some(*chunk));
                 }
             }
         });
     }
 }
 
-/// The runs whose bytes come with `op`.
-fn brought(op: &SessionOp) -> &[RunRef] {
+/// The chunks whose bytes come with `op`.
+fn brought(op: &SessionOp) -> &[ChunkRef] {
     match op {
-        SessionOp::Append { runs, .. } | SessionOp::Create(runs) => runs,
+        SessionOp::Append { chunks, .. } | SessionOp::Create(chunks) => chunks,
         _ => &[],
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tensorkeel_core::{RunId, SessionId};
+use tensorkeel_core::{ChunkId, SessionId};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
@@ -42,7 +42,7 @@ impl Upkeep {
         self.due.entry(session.clone()).or_default();
     }
 
-    pub(super) fn settle_if_whole(&mut self, session: &SessionId, copies: &Copies<RunId>) {
+    pub(super) fn settle_if_whole(&mut self, session: &SessionId, copies: &Copies<ChunkId>) {
         if copies.get(session).is_some_and(|copy| copy.owes_settlement() && is_whole(copy)) {
             self.doubt(session);
         }
@@ -55,7 +55,7 @@ impl Upkeep {
     pub(super) fn ask(
         &mut self,
         now: Time,
-        copies: &Copies<RunId>,
+        copies: &Copies<ChunkId>,
         jobs: &[Job],
         directory: &mut Directory,
         out: &mut Output,
@@ -82,7 +82,7 @@ impl Upkeep {
         now: Time,
         request: RequestId,
         reply: &Reply,
-        copies: &mut Copies<RunId>,
+        copies: &mut Copies<ChunkId>,
         jobs: &[Job],
         out: &mut Output,
     ) {
@@ -106,6 +106,6 @@ impl Upkeep {
     }
 }
 
-fn is_whole(copy: &SessionCopy<RunId>) -> bool {
-    copy.runs_held() == copy.runs().len()
+fn is_whole(copy: &SessionCopy<ChunkId>) -> bool {
+    copy.chunks_held() == copy.chunks().len()
 }

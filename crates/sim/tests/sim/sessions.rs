@@ -25,10 +25,10 @@ fn an_append_whose_reply_was_lost_lands_once_across_a_failover_a_split_or_a_move
         [Interleaving::RetryAcrossFailover, Interleaving::RetryAcrossSplit, Interleaving::RetryAcrossMove]
     {
         let mut story = Story::begin();
-        let runs = vec![story.sim.new_run(1)];
-        story.runs.extend(&runs);
+        let chunks = vec![story.sim.new_chunk(1)];
+        story.chunks.extend(&chunks);
         story.sim.set_trap(LOSE_REPLY);
-        story.sim.begin(story.home, &story.session, Call::Append { dropping: 0, runs });
+        story.sim.begin(story.home, &story.session, Call::Append { dropping: 0, chunks });
         story.sim.run_for(MOMENT);
 
         match crossed {
@@ -60,7 +60,7 @@ fn a_crash_at_any_step_of_a_move_drops_no_append() {
                 story.expect_all(story.home, Call::Open);
                 story.append(story.home);
             }
-            _ => assert_eq!(outcome, Outcome::Done(story.runs.clone()), "{trap:?}"),
+            _ => assert_eq!(outcome, Outcome::Done(story.chunks.clone()), "{trap:?}"),
         }
         story.end();
     }
@@ -84,12 +84,12 @@ fn an_append_that_can_wait_thaws_such_a_session_by_itself() {
     let mut story = Story::begin();
     story.sim.set_trap(Trap { step: Step::CommitMove, victim: Victim::Actor, blow: Blow::Kill });
     story.call(story.bystander, Call::Move);
-    let more = story.sim.new_run(1);
+    let more = story.sim.new_chunk(1);
 
     assert_eq!(story.call(story.home, Call::Repeat(vec![more])), Outcome::Done(Vec::new()));
 
     assert_eq!(story.sim.coverage().of(Interleaving::AppendThawsMove), 1);
-    story.runs.push(more);
+    story.chunks.push(more);
     story.expect_all(story.owner, Call::Read);
     story.end();
 }
@@ -149,7 +149,7 @@ fn a_fork_outlives_its_parent() {
 
     story.call(story.bystander, Call::Free);
 
-    assert_eq!(story.sim.call(story.bystander, &child, Call::Read), Outcome::Done(story.runs));
+    assert_eq!(story.sim.call(story.bystander, &child, Call::Read), Outcome::Done(story.chunks));
 }
 
 #[test]
@@ -186,13 +186,13 @@ fn an_old_handle_gives_no_new_blocks_when_a_notice_overtakes_the_reply_to_a_trun
     let mut story = Story::begin();
     story.expect_all(story.home, Call::Open);
     story.sim.set_trap(LOSE_REPLY);
-    let runs = vec![story.sim.new_run(2)];
-    story.sim.begin(story.home, &story.session, Call::Append { dropping: 1, runs });
+    let chunks = vec![story.sim.new_chunk(2)];
+    story.sim.begin(story.home, &story.session, Call::Append { dropping: 1, chunks });
     story.sim.run_for(MOMENT);
     // The next home cuts the session to just where that append began.
     story.sim.begin(story.bystander, &story.session, Call::Open);
     story.sim.run_for(MOMENT);
-    story.call(story.bystander, Call::Append { dropping: 2, runs: Vec::new() });
+    story.call(story.bystander, Call::Append { dropping: 2, chunks: Vec::new() });
     story.sim.run_for(LONG);
 
     story.call(story.home, Call::Resolve);

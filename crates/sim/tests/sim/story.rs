@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::{RunRef, SessionId};
+use tensorkeel_core::{ChunkRef, SessionId};
 use tensorkeel_sim::{Call, Outcome, Sim, session};
 
 pub(crate) const LONG: Duration = Duration::from_secs(20);
 pub(crate) const MOMENT: Duration = Duration::from_millis(50);
 
-/// Five nodes, and a session with one run whose home is outside its shard's group.
+/// Five nodes, and a session with one chunk whose home is outside its shard's group.
 pub(crate) struct Story {
     pub(crate) sim: Sim,
     pub(crate) session: SessionId,
@@ -17,7 +17,7 @@ pub(crate) struct Story {
     pub(crate) home: usize,
     pub(crate) bystander: usize,
     /// What has been acknowledged.
-    pub(crate) runs: Vec<RunRef>,
+    pub(crate) chunks: Vec<ChunkRef>,
 }
 
 impl Story {
@@ -33,7 +33,7 @@ impl Story {
         let owner = sim.group_of(&session)[0];
         let [first, second, home, bystander] = [1, 2, 3, 4].map(|seat| (owner + seat) % 5);
         let mut story =
-            Self { sim, session, owner, backups: [first, second], home, bystander, runs: Vec::new() };
+            Self { sim, session, owner, backups: [first, second], home, bystander, chunks: Vec::new() };
         assert_eq!(story.call(home, Call::Open), Outcome::Done(Vec::new()));
         story.append(home);
         story
@@ -44,10 +44,10 @@ impl Story {
     }
 
     pub(crate) fn try_append(&mut self, node: usize) -> Outcome {
-        let runs = vec![self.sim.new_run(2)];
-        let outcome = self.call(node, Call::Append { dropping: 0, runs: runs.clone() });
+        let chunks = vec![self.sim.new_chunk(2)];
+        let outcome = self.call(node, Call::Append { dropping: 0, chunks: chunks.clone() });
         if matches!(outcome, Outcome::Done(_)) {
-            self.runs.extend(runs);
+            self.chunks.extend(chunks);
         }
         outcome
     }
@@ -60,7 +60,7 @@ impl Story {
     /// Requires that `call` on `node` succeeds, and gives exactly what has been acknowledged.
     #[track_caller]
     pub(crate) fn expect_all(&mut self, node: usize, call: Call) {
-        assert_eq!(self.call(node, call), Outcome::Done(self.runs.clone()));
+        assert_eq!(self.call(node, call), Outcome::Done(self.chunks.clone()));
     }
 
     pub(crate) fn current_owner(&self) -> usize {

@@ -97,7 +97,7 @@ async fn an_open_waits_for_half_of_its_timeout_and_keeps_the_rest_for_its_work()
 }
 
 #[tokio::test]
-async fn a_new_home_that_lacked_a_run_is_asked_again_once_the_old_one_has_let_go() -> Result<()> {
+async fn a_new_home_that_lacked_a_chunk_is_asked_again_once_the_old_one_has_let_go() -> Result<()> {
     // On a busy machine the room or the directory's answer may come too late, and then `Full` or a miss is right.
     eventually("the read is whole", async || {
         let cluster = cluster().await?;

@@ -300,7 +300,7 @@ async fn weights_that_rot_in_memory_are_mended_under_their_reader() -> Result<()
         fleet.damage_memory(host, &model[1].1[700_000..])?;
 
         eventually("it is mended", async || Ok(shard.verify().is_ok())).await?;
-        assert_eq!(fleet.status(host).await?.damaged_runs, 1);
+        assert_eq!(fleet.status(host).await?.damaged_chunks, 1);
         fleet.load(host, "1", &model).await?;
     }
     Ok(())

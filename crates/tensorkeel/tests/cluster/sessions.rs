@@ -129,7 +129,7 @@ async fn garbage_on_a_nodes_port_costs_only_that_connection() -> Result<()> {
 }
 
 #[tokio::test]
-async fn the_heap_follows_the_runs_and_freed_sessions_leave_nothing_in_it() -> Result<()> {
+async fn the_heap_follows_the_chunks_and_freed_sessions_leave_nothing_in_it() -> Result<()> {
     let cluster = one_host(16 << 20).await?;
     let heap_bytes = async || anyhow::Ok(cluster.status(0).await?.heap_bytes);
     let come_and_go = async |round: u32| {
@@ -145,7 +145,7 @@ async fn the_heap_follows_the_runs_and_freed_sessions_leave_nothing_in_it() -> R
     };
     // The first round sizes the tables.
     let (full, emptied) = (come_and_go(0).await?, heap_bytes().await?);
-    assert!(full.runs == 300 && full.heap_bytes > emptied + 300 * 200, "{full:?}, and then {emptied}");
+    assert!(full.chunks == 300 && full.heap_bytes > emptied + 300 * 200, "{full:?}, and then {emptied}");
 
     for round in 1..=8 {
         come_and_go(round).await?;

@@ -53,8 +53,8 @@ struct Shared {
 /// What a stream is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Service {
-    /// Runs of cache blocks.
-    Runs,
+    /// Chunks of cache blocks.
+    Chunks,
     /// Weights on their way into memory.
     Weights,
     /// Weights on their way to a disk.

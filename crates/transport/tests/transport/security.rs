@@ -131,7 +131,7 @@ fn the_wire_never_shows_a_message_and_shows_payloads_only_if_both_ends_allow_it(
             let mut b = Network::secured(dir.path(), callee).start("b");
             let (seen, mut file) = (Rc::new(RefCell::new(Vec::<u8>::new())), tempfile::tempfile().unwrap());
             file.write_all(&pattern(300_000)).and_then(|()| file.rewind()).unwrap();
-            b.streams.serve(Service::Runs, move |_, stream| {
+            b.streams.serve(Service::Chunks, move |_, stream| {
                 let len = stream.receive(Turn)?;
                 stream.send(&"from a file", Turn)?;
                 stream.write_file(file.as_fd(), 0..len, Arc::new(()), Turn)?;

@@ -10,7 +10,7 @@ use super::*;
 
 /// Has `node` answer each length with its serving thread's name for itself, and that many bytes.
 pub(super) fn serve_bytes(node: &Node) {
-    node.streams.serve(Service::Runs, |_, stream| {
+    node.streams.serve(Service::Chunks, |_, stream| {
         let bytes = pattern(stream.receive(Turn)?);
         stream.send(&format!("{:?}", thread::current().id()), Turn)?;
         stream.write_all_vectored(bytes.chunks(1000), Turn)
@@ -37,7 +37,7 @@ pub(super) async fn call<T: Send + 'static>(
 ) -> io::Result<T> {
     let streams = from.streams.clone();
     let call = move || {
-        let mut stream = streams.connect(to, Service::Runs)?;
+        let mut stream = streams.connect(to, Service::Chunks)?;
         work(&mut stream).inspect(|_| streams.release(stream))
     };
     tokio::task::spawn_blocking(call).await.unwrap()
@@ -135,7 +135,7 @@ fn a_peer_that_stalls_on_every_stream_leaves_threads_for_the_others() {
         let ((slow, b), other) = (OPEN.pair(), OPEN.start("other"));
         other.links.set_member(&b.member);
         let (started, mut stalls) = unbounded_channel();
-        b.streams.serve(Service::Runs, move |_, stream| {
+        b.streams.serve(Service::Chunks, move |_, stream| {
             started.send(()).ok();
             stream.set_timeout(PATIENCE * 2)?;
             let number: u8 = stream.receive(Turn)?;
@@ -143,7 +143,7 @@ fn a_peer_that_stalls_on_every_stream_leaves_threads_for_the_others() {
         });
         let (streams, to) = (slow.streams.clone(), b.id());
         let begin = move |_| {
-            let mut stream = streams.connect(to, Service::Runs)?;
+            let mut stream = streams.connect(to, Service::Chunks)?;
             stream.write_all(&[1], Turn).map(|()| stream)
         };
         let stall = move || (0..270).map(begin).collect::<io::Result<Vec<_>>>();

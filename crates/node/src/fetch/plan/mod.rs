@@ -1,4 +1,4 @@
-//! Decides whom to ask for which run, what to move next, and when to give up. It does no I/O.
+//! Decides whom to ask for which chunk, what to move next, and when to give up. It does no I/O.
 
 mod schedule;
 mod sources;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use tensorkeel_core::{BlockInfo, Namespace, NodeId, RunId};
+use tensorkeel_core::{BlockInfo, ChunkId, Namespace, NodeId};
 use tensorkeel_transport::{Down, Urgency};
 use tracing::warn;
 
@@ -22,15 +22,15 @@ use self::sources::{Sources, Verdict};
 pub(super) use self::wanted::TransferId;
 use self::wanted::Wanted;
 use super::Want;
-use super::wire::MAX_RUNS;
+use super::wire::MAX_CHUNKS;
 
 /// The state of all of a node's fetches. Call [`Self::poll_action`] until it is empty after each change.
 pub(super) struct Plan {
-    runs: HashMap<RunId, Wanted>,
+    chunks: HashMap<ChunkId, Wanted>,
     sources: Sources,
     schedule: Schedule,
     /// Questions not yet sent, by source and by whether they ask for bytes.
-    questions: BTreeMap<(NodeId, bool), Vec<RunId>>,
+    questions: BTreeMap<(NodeId, bool), Vec<ChunkId>>,
     actions: VecDeque<Action>,
 }
 
@@ -39,17 +39,17 @@ pub(super) struct Plan {
 pub(super) enum Action {
     Ask {
         source: NodeId,
-        runs: Vec<RunId>,
+        chunks: Vec<ChunkId>,
         with_bytes: bool,
     },
     Ping(NodeId),
-    /// Pull some runs, then report that the transfer has [`Plan::ended`].
+    /// Pull some chunks, then report that the transfer has [`Plan::ended`].
     Start(Order),
     Cancel(TransferId),
-    Miss(RunId),
+    Miss(ChunkId),
 }
 
-/// One transfer: a few runs from one source, on one thread.
+/// One transfer: a few chunks from one source, on one thread.
 #[derive(Debug, PartialEq)]
 pub(super) struct Order {
     pub(super) id: TransferId,
@@ -57,7 +57,7 @@ pub(super) struct Order {
     pub(super) urgency: Urgency,
     /// Its fetch is large enough to keep every lane busy for a while.
     pub(super) is_wide: bool,
-    pub(super) runs: Vec<(RunId, Namespace, Arc<[BlockInfo]>)>,
+    pub(super) chunks: Vec<(ChunkId, Namespace, Arc<[BlockInfo]>)>,
 }
 
 /// Why a transfer ended early.
@@ -71,7 +71,7 @@ pub(super) enum Failure {
 impl Plan {
     pub(super) fn new(limits: Limits) -> Self {
         Self {
-            runs: HashMap::default(),
+            chunks: HashMap::default(),
             sources: Sources::default(),
             schedule: Schedule::new(limits),
             questions: BTreeMap::new(),
@@ -83,21 +83,21 @@ impl Plan {
         self.schedule.limits()
     }
 
-    /// Begins a fetch. Runs that are wanted already gain its sources and its urgency.
+    /// Begins a fetch. Chunks that are wanted already gain its sources and its urgency.
     pub(super) fn want(&mut self, now: Instant, namespace: &Namespace, wants: Vec<Want>, urgency: Urgency) {
-        let bytes = wants.iter().map(|want| u64::from(want.run.bytes)).sum();
+        let bytes = wants.iter().map(|want| u64::from(want.chunk.bytes)).sum();
         let inline = bytes <= self.limits().inline_bytes;
-        self.schedule.add(wants.iter().map(|want| want.run.id).collect(), bytes, urgency);
-        for Want { run, sources } in wants {
-            let new = || Wanted::new(run, namespace.clone(), urgency, inline);
-            let wanted = self.runs.entry(run.id).or_insert_with(new);
+        self.schedule.add(wants.iter().map(|want| want.chunk.id).collect(), bytes, urgency);
+        for Want { chunk, sources } in wants {
+            let new = || Wanted::new(chunk, namespace.clone(), urgency, inline);
+            let wanted = self.chunks.entry(chunk.id).or_insert_with(new);
             sources.into_iter().filter(|&id| !self.sources.is_shunned(now, id)).for_each(|id| wanted.add(id));
             if urgency < wanted.urgency {
                 wanted.urgency = urgency;
                 // Both ends of a background transfer let everything else pass, so it has to start afresh.
                 wanted.transfer.into_iter().for_each(|transfer| self.recall(transfer));
             }
-            self.review(run.id);
+            self.review(chunk.id);
         }
     }
 
@@ -111,44 +111,44 @@ impl Plan {
         self.schedule.source_of(transfer).into_iter().for_each(|source| self.heard(source));
     }
 
-    /// `source` says that a run consists of `blocks`.
-    pub(super) fn described(&mut self, source: NodeId, run: RunId, blocks: Vec<BlockInfo>) {
-        if self.check(source, run, &blocks).is_some() {
-            self.change(run, |wanted| wanted.described(source, blocks));
+    /// `source` says that a chunk consists of `blocks`.
+    pub(super) fn described(&mut self, source: NodeId, chunk: ChunkId, blocks: Vec<BlockInfo>) {
+        if self.check(source, chunk, &blocks).is_some() {
+            self.change(chunk, |wanted| wanted.described(source, blocks));
         }
     }
 
-    /// The namespace and urgency of a run that is wanted and that `blocks` describe. A source that
+    /// The namespace and urgency of a chunk that is wanted and that `blocks` describe. A source that
     /// describes it wrongly is ruled out.
     pub(super) fn check(
         &mut self,
         source: NodeId,
-        run: RunId,
+        chunk: ChunkId,
         blocks: &[BlockInfo],
     ) -> Option<(Namespace, Urgency)> {
-        let wanted = self.runs.get(&run)?;
+        let wanted = self.chunks.get(&chunk)?;
         let found = wanted.matches(blocks).then(|| (wanted.namespace.clone(), wanted.urgency));
         if found.is_none() {
-            self.rule_out(source, run);
+            self.rule_out(source, chunk);
         }
         found
     }
 
-    /// `source` has no intact copy of `run`.
-    pub(super) fn rule_out(&mut self, source: NodeId, run: RunId) {
-        self.change(run, |wanted| wanted.remove(source));
+    /// `source` has no intact copy of `chunk`.
+    pub(super) fn rule_out(&mut self, source: NodeId, chunk: ChunkId) {
+        self.change(chunk, |wanted| wanted.remove(source));
     }
 
-    /// `run` is settled, or nobody waits for it any more.
-    pub(super) fn forget(&mut self, run: RunId) {
-        self.runs.remove(&run);
+    /// `chunk` is settled, or nobody waits for it any more.
+    pub(super) fn forget(&mut self, chunk: ChunkId) {
+        self.chunks.remove(&chunk);
     }
 
-    /// A transfer is over. Those of its runs that are still wanted are tried again.
+    /// A transfer is over. Those of its chunks that are still wanted are tried again.
     pub(super) fn ended(&mut self, now: Instant, id: TransferId, failure: Option<Failure>) {
-        let Some((source, runs)) = self.schedule.remove(id) else { return };
-        for run in runs {
-            self.change(run, |wanted| {
+        let Some((source, chunks)) = self.schedule.remove(id) else { return };
+        for chunk in chunks {
+            self.change(chunk, |wanted| {
                 if wanted.transfer.take_if(|transfer| *transfer == id).is_some() && failure.is_some() {
                     wanted.broke(source);
                 }
@@ -176,7 +176,7 @@ impl Plan {
 
     /// Call it every [`TICK`] unless the plan is idle. `pulse` changes when anything comes from a source.
     pub(super) fn tick(&mut self, now: Instant, pulse: impl Fn(NodeId) -> u32) {
-        let awaited = self.runs.values().flat_map(Wanted::awaited).collect();
+        let awaited = self.chunks.values().flat_map(Wanted::awaited).collect();
         for (source, verdict) in self.sources.tick(now, &awaited, pulse) {
             match verdict {
                 Verdict::Ping => self.actions.push_back(Action::Ping(source)),
@@ -188,9 +188,10 @@ impl Plan {
             }
         }
         let has_other_holder =
-            |run: &RunId| self.runs.get(run).is_some_and(|it| it.is_available(&self.sources));
-        let stuck =
-            |source, runs: &[RunId]| self.sources.is_suspect(source) && runs.iter().any(has_other_holder);
+            |chunk: &ChunkId| self.chunks.get(chunk).is_some_and(|it| it.is_available(&self.sources));
+        let stuck = |source, chunks: &[ChunkId]| {
+            self.sources.is_suspect(source) && chunks.iter().any(has_other_holder)
+        };
         self.schedule.transfers_where(stuck).into_iter().for_each(|transfer| self.recall(transfer));
     }
 
@@ -204,20 +205,20 @@ impl Plan {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.runs.is_empty() && !self.sources.any_suspect()
+        self.chunks.is_empty() && !self.sources.any_suspect()
     }
 
     pub(super) fn poll_action(&mut self) -> Option<Action> {
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
         }
-        if let Some(((source, with_bytes), mut runs)) = self.questions.pop_first() {
-            if runs.len() > MAX_RUNS {
-                self.questions.insert((source, with_bytes), runs.split_off(MAX_RUNS));
+        if let Some(((source, with_bytes), mut chunks)) = self.questions.pop_first() {
+            if chunks.len() > MAX_CHUNKS {
+                self.questions.insert((source, with_bytes), chunks.split_off(MAX_CHUNKS));
             }
-            return Some(Action::Ask { source, runs, with_bytes });
+            return Some(Action::Ask { source, chunks, with_bytes });
         }
-        self.schedule.next(&mut self.runs, &self.sources).map(Action::Start)
+        self.schedule.next(&mut self.chunks, &self.sources).map(Action::Start)
     }
 
     fn give_up(&mut self, now: Instant, source: NodeId) {
@@ -226,32 +227,32 @@ impl Plan {
         self.change_all(|wanted| wanted.remove(source));
     }
 
-    /// Frees a transfer's runs for other sources without waiting for its thread.
+    /// Frees a transfer's chunks for other sources without waiting for its thread.
     fn recall(&mut self, id: TransferId) {
         self.actions.push_back(Action::Cancel(id));
-        for run in self.schedule.remove(id).into_iter().flat_map(|(_, runs)| runs) {
-            self.change(run, |wanted| wanted.transfer = wanted.transfer.filter(|transfer| *transfer != id));
+        for chunk in self.schedule.remove(id).into_iter().flat_map(|(_, chunks)| chunks) {
+            self.change(chunk, |wanted| wanted.transfer = wanted.transfer.filter(|transfer| *transfer != id));
         }
     }
 
-    fn change(&mut self, run: RunId, change: impl FnOnce(&mut Wanted)) {
-        self.runs.get_mut(&run).map(change);
-        self.review(run);
+    fn change(&mut self, chunk: ChunkId, change: impl FnOnce(&mut Wanted)) {
+        self.chunks.get_mut(&chunk).map(change);
+        self.review(chunk);
     }
 
     fn change_all(&mut self, change: impl Fn(&mut Wanted)) {
-        let runs: Vec<_> = self.runs.keys().copied().collect();
-        runs.into_iter().for_each(|run| self.change(run, &change));
+        let chunks: Vec<_> = self.chunks.keys().copied().collect();
+        chunks.into_iter().for_each(|chunk| self.change(chunk, &change));
     }
 
-    /// Asks more sources about a run if it needs them, or misses it if none is left.
-    fn review(&mut self, run: RunId) {
-        let Some(wanted) = self.runs.get_mut(&run) else { return };
-        let ask = |source, with_bytes| self.questions.entry((source, with_bytes)).or_default().push(run);
+    /// Asks more sources about a chunk if it needs them, or misses it if none is left.
+    fn review(&mut self, chunk: ChunkId) {
+        let Some(wanted) = self.chunks.get_mut(&chunk) else { return };
+        let ask = |source, with_bytes| self.questions.entry((source, with_bytes)).or_default().push(chunk);
         wanted.widen(&self.sources, ask);
         if wanted.is_hopeless() {
-            self.runs.remove(&run);
-            self.actions.push_back(Action::Miss(run));
+            self.chunks.remove(&chunk);
+            self.actions.push_back(Action::Miss(chunk));
         }
     }
 }

@@ -7,13 +7,13 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use tensorkeel_core::{NodeId, RunId};
+use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_transport::Urgency;
 
 use super::Order;
 use super::sources::Sources;
 use super::wanted::{TransferId, Wanted};
-use crate::fetch::wire::{MAX_INLINE_BYTES, MAX_RUNS};
+use crate::fetch::wire::{MAX_CHUNKS, MAX_INLINE_BYTES};
 
 /// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
 const MAX_TRANSFERS: usize = 64;
@@ -22,7 +22,7 @@ const BACKGROUND_LANES: usize = 2;
 /// What one lane can be trusted to carry on a busy machine.
 const LANE_BYTES_PER_S: u64 = 600_000_000;
 const MIN_CAPPED_LANES: usize = 3;
-/// A transfer takes runs until it has a size in this range: large while much is left, then small.
+/// A transfer takes chunks until it has a size in this range: large while much is left, then small.
 const MIN_TRANSFER_BYTES: u64 = 1 << 20;
 const MAX_TRANSFER_BYTES: u64 = 8 << 20;
 const WIDE_BYTES: u64 = 128 << 20;
@@ -56,14 +56,14 @@ struct Fetch {
     finish: u64,
     is_wide: bool,
     unstarted_bytes: u64,
-    runs: VecDeque<RunId>,
+    chunks: VecDeque<ChunkId>,
 }
 
 struct Transfer {
     fetch: u64,
     source: NodeId,
     urgency: Urgency,
-    runs: Vec<RunId>,
+    chunks: Vec<ChunkId>,
 }
 
 impl Limits {
@@ -98,7 +98,7 @@ impl Schedule {
         self.limits
     }
 
-    pub(super) fn add(&mut self, runs: VecDeque<RunId>, bytes: u64, urgency: Urgency) {
+    pub(super) fn add(&mut self, chunks: VecDeque<ChunkId>, bytes: u64, urgency: Urgency) {
         // Nobody waits for the background, so it is simply first come, first served.
         let finish = if urgency == Urgency::Turn { self.fair_bytes + bytes } else { 0 };
         let place = self.fetches.partition_point(|fetch| (fetch.urgency, fetch.finish) <= (urgency, finish));
@@ -106,7 +106,7 @@ impl Schedule {
         self.last_id += 1;
         self.fetches.insert(
             place,
-            Fetch { id: self.last_id, urgency, finish, is_wide, unstarted_bytes: bytes, runs },
+            Fetch { id: self.last_id, urgency, finish, is_wide, unstarted_bytes: bytes, chunks },
         );
     }
 
@@ -114,31 +114,31 @@ impl Schedule {
         self.transfers.get(&id).map(|transfer| transfer.source)
     }
 
-    pub(super) fn transfers_where(&self, test: impl Fn(NodeId, &[RunId]) -> bool) -> Vec<TransferId> {
-        self.transfers.iter().filter(|(_, it)| test(it.source, &it.runs)).map(|(&id, _)| id).collect()
+    pub(super) fn transfers_where(&self, test: impl Fn(NodeId, &[ChunkId]) -> bool) -> Vec<TransferId> {
+        self.transfers.iter().filter(|(_, it)| test(it.source, &it.chunks)).map(|(&id, _)| id).collect()
     }
 
-    /// Frees a transfer's lane. Returns its source and its runs.
-    pub(super) fn remove(&mut self, id: TransferId) -> Option<(NodeId, Vec<RunId>)> {
-        self.transfers.remove(&id).map(|transfer| (transfer.source, transfer.runs))
+    /// Frees a transfer's lane. Returns its source and its chunks.
+    pub(super) fn remove(&mut self, id: TransferId) -> Option<(NodeId, Vec<ChunkId>)> {
+        self.transfers.remove(&id).map(|transfer| (transfer.source, transfer.chunks))
     }
 
-    /// The next transfer to start, if a lane is free and some run has a source that answers.
-    pub(super) fn next(&mut self, runs: &mut HashMap<RunId, Wanted>, sources: &Sources) -> Option<Order> {
+    /// The next transfer to start, if a lane is free and some chunk has a source that answers.
+    pub(super) fn next(&mut self, chunks: &mut HashMap<ChunkId, Wanted>, sources: &Sources) -> Option<Order> {
         self.fetches.retain_mut(|fetch| {
-            while fetch.runs.pop_front_if(|run| !runs.contains_key(run)).is_some() {}
-            !fetch.runs.is_empty()
+            while fetch.chunks.pop_front_if(|chunk| !chunks.contains_key(chunk)).is_some() {}
+            !fetch.chunks.is_empty()
         });
         if self.transfers.len() >= MAX_TRANSFERS {
             return None;
         }
         let (index, source) = self.fetches.iter().enumerate().find_map(|(index, fetch)| {
             let mut startable =
-                fetch.runs.iter().filter_map(|run| runs.get(run)).filter(|it| fetch.may_start(it));
+                fetch.chunks.iter().filter_map(|chunk| chunks.get(chunk)).filter(|it| fetch.may_start(it));
             let source = || startable.find_map(|wanted| self.least_busy_holder(wanted, sources));
             Some((index, self.has_lane_for(fetch, sources).then(source)??))
         })?;
-        Some(self.start(index, source, runs))
+        Some(self.start(index, source, chunks))
     }
 
     fn has_lane_for(&self, fetch: &Fetch, sources: &Sources) -> bool {
@@ -160,7 +160,7 @@ impl Schedule {
         wanted.holders().filter(|&id| !sources.is_suspect(id)).min_by_key(lanes)
     }
 
-    fn start(&mut self, index: usize, source: NodeId, runs: &mut HashMap<RunId, Wanted>) -> Order {
+    fn start(&mut self, index: usize, source: NodeId, chunks: &mut HashMap<ChunkId, Wanted>) -> Order {
         self.last_id += 1;
         let turns = self.fetches.partition_point(|fetch| fetch.urgency == Urgency::Turn);
         let fetch = &mut self.fetches[index];
@@ -171,19 +171,21 @@ impl Schedule {
             source,
             urgency: fetch.urgency,
             is_wide: fetch.is_wide,
-            runs: Vec::new(),
+            chunks: Vec::new(),
         };
         let mut bytes = 0;
-        for run in &fetch.runs {
-            let Some(wanted) = runs.get_mut(run).filter(|wanted| fetch.may_start(wanted)) else { continue };
+        for chunk in &fetch.chunks {
+            let Some(wanted) = chunks.get_mut(chunk).filter(|wanted| fetch.may_start(wanted)) else {
+                continue;
+            };
             if let Some(blocks) = &wanted.blocks
                 && wanted.holders().any(|holder| holder == source)
             {
-                order.runs.push((*run, wanted.namespace.clone(), blocks.clone()));
+                order.chunks.push((*chunk, wanted.namespace.clone(), blocks.clone()));
                 wanted.transfer = Some(order.id);
-                bytes += u64::from(wanted.run.bytes);
+                bytes += u64::from(wanted.chunk.bytes);
             }
-            if bytes >= target || order.runs.len() == MAX_RUNS {
+            if bytes >= target || order.chunks.len() == MAX_CHUNKS {
                 break;
             }
         }
@@ -191,14 +193,14 @@ impl Schedule {
         if fetch.urgency == Urgency::Turn {
             self.fair_bytes += bytes / turns as u64;
         }
-        let runs = order.runs.iter().map(|(run, ..)| *run).collect();
-        self.transfers.insert(order.id, Transfer { fetch: fetch.id, source, urgency: fetch.urgency, runs });
+        let chunks = order.chunks.iter().map(|(chunk, ..)| *chunk).collect();
+        self.transfers.insert(order.id, Transfer { fetch: fetch.id, source, urgency: fetch.urgency, chunks });
         order
     }
 }
 
 impl Fetch {
-    /// Fetches may share a run. It moves with the first to reach it, among the most urgent.
+    /// Fetches may share a chunk. It moves with the first to reach it, among the most urgent.
     fn may_start(&self, wanted: &Wanted) -> bool {
         wanted.transfer.is_none() && wanted.urgency == self.urgency
     }

@@ -1,4 +1,4 @@
-use tensorkeel_core::{Incarnation, Key, NodeKey, RunRef, Version};
+use tensorkeel_core::{ChunkRef, Incarnation, Key, NodeKey, Version};
 
 use super::sources::{DEPOSED_TICKS, SHUN_TIME, SILENT_TICKS, SUSPECT_TICKS, UNANSWERED_TICKS};
 use super::*;
@@ -14,7 +14,7 @@ const WIDE_LANES: usize = 5;
 struct Story {
     plan: Plan,
     now: Instant,
-    blocks: HashMap<RunId, Vec<BlockInfo>>,
+    blocks: HashMap<ChunkId, Vec<BlockInfo>>,
 }
 
 impl Story {
@@ -22,23 +22,23 @@ impl Story {
         Self { plan: Plan::new(Limits::new(CORES, None)), now: Instant::now(), blocks: HashMap::default() }
     }
 
-    /// Wants runs of 4 MiB, named by numbers.
+    /// Wants chunks of 4 MiB, named by numbers.
     fn want(
         &mut self,
         names: impl IntoIterator<Item = u8>,
         sources: &[NodeId],
         urgency: Urgency,
-    ) -> Vec<RunId> {
+    ) -> Vec<ChunkId> {
         let namespace = Namespace::new("model").unwrap();
         let want = |name| {
             let version = Version::of(&namespace, &[name], b"");
             let blocks = vec![BlockInfo { key: Key::new(&[name]).unwrap(), len: 4 << 20, version }];
-            let run = RunRef::whole(&blocks);
-            self.blocks.insert(run.id, blocks);
-            Want { run, sources: sources.into() }
+            let chunk = ChunkRef::whole(&blocks);
+            self.blocks.insert(chunk.id, blocks);
+            Want { chunk, sources: sources.into() }
         };
         let wants: Vec<_> = names.into_iter().map(want).collect();
-        let ids = wants.iter().map(|want| want.run.id).collect();
+        let ids = wants.iter().map(|want| want.chunk.id).collect();
         self.plan.want(self.now, &namespace, wants, urgency);
         ids
     }
@@ -48,8 +48,10 @@ impl Story {
         let mut actions = Vec::new();
         while let Some(action) = self.plan.poll_action() {
             match action {
-                Action::Ask { source, runs, .. } if live.contains(&source) => {
-                    runs.iter().for_each(|run| self.plan.described(source, *run, self.blocks[run].clone()));
+                Action::Ask { source, chunks, .. } if live.contains(&source) => {
+                    chunks
+                        .iter()
+                        .for_each(|chunk| self.plan.described(source, *chunk, self.blocks[chunk].clone()));
                 }
                 Action::Ping(source) if live.contains(&source) => self.plan.heard(source),
                 Action::Ping(_) => {}
@@ -74,33 +76,33 @@ impl Story {
     }
 
     fn complete(&mut self, order: &Order) {
-        order.runs.iter().for_each(|(run, ..)| self.plan.forget(*run));
+        order.chunks.iter().for_each(|(chunk, ..)| self.plan.forget(*chunk));
         self.plan.ended(self.now, order.id, None);
     }
 }
 
-fn runs_of(orders: &[Order]) -> Vec<RunId> {
-    orders.iter().flat_map(|order| &order.runs).map(|(run, ..)| *run).collect()
+fn chunks_of(orders: &[Order]) -> Vec<ChunkId> {
+    orders.iter().flat_map(|order| &order.chunks).map(|(chunk, ..)| *chunk).collect()
 }
 
 #[test]
 fn a_fetch_is_striped_over_its_holders_from_the_front() {
     let mut story = Story::new();
-    let runs = story.want(0..10, &[A, B], Urgency::Turn);
+    let chunks = story.want(0..10, &[A, B], Urgency::Turn);
     let orders = story.starts(&[A, B]);
-    assert_eq!(runs_of(&orders), runs[..LANES]);
+    assert_eq!(chunks_of(&orders), chunks[..LANES]);
     assert_eq!(orders.iter().map(|order| order.source).collect::<Vec<_>>(), [A, B, A, B]);
 }
 
 #[test]
 fn a_transfer_starts_afresh_when_the_link_to_its_source_is_reset() {
     let mut story = Story::new();
-    let runs = story.want([0], &[A], Urgency::Turn);
+    let chunks = story.want([0], &[A], Urgency::Turn);
     let stranded = story.starts(&[A]);
     story.plan.link_down(story.now, A, Down::Reset);
     let actions = story.act(&[A]);
     let [Action::Cancel(cancelled), Action::Start(again)] = &actions[..] else { panic!("{actions:?}") };
-    assert_eq!((*cancelled, again.runs[0].0), (stranded[0].id, runs[0]));
+    assert_eq!((*cancelled, again.chunks[0].0), (stranded[0].id, chunks[0]));
 }
 
 #[test]
@@ -109,17 +111,17 @@ fn a_small_turn_starts_at_once_and_then_goes_first() {
     story.want(0..100, &[A], Urgency::Turn);
     let large = story.starts(&[A]);
     let small = story.want(100..103, &[A], Urgency::Turn);
-    assert_eq!(runs_of(&story.starts(&[A])), small[..1]);
+    assert_eq!(chunks_of(&story.starts(&[A])), small[..1]);
     large[..3].iter().for_each(|order| story.complete(order));
-    assert_eq!(runs_of(&story.starts(&[A])), small[1..]);
+    assert_eq!(chunks_of(&story.starts(&[A])), small[1..]);
 }
 
 #[test]
-fn the_background_keeps_to_few_lanes_until_a_turn_wants_its_runs() {
+fn the_background_keeps_to_few_lanes_until_a_turn_wants_its_chunks() {
     let mut story = Story::new();
-    let runs = story.want(0..10, &[A], Urgency::Background);
+    let chunks = story.want(0..10, &[A], Urgency::Background);
     let background = story.starts(&[A]);
-    assert_eq!(runs_of(&background), runs[..2]);
+    assert_eq!(chunks_of(&background), chunks[..2]);
 
     story.want([0, 5], &[A], Urgency::Turn);
     let actions = story.act(&[A]);
@@ -128,8 +130,8 @@ fn the_background_keeps_to_few_lanes_until_a_turn_wants_its_runs() {
     };
     assert_eq!(*cancelled, background[0].id);
     assert_eq!(
-        [first, second].map(|it| (it.runs[0].0, it.urgency)),
-        [0, 5].map(|i| (runs[i], Urgency::Turn))
+        [first, second].map(|it| (it.chunks[0].0, it.urgency)),
+        [0, 5].map(|i| (chunks[i], Urgency::Turn))
     );
 }
 
@@ -146,13 +148,13 @@ fn a_stalled_source_keeps_no_lane_from_other_turns() {
 #[test]
 fn a_source_is_waited_for_as_long_as_it_answers_and_no_longer() {
     let mut story = Story::new();
-    let runs = story.want(0..1, &[A], Urgency::Turn);
+    let chunks = story.want(0..1, &[A], Urgency::Turn);
     let order = story.starts(&[A]).remove(0);
     assert_eq!(story.wait(10 * UNANSWERED_TICKS, &[A]), []);
-    assert_eq!(story.wait(SILENT_TICKS, &[]), [Action::Cancel(order.id), Action::Miss(runs[0])]);
+    assert_eq!(story.wait(SILENT_TICKS, &[]), [Action::Cancel(order.id), Action::Miss(chunks[0])]);
 
     story.want(0..1, &[A], Urgency::Turn);
-    assert_eq!(story.act(&[A]), [Action::Miss(runs[0])]);
+    assert_eq!(story.act(&[A]), [Action::Miss(chunks[0])]);
     story.now += SHUN_TIME;
     story.want(0..1, &[A], Urgency::Turn);
     assert_eq!(story.starts(&[A]).len(), 1);
@@ -171,10 +173,10 @@ fn a_node_that_was_paused_blames_nobody() {
 #[test]
 fn an_overloaded_node_waits_longer_but_not_for_ever() {
     let mut story = Story::new();
-    let runs = story.want(0..1, &[A], Urgency::Turn);
+    let chunks = story.want(0..1, &[A], Urgency::Turn);
     let missed_at = (1..).find(|_| {
         story.now += 2 * TICK;
-        story.wait(1, &[]).contains(&Action::Miss(runs[0]))
+        story.wait(1, &[]).contains(&Action::Miss(chunks[0]))
     });
     assert_eq!(missed_at, Some(UNANSWERED_TICKS));
 }
@@ -182,10 +184,10 @@ fn an_overloaded_node_waits_longer_but_not_for_ever() {
 #[test]
 fn a_source_that_talks_but_cannot_hear_is_given_up_later() {
     let mut story = Story::new();
-    let runs = story.want(0..1, &[A], Urgency::Turn);
+    let chunks = story.want(0..1, &[A], Urgency::Turn);
     let missed_at = (1..).find(|&tick| {
         story.plan.tick(story.now, |_| tick);
-        story.act(&[]).contains(&Action::Miss(runs[0]))
+        story.act(&[]).contains(&Action::Miss(chunks[0]))
     });
     assert_eq!(missed_at, Some(UNANSWERED_TICKS));
 }
@@ -193,7 +195,7 @@ fn a_source_that_talks_but_cannot_hear_is_given_up_later() {
 #[test]
 fn a_reset_link_is_asked_again_and_a_breaking_stream_not_for_ever() {
     let mut story = Story::new();
-    let runs = story.want(0..1, &[A], Urgency::Turn);
+    let chunks = story.want(0..1, &[A], Urgency::Turn);
     story.act(&[]);
     story.plan.link_down(story.now, A, Down::Reset);
     let mut attempts = 0;
@@ -202,15 +204,15 @@ fn a_reset_link_is_asked_again_and_a_breaking_stream_not_for_ever() {
         attempts += 1;
     }
     assert_eq!(attempts, 4);
-    assert!(!story.plan.runs.contains_key(&runs[0]));
+    assert!(!story.plan.chunks.contains_key(&chunks[0]));
 }
 
 #[test]
 fn a_silent_source_that_has_lost_its_shards_is_given_up_sooner() {
     let mut story = Story::new();
-    let runs = [story.want(0..1, &[A], Urgency::Turn), story.want(1..2, &[B], Urgency::Turn)];
+    let chunks = [story.want(0..1, &[A], Urgency::Turn), story.want(1..2, &[B], Urgency::Turn)];
     story.act(&[]);
     story.wait(DEPOSED_TICKS, &[]);
     story.plan.give_up_deposed(story.now, |source| source == B);
-    assert_eq!(story.act(&[]), [Action::Miss(runs[1][0])]);
+    assert_eq!(story.act(&[]), [Action::Miss(chunks[1][0])]);
 }

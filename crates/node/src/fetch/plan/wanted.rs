@@ -1,21 +1,21 @@
-//! What is known about one wanted run and about each of its possible sources.
+//! What is known about one wanted chunk and about each of its possible sources.
 
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tensorkeel_core::{BlockInfo, MAX_RUN_BLOCKS, Namespace, NodeId, RunId, RunRef};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, Namespace, NodeId};
 use tensorkeel_transport::Urgency;
 
 use super::sources::Sources;
 
 /// How many sources a fetch that needs streams is striped over.
 const MAX_STRIPES: usize = 4;
-/// How often a stream may break under a run before its source is ruled out.
+/// How often a stream may break under a chunk before its source is ruled out.
 const MAX_BREAKS: u8 = 4;
 
-/// A run that has yet to arrive.
+/// A chunk that has yet to arrive.
 pub(super) struct Wanted {
-    pub(super) run: RunRef,
+    pub(super) chunk: ChunkRef,
     pub(super) namespace: Namespace,
     pub(super) urgency: Urgency,
     pub(super) transfer: Option<TransferId>,
@@ -47,8 +47,8 @@ enum Standing {
 pub(in crate::fetch) struct TransferId(pub(super) u64);
 
 impl Wanted {
-    pub(super) fn new(run: RunRef, namespace: Namespace, urgency: Urgency, inline: bool) -> Self {
-        Self { run, namespace, urgency, transfer: None, blocks: None, inline, candidates: SmallVec::new() }
+    pub(super) fn new(chunk: ChunkRef, namespace: Namespace, urgency: Urgency, inline: bool) -> Self {
+        Self { chunk, namespace, urgency, transfer: None, blocks: None, inline, candidates: SmallVec::new() }
     }
 
     pub(super) fn add(&mut self, id: NodeId) {
@@ -61,12 +61,12 @@ impl Wanted {
         self.candidates.retain(|candidate| candidate.id != id);
     }
 
-    /// Whether `blocks` have the versions that the run's id fixes, and a shape that is safe to reserve.
+    /// Whether `blocks` have the versions that the chunk's id fixes, and a shape that is safe to reserve.
     pub(super) fn matches(&self, blocks: &[BlockInfo]) -> bool {
-        (self.run.blocks.max(1) as usize..=MAX_RUN_BLOCKS).contains(&blocks.len())
+        (self.chunk.blocks.max(1) as usize..=MAX_CHUNK_BLOCKS).contains(&blocks.len())
             && blocks.iter().all(|block| BlockInfo::check_len(block.len as usize).is_ok())
-            && blocks.iter().map(|block| u64::from(block.len)).sum::<u64>() == u64::from(self.run.bytes)
-            && RunId::of(blocks.iter().map(|block| block.version)) == self.run.id
+            && blocks.iter().map(|block| u64::from(block.len)).sum::<u64>() == u64::from(self.chunk.bytes)
+            && ChunkId::of(blocks.iter().map(|block| block.version)) == self.chunk.id
     }
 
     /// Records a description that [`Self::matches`].

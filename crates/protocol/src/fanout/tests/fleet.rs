@@ -120,7 +120,8 @@ impl Fleet {
 
     /// Runs until every running replica but `except` is complete. Returns the time since the start, in copies.
     pub(super) fn finish(&mut self, except: &[usize]) -> f64 {
-        let waiting = |node: &Node| node.runs() && node.replica.as_ref().is_some_and(|it| !it.is_complete());
+        let waiting =
+            |node: &Node| node.chunks() && node.replica.as_ref().is_some_and(|it| !it.is_complete());
         while self.nodes.iter().enumerate().any(|(at, node)| waiting(node) && !except.contains(&at)) {
             self.tick();
             assert!(self.floors() < 200.0, "the rollout is stuck");
@@ -164,7 +165,7 @@ impl Fleet {
         }
         self.take_turns();
         self.move_bytes(now);
-        for (at, node) in self.nodes.iter_mut().enumerate().filter(|(_, node)| node.runs()) {
+        for (at, node) in self.nodes.iter_mut().enumerate().filter(|(_, node)| node.chunks()) {
             node.act(now, |to, message| self.in_flight.push((at, index(to), message)));
         }
     }
@@ -185,11 +186,11 @@ impl Fleet {
 
     fn move_bytes(&mut self, now: Time) {
         let mut feeds = Vec::new();
-        for (to, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.runs()) {
+        for (to, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.chunks()) {
             for (&id, feed) in &node.feeds {
                 let sender = &self.nodes[feed.from];
                 let ready =
-                    sender.runs() && feed.lacking.last().is_some_and(|&shard| sender.has[shard as usize]);
+                    sender.chunks() && feed.lacking.last().is_some_and(|&shard| sender.has[shard as usize]);
                 feeds.push((id, [feed.from, to], ready, feed.express, 0));
             }
         }
@@ -234,7 +235,7 @@ impl Fleet {
 }
 
 impl Node {
-    fn runs(&self) -> bool {
+    fn chunks(&self) -> bool {
         matches!(self.health, Health::Well | Health::Lying)
     }
 

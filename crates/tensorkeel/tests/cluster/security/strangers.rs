@@ -9,7 +9,7 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use tensorkeel_catalog::{Applicant, Catalog, DEFAULT_PREFIX};
 use tensorkeel_core::weights::{Blob, ParcelId, UploadId};
-use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey, RunId};
+use tensorkeel_core::{ChunkId, ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
 use tensorkeel_protocol::directory::Message;
 use tensorkeel_transport::Urgency::Turn;
 use tensorkeel_transport::{Channel, Listener, Payloads, Security, Service, Stream, Transport};
@@ -98,16 +98,16 @@ async fn on_a_stream(
 #[tokio::test]
 async fn a_stranger_cannot_read_a_block() -> Result<()> {
     let (cluster, written) = (Fixture::with(secure(1)).await?, blocks(0..1, BLOCK_BYTES));
-    let run = RunId::of(cluster.caches[0].open("agent").await?.append(written.clone()).await?);
+    let chunk = ChunkId::of(cluster.caches[0].open("agent").await?.append(written.clone()).await?);
 
     only_a_member_can(&cluster, async |transport| {
         let secret = written[0].1.clone();
         let pull = move |stream: &mut Stream| {
-            stream.send(&(vec![run], Turn), Turn)?;
+            stream.send(&(vec![chunk], Turn), Turn)?;
             let mut bytes = vec![0; stream.receive::<Vec<u32>>(Turn)?[0] as usize];
             stream.read_exact(&mut bytes, Turn).map(|()| bytes == secret)
         };
-        on_a_stream(&cluster, transport, Service::Runs, pull).await
+        on_a_stream(&cluster, transport, Service::Chunks, pull).await
     })
     .await
 }

@@ -1,4 +1,4 @@
-//! The node's side of shared memory: reserves drafts, and finds resident runs by id.
+//! The node's side of shared memory: reserves drafts, and finds resident chunks by id.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -7,40 +7,40 @@ use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use tensorkeel_core::{Namespace, RunId};
+use tensorkeel_core::{ChunkId, Namespace};
 
 use crate::census::Census;
+use crate::chunk::Resident;
 use crate::extents::Extents;
 use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
-use crate::run::Resident;
 use crate::space::{GRANULE_BYTES, Space};
-use crate::{Draft, Extent, Full, Run};
+use crate::{Chunk, Draft, Extent, Full};
 
-/// A node's memory. Clones share it. It keeps nothing alive: a run lives while somebody holds it.
+/// A node's memory. Clones share it. It keeps nothing alive: a chunk lives while somebody holds it.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Arena(Arc<Shared>);
 
-/// How much of a store is taken.
+/// How much of an arena is taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Usage {
     /// The size of the arena.
     pub capacity_bytes: u64,
-    /// What drafts and runs occupy of it, each block rounded up to 64 bytes.
+    /// What drafts and chunks occupy of it, each block rounded up to 64 bytes.
     pub used_bytes: u64,
     /// What manifests occupy of the index.
     pub index_bytes: u64,
-    /// The blocks of all runs.
+    /// The blocks of all chunks.
     pub blocks: u64,
-    /// Those runs, apart from any in quarantine.
-    pub runs: u64,
+    /// Those chunks, apart from any in quarantine.
+    pub chunks: u64,
 }
 
-/// What a store's drafts and runs refer to. Each holds it, to free itself there, and it knows runs only weakly.
+/// What an arena's drafts and chunks refer to. Each holds it, to free itself there, and it knows chunks only weakly.
 pub(crate) struct Shared {
     pub(crate) arena: Region,
     pub(crate) index: Region,
-    /// No draft or run may be dropped under this lock, because dropping one takes it.
+    /// No draft or chunk may be dropped under this lock, because dropping one takes it.
     pub(crate) state: Mutex<State>,
     files: [OwnedFd; 2],
 }
@@ -48,15 +48,15 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub(crate) space: Space,
     /// A tree never stalls to grow, and lets a scan resume where it stopped.
-    pub(crate) runs: BTreeMap<RunId, Weak<Resident>>,
+    pub(crate) chunks: BTreeMap<ChunkId, Weak<Resident>>,
     pub(crate) census: Census,
 }
 
-impl Store {
+impl Arena {
     /// Allocates an arena and faults all of it in, which takes a moment for each GiB.
     pub fn new(capacity_bytes: u64) -> io::Result<Self> {
-        let store = Self::unbacked(capacity_bytes)?;
-        prefault(&store.0.arena, MAX_THREADS).map(|()| store)
+        let arena = Self::unbacked(capacity_bytes)?;
+        prefault(&arena.0.arena, MAX_THREADS).map(|()| arena)
     }
 
     /// As [`Self::new`], but at once. Until [`Self::prefault`] has ended, whoever touches a page first waits for it.
@@ -70,11 +70,11 @@ impl Store {
         let (arena_file, arena) = Region::create("tensorkeel-arena", capacity_bytes, Access::Write)?;
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
         let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
-        let state = Mutex::new(State { space, runs: BTreeMap::new(), census: Census::default() });
+        let state = Mutex::new(State { space, chunks: BTreeMap::new(), census: Census::default() });
         Ok(Self(Arc::new(Shared { arena, index, state, files: [arena_file, index_file] })))
     }
 
-    /// Faults all of the arena in. It changes no byte, so the store may be in use meanwhile.
+    /// Faults all of the arena in. It changes no byte, so the arena may be in use meanwhile.
     ///
     /// It uses only this thread. Each step holds the lock on the process's mappings, and several threads would keep
     /// that for so long that any other thread which starts one or grows its heap would stall.
@@ -95,15 +95,15 @@ impl Store {
         Ok(Extent::new(self.0.clone(), pieces, chunk_bytes))
     }
 
-    /// The run with this id, if it is resident and not known to be damaged.
-    pub fn get(&self, id: RunId) -> Option<Run> {
-        self.0.state.lock().runs.get(&id).and_then(Run::upgrade)
+    /// The chunk with this id, if it is resident and not known to be damaged.
+    pub fn get(&self, id: ChunkId) -> Option<Chunk> {
+        self.0.state.lock().chunks.get(&id).and_then(Chunk::upgrade)
     }
 
-    /// The run with the lowest id above `after`, for visiting all runs while they come and go.
-    pub fn next_run(&self, after: Option<RunId>) -> Option<Run> {
+    /// The chunk with the lowest id above `after`, for visiting all chunks while they come and go.
+    pub fn next_chunk(&self, after: Option<ChunkId>) -> Option<Chunk> {
         let later = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.0.state.lock().runs.range(later).find_map(|(_, run)| Run::upgrade(run))
+        self.0.state.lock().chunks.range(later).find_map(|(_, chunk)| Chunk::upgrade(chunk))
     }
 
     /// How much is taken.
@@ -115,7 +115,7 @@ impl Store {
             used_bytes: capacity_bytes - state.space.arena.free_bytes(),
             index_bytes: self.0.index.len() as u64 - state.space.index.free_bytes(),
             blocks: state.census.blocks(),
-            runs: state.runs.len() as u64,
+            chunks: state.chunks.len() as u64,
         }
     }
 
@@ -124,13 +124,13 @@ impl Store {
         self.0.state.lock().space.arena.bytes_in_holes_under(len.into())
     }
 
-    /// The payload of the runs of `namespace`.
+    /// The payload of the chunks of `namespace`.
     pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
         let digest = namespace.digest();
         self.0.state.lock().census.bytes_in(digest)
     }
 
-    /// Every namespace that has runs, with their payload.
+    /// Every namespace that has chunks, with their payload.
     pub fn namespaces(&self) -> Vec<(Namespace, u64)> {
         self.0.state.lock().census.namespaces()
     }
@@ -141,7 +141,7 @@ impl Store {
     }
 }
 
-impl fmt::Debug for Store {
+impl fmt::Debug for Arena {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.usage().fmt(f)
     }

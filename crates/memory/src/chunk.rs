@@ -6,29 +6,29 @@ use std::sync::{Arc, Weak};
 use std::{fmt, ptr};
 
 use tensorkeel_core::engine::Span;
-use tensorkeel_core::{BlockInfo, Key, RunId, RunRef, Version};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Version};
 
+use crate::arena::{Shared, State};
 use crate::manifest::{Entry, Manifest};
-use crate::store::{Shared, State};
 
-/// A resident run. Its bytes stay unchanged until the last clone is dropped, and in place unless the only clone is
+/// A resident chunk. Its bytes stay unchanged until the last clone is dropped, and in place unless the only clone is
 /// [repacked](Self::repack).
 ///
-/// Methods that take a block's number panic if the run has no such block.
+/// Methods that take a block's number panic if the chunk has no such block.
 #[derive(Clone)]
-pub struct Run(Arc<Resident>);
+pub struct Chunk(Arc<Resident>);
 
-/// All that a run costs outside shared memory.
+/// All that a chunk costs outside shared memory.
 pub(crate) struct Resident {
     shared: Arc<Shared>,
-    whole: RunRef,
+    whole: ChunkRef,
     manifest: u64,
     damaged: AtomicBool,
 }
 
-impl Run {
+impl Chunk {
     /// Takes over a manifest, and the blocks that it lists.
-    pub(crate) fn new(shared: Arc<Shared>, whole: RunRef, manifest: u64) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, whole: ChunkRef, manifest: u64) -> Self {
         Self(Arc::new(Resident { shared, whole, manifest, damaged: AtomicBool::new(false) }))
     }
 
@@ -41,17 +41,17 @@ impl Run {
     }
 
     /// The identity of the contents.
-    pub fn id(&self) -> RunId {
+    pub fn id(&self) -> ChunkId {
         self.0.whole.id
     }
 
-    /// Refers to all of the run.
-    pub fn whole(&self) -> RunRef {
+    /// Refers to all of the chunk.
+    pub fn whole(&self) -> ChunkRef {
         self.0.whole
     }
 
     /// The number of blocks.
-    #[expect(clippy::len_without_is_empty, reason = "a run is never empty")]
+    #[expect(clippy::len_without_is_empty, reason = "a chunk is never empty")]
     pub fn len(&self) -> usize {
         self.0.whole.blocks as usize
     }
@@ -93,7 +93,7 @@ impl Run {
         (0..self.len()).map(info).collect()
     }
 
-    /// How an engine finds `blocks` blocks from `first` on. Panics if the run has fewer.
+    /// How an engine finds `blocks` blocks from `first` on. Panics if the chunk has fewer.
     pub fn span(&self, first: u32, blocks: u32) -> Span {
         assert!(first as usize + blocks as usize <= self.len(), "{self:?} lacks {blocks} blocks at {first}");
         Span { manifest: self.0.manifest, first, blocks }
@@ -116,7 +116,7 @@ impl Run {
         let mut moved_bytes = 0;
         let Resident { shared, manifest, .. } = &*self.0;
         for block in 0..self.len() {
-            // A new clone comes from this one, or from the store under this lock.
+            // A new clone comes from this one, or from the arena under this lock.
             let mut state = shared.state.lock();
             if self.is_shared() {
                 break;
@@ -137,7 +137,7 @@ impl Run {
         moved_bytes
     }
 
-    /// Rehashes the run, and quarantines it unless it is intact. This reads every byte.
+    /// Rehashes the chunk, and quarantines it unless it is intact. This reads every byte.
     pub fn verify(&self) -> bool {
         let manifest = self.0.manifest();
         let intact = |entry: &Entry| {
@@ -149,14 +149,14 @@ impl Run {
                 .is_some_and(|(key, data)| Version::under(manifest.namespace(), key, data) == entry.version())
         };
         let entries = manifest.entries();
-        if RunId::of(entries.iter().map(Entry::version)) != self.id() || !entries.iter().all(intact) {
+        if ChunkId::of(entries.iter().map(Entry::version)) != self.id() || !entries.iter().all(intact) {
             self.0.damaged.store(true, Ordering::Relaxed);
             self.0.unlist(&mut self.0.shared.state.lock());
         }
         !self.is_damaged()
     }
 
-    /// Whether the run is in quarantine: the store no longer finds it, and a sound copy can be sealed beside
+    /// Whether the chunk is in quarantine: the arena no longer finds it, and a sound copy can be sealed beside
     /// it. Holders should treat it as missing and drop it.
     pub fn is_damaged(&self) -> bool {
         self.0.damaged.load(Ordering::Relaxed)
@@ -167,7 +167,7 @@ impl Run {
     }
 }
 
-impl fmt::Debug for Run {
+impl fmt::Debug for Chunk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.whole.fmt(f)
     }
@@ -175,13 +175,13 @@ impl fmt::Debug for Run {
 
 impl Resident {
     fn manifest(&self) -> Manifest<'_> {
-        // SAFETY: the result borrows `self`, which is what keeps the run resident.
-        unsafe { Manifest::read(&self.shared.index, self.manifest) }.expect("a run has a manifest")
+        // SAFETY: the result borrows `self`, which is what keeps the chunk resident.
+        unsafe { Manifest::read(&self.shared.index, self.manifest) }.expect("a chunk has a manifest")
     }
 
     fn unlist(&self, state: &mut State) {
         // Another copy may have been sealed since this one was quarantined or lost its last holder.
-        if let btree_map::Entry::Occupied(listed) = state.runs.entry(self.whole.id)
+        if let btree_map::Entry::Occupied(listed) = state.chunks.entry(self.whole.id)
             && ptr::eq(listed.get().as_ptr(), self)
         {
             listed.remove();
