@@ -50,6 +50,10 @@ class TensorkeelConnector(KVConnectorBase_V1):
             self._announcer = Announcer(block_tokens)
         workers = config.parallel_config.world_size
         self._scheduler = Scheduler(kv_cache_manager, block_tokens, workers, self._announcer)
+        # vLLM turns it off by itself for models and kernels whose cached blocks would give other tokens.
+        if not config.cache_config.enable_prefix_caching:
+            logger.warning("tensorkeel: prefix caching is off, so this engine does not use the shared cache")
+            self._scheduler.retire()
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
         tokens = self._scheduler.loadable_tokens(request, num_computed_tokens)
