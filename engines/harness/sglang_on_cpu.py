@@ -31,10 +31,17 @@ def _copy_tokens(src_layers, dst_layers, src_indices, dst_indices, page_size):
         target[dst_indices] = source[src_indices]
 
 
+def _unpinned(make):
+    return lambda *arguments, pin_memory=False, **options: make(*arguments, **options)
+
+
 def _install():
     torch.cpu.Event = torch.cpu.Stream = _Done
     torch.cpu.current_stream = _Done
     torch.cpu.stream = lambda stream: contextlib.nullcontext()
+    # The LoRA layers pin their indices, whatever the device.
+    torch.tensor, torch.zeros = _unpinned(torch.tensor), _unpinned(torch.zeros)
+    torch.Tensor.pin_memory = lambda tensor: tensor
 
     from sglang.srt.mem_cache.pool_host import mha
 

@@ -16,7 +16,9 @@ class Sglang(Server):
 
     health_path = "/model_info"
 
-    def __init__(self, model: Path, socket: Path, zero_copy: bool = True) -> None:
+    def __init__(
+        self, model: Path, socket: Path, zero_copy: bool = True, flags: Sequence[object] = ()
+    ) -> None:
         backend = {
             "backend_name": "tensorkeel",
             "module_path": "tensorkeel.engines.sglang",
@@ -33,7 +35,7 @@ class Sglang(Server):
             *("--enable-hierarchical-cache", "--hicache-ratio", 4, "--hicache-write-policy", "write_through"),
             *("--hicache-io-backend", "direct", "--hicache-mem-layout", "layer_first"),
             *("--hicache-storage-prefetch-policy", "wait_complete", "--hicache-storage-backend", "dynamic"),
-            *("--hicache-storage-backend-extra-config", json.dumps(backend)),
+            *("--hicache-storage-backend-extra-config", json.dumps(backend), *flags),
         ]
         super().__init__(command, port, {"TENSORKEEL_SOCKET": socket})
 
@@ -41,8 +43,8 @@ class Sglang(Server):
     def namespace(self) -> str:
         return re.findall(r"in the namespace (\S+)", self.log)[0]
 
-    def generate(self, prompt: Sequence[int], tokens: int = 16) -> tuple[list[int], int]:
+    def generate(self, prompt: Sequence[int], tokens: int = 16, **options: object) -> tuple[list[int], int]:
         """The greedy continuation, and how many tokens of the prompt were cached."""
         sampling = {"temperature": 0, "max_new_tokens": tokens, "ignore_eos": True}
-        answer = self.call("/generate", {"input_ids": prompt, "sampling_params": sampling})
+        answer = self.call("/generate", {"input_ids": prompt, "sampling_params": sampling, **options})
         return answer["output_ids"], answer["meta_info"]["cached_tokens"]

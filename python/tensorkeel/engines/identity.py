@@ -32,14 +32,14 @@ def namespace(
     return "/".join([*(part[:64] for part in parts), digest([parts, layout])])
 
 
-def weights_at(model: StrPath, revision: str | None = None) -> str:
+def weights_at(model: StrPath, revision: str | None = None, config: str = "config.json") -> str:
     """The identity of the weights in a folder, a file, or a repository in Hugging Face's local cache.
 
-    It does not depend on where they are. Raises `ValueError` if there are none.
+    It covers the file ``config`` too, and not where they are. Raises `ValueError` if there are none.
     """
     path = Path(model)
     if not path.exists():
-        path = _downloaded(str(model), revision)
+        path = _downloaded(str(model), revision, config)
     if path.is_file():
         return _hash_file(path)[:32]
     files = sorted(
@@ -47,7 +47,7 @@ def weights_at(model: StrPath, revision: str | None = None) -> str:
     )
     if not files:
         raise ValueError(f"there are no weights in {path}")
-    files += path.glob("config.json")
+    files += path.glob(config)
     with ThreadPoolExecutor(_HASHING_THREADS) as pool:
         hashes = list(pool.map(_hash_file, files))
     return digest([[file.relative_to(path) for file in files], hashes])
@@ -72,13 +72,13 @@ def cache_dir() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tensorkeel"
 
 
-def _downloaded(repository: str, revision: str | None) -> Path:
+def _downloaded(repository: str, revision: str | None, config: str) -> Path:
     try:
         hub = import_module("huggingface_hub")
-        config = hub.hf_hub_download(repository, "config.json", revision=revision, local_files_only=True)
+        file = hub.hf_hub_download(repository, config, revision=revision, local_files_only=True)
     except (ImportError, OSError, ValueError) as error:
         raise ValueError(f"the weights of {repository!r} are not on this machine") from error
-    return Path(config).parent
+    return Path(file).parent
 
 
 def _hash_file(path: Path) -> str:

@@ -12,7 +12,7 @@ from typing import Any
 
 import torch
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorage
-from sglang.srt.runtime_context import get_model, get_serving
+from sglang.srt.runtime_context import get_lora, get_model, get_serving
 
 from tensorkeel.engines import identity
 from tensorkeel.engines.layer import Layer
@@ -120,6 +120,15 @@ def _weights_in_use() -> tuple[str, str]:
     return get_model().model_path, get_serving().weight_version
 
 
+def _adapters() -> dict[str, str]:
+    """The LoRA adapters of the command line, which keys know only by name and path."""
+    lora = get_lora()
+    return {
+        adapter.lora_id: identity.weights_at(adapter.lora_path, config="adapter_config.json")
+        for adapter in (lora.lora_paths if lora.enable_lora else ())
+    }
+
+
 def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str:
     model = get_model()
     if not weights and model.load_format == "dummy":
@@ -132,6 +141,7 @@ def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str:
         "cache": [model.kv_cache_dtype, model.quantization_param_path],
         "pool": [type(pool).__name__, pool.layout, pool.storage_format_tag, pool.size_per_token, parts],
         "parallel": [config.tp_size, config.pp_size, config.attn_cp_size, config.dcp_size],
+        "adapters": _adapters(),
     }
     return identity.namespace(
         "sglang",
