@@ -63,7 +63,7 @@ struct Search {
 
 pub(super) fn explore(model: &Model) -> Result<usize, Counterexample> {
     let (mut search, mut state) = Search::founded(model.backups);
-    for call in [Call::Open, Call::Append { dropping: 0, chunks: vec![run(0)] }] {
+    for call in [Call::Open, Call::Append { dropping: 0, chunks: vec![chunk(0)] }] {
         state = search.run_out(state, search.event_of(&Deed::Call(2, call)));
     }
     state.pending = model.deeds.iter().map(|deed| search.events.id_of(search.event_of(deed))).collect();

@@ -178,7 +178,7 @@ async fn an_operator_publishes_a_folder_larger_than_memory_then_lists_and_delete
     fs::write(folder.path().join(".git/index"), "left out")?;
     let link = cluster.dir().join("link.sock");
     std::os::unix::fs::symlink(cluster.socket(0)?, &link)?;
-    let chunk = async |args: &[&str]| report(tensorkeel(args).arg("--socket").arg(&link).output().await?);
+    let run = async |args: &[&str]| report(tensorkeel(args).arg("--socket").arg(&link).output().await?);
 
     let published = run(&["publish", MODEL, "1", folder.path().to_str().unwrap(), "--alias=latest"]).await?;
 
