@@ -1,7 +1,7 @@
 //! Keys, names and bytes, all made from serial numbers so that none of them has to be remembered.
 //!
 //! A block's bytes are a window into a large random pool, which costs nothing to make or to look up.
-//! Windows start at any byte, and two serial numbers share one only if they are 268 million apart.
+//! Windows start at any value, and two serial numbers share one only if they are over 134 million apart.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,32 +9,48 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use memmap2::{Advice, MmapMut};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Key, MAX_BLOCK_BYTES, Namespace, Version};
 
 pub(crate) const NAMESPACE: &str = "bench";
 
-/// How many windows there are. It is prime and larger than any block, so every stride visits all.
-const WINDOWS: u64 = (1 << 28) - 57;
+/// Windows start within this many bytes.
+const STARTS_BYTES: usize = 1 << 28;
 
 /// Between the starts of two shards. It is a prime larger than the pool, so it visits every start.
 const SHARD_STRIDE: u64 = 1_000_000_007;
 
-/// Static, so that handing out a window touches no shared reference count. It is the same in every process.
-static POOL: LazyLock<MmapMut> = LazyLock::new(|| {
-    let mut pool = MmapMut::map_anon((1 << 28) + MAX_BLOCK_BYTES).expect("memory for the pool of contents");
-    // Huge pages only make checks cheaper, so a kernel without them is no error.
-    let _ = pool.advise(Advice::HugePage);
-    pool.par_chunks_mut(2 << 20).enumerate().for_each(|(number, chunk)| {
-        for (i, word) in ((number as u64 + 1) << 32..).zip(chunk.as_chunks_mut().0) {
-            *word = mix(i).to_le_bytes();
-        }
-    });
-    pool
+/// How many draws the bf16 values are picked from, since drawing each afresh would take seconds.
+const DRAWS: usize = 1 << 16;
+
+// Static, so that handing out a window touches no shared reference count. They are the same in every process.
+static RANDOM_POOL: LazyLock<MmapMut> = LazyLock::new(|| pool(|random| random));
+static BF16_POOL: LazyLock<MmapMut> = LazyLock::new(|| {
+    let draws: Vec<_> = (0..DRAWS as u64).map(draw_bf16).collect();
+    let pick = |random: u64, shift| u64::from(draws[(random >> shift) as usize % DRAWS]) << shift;
+    pool(|random| pick(random, 0) | pick(random, 16) | pick(random, 32) | pick(random, 48))
 });
+
+/// What blocks and shards are made of.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Values {
+    /// Bytes that cannot be compressed.
+    #[default]
+    Random,
+    /// Numbers like those of a real cache.
+    Bf16,
+}
 
 /// The source of one run's blocks.
 pub(crate) struct Contents {
     pool: &'static [u8],
+    /// The size of one value, at a multiple of which every window starts.
+    value_bytes: usize,
+    /// How many windows there are. It is prime and larger than any block, so every stride visits all.
+    windows: u64,
+    /// From one block's window to the next, in values.
+    stride: u64,
     block_bytes: usize,
     salt: [u64; 4],
     namespace: Namespace,
@@ -50,15 +66,29 @@ pub(crate) struct KeySerial(pub(crate) u64);
 pub(crate) struct BytesSerial(pub(crate) u64);
 
 impl Contents {
-    pub(crate) fn new(block_bytes: usize) -> Self {
-        Self::salted(block_bytes, rand::random())
+    pub(crate) fn new(block_bytes: usize, values: Values) -> Self {
+        Self::salted(block_bytes, values, rand::random())
     }
 
     /// The same keys, names and bytes wherever it is made with this salt.
-    pub(crate) fn salted(block_bytes: usize, salt: u64) -> Self {
+    pub(crate) fn salted(block_bytes: usize, values: Values, salt: u64) -> Self {
         let salt = [1, 2, 3, 4].map(|word| mix(mix(salt).wrapping_add(word)));
         let namespace = Namespace::new(NAMESPACE).expect("it is a valid name");
-        Self { pool: &POOL, block_bytes, salt, namespace, next_serial: AtomicU64::new(0) }
+        let (pool, value_bytes, windows) = match values {
+            Values::Random => (&RANDOM_POOL[..], 1, (1 << 28) - 57),
+            Values::Bf16 => (&BF16_POOL[..], 2, (1 << 27) - 39),
+        };
+        let stride = block_bytes.div_ceil(value_bytes) as u64;
+        Self {
+            pool,
+            value_bytes,
+            windows,
+            stride,
+            block_bytes,
+            salt,
+            namespace,
+            next_serial: AtomicU64::new(0),
+        }
     }
 
     pub(crate) fn block_bytes(&self) -> usize {
@@ -83,8 +113,8 @@ impl Contents {
     }
 
     pub(crate) fn bytes(&self, serial: BytesSerial) -> &'static [u8] {
-        let start = serial.0 % WINDOWS * self.block_bytes as u64 % WINDOWS;
-        &self.pool[start as usize..][..self.block_bytes]
+        let start = serial.0 % self.windows * self.stride % self.windows;
+        &self.pool[start as usize * self.value_bytes..][..self.block_bytes]
     }
 
     /// The version that the layer must give this block.
@@ -102,15 +132,15 @@ impl Contents {
         let mut number = number + (self.salt[0] >> 32);
         let mut window = |len: usize| {
             number = number.wrapping_add(1 << 40);
-            let room = (self.pool.len() - len) as u64;
-            &self.pool[(number % room * SHARD_STRIDE % room) as usize..][..len]
+            let room = ((self.pool.len() - len) / self.value_bytes) as u64;
+            &self.pool[(number % room * SHARD_STRIDE % room) as usize * self.value_bytes..][..len]
         };
-        match len <= WINDOWS as usize {
+        match len <= STARTS_BYTES {
             true => Bytes::from_static(window(len)),
             false => {
-                let starts = (0..len).step_by(WINDOWS as usize);
+                let starts = (0..len).step_by(STARTS_BYTES);
                 starts
-                    .map(|start| window((len - start).min(WINDOWS as usize)))
+                    .map(|start| window((len - start).min(STARTS_BYTES)))
                     .collect::<Vec<_>>()
                     .concat()
                     .into()
@@ -128,6 +158,29 @@ impl Contents {
     }
 }
 
+/// Memory for every window, filled with what `word` makes of random numbers.
+fn pool(word: impl Fn(u64) -> u64 + Sync) -> MmapMut {
+    let mut pool =
+        MmapMut::map_anon(STARTS_BYTES + MAX_BLOCK_BYTES).expect("memory for the pool of contents");
+    // Huge pages only make checks cheaper, so a kernel without them is no error.
+    let _ = pool.advise(Advice::HugePage);
+    pool.par_chunks_mut(2 << 20).enumerate().for_each(|(number, chunk)| {
+        for (i, bytes) in ((number as u64 + 1) << 32..).zip(chunk.as_chunks_mut().0) {
+            *bytes = word(mix(i)).to_le_bytes();
+        }
+    });
+    pool
+}
+
+/// A standard normal draw times 2 to the power of another with deviation 0.9, both by the Box-Muller transform.
+fn draw_bf16(number: u64) -> u16 {
+    let uniform = |i| ((mix(2 * number + i) >> 11) + 1) as f64 / (1u64 << 53) as f64;
+    let (radius, (sin, cos)) =
+        ((-2.0 * uniform(1).ln()).sqrt(), (std::f64::consts::TAU * uniform(2)).sin_cos());
+    let value = radius * cos * (0.9 * radius * sin).exp2();
+    (((value as f32).to_bits() + (1 << 15)) >> 16) as u16
+}
+
 /// Scrambles a number, one to one (the last step of SplitMix64).
 pub(crate) fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -143,14 +196,31 @@ mod tests {
 
     #[test]
     fn large_blocks_differ_long_after_they_have_covered_the_pool() {
-        let contents = Contents::new(2 << 20);
-        let starts: HashSet<_> = (0..100_000).map(|n| &contents.bytes(BytesSerial(n))[..16]).collect();
-        assert_eq!(starts.len(), 100_000);
+        for contents in [Values::Random, Values::Bf16].map(|values| Contents::new(2 << 20, values)) {
+            let starts: HashSet<_> = (0..100_000).map(|n| &contents.bytes(BytesSerial(n))[..16]).collect();
+            assert_eq!(starts.len(), 100_000);
+        }
+    }
+
+    #[test]
+    fn the_exponents_of_bf16_blocks_and_shards_hold_as_many_bits_as_a_real_caches() {
+        let contents = Contents::new(1 << 20, Values::Bf16);
+        // Far enough for the windows to have wrapped around the pool.
+        let blocks = [0, 256, 257, 1001].map(|n| Bytes::from_static(contents.bytes(BytesSerial(n))));
+        for bytes in blocks.into_iter().chain((0..8).map(|_| contents.shard(1 << 20))) {
+            let mut shares = [0.0; 256];
+            for value in bytes.as_chunks().0 {
+                shares[usize::from(u16::from_le_bytes(*value) >> 7) % 256] += 2.0 / bytes.len() as f64;
+            }
+            let bits: f64 =
+                shares.iter().filter(|share| **share > 0.0).map(|share| -share * share.log2()).sum();
+            assert!((bits - 2.85).abs() < 0.03, "{bits}");
+        }
     }
 
     #[test]
     fn keys_and_names_are_salted_each_run() {
-        let (one, other) = (Contents::new(64), Contents::new(64));
+        let (one, other) = (Contents::new(64, Values::Random), Contents::new(64, Values::Random));
         assert_ne!(one.key(KeySerial(1)), other.key(KeySerial(1)));
         assert_ne!(one.session_name(1), other.session_name(1));
     }

@@ -163,6 +163,7 @@ pub(crate) mod tests {
     use tensorkeel_core::Digest;
 
     use super::*;
+    use crate::contents::Values;
 
     /// Owes `count` more blocks, then stores all that are owed.
     pub(crate) fn append(context: &mut Context, count: u32, contents: &Contents) {
@@ -185,7 +186,7 @@ pub(crate) mod tests {
 
     #[test]
     fn missed_blocks_keep_their_keys_and_get_new_bytes() {
-        let contents = Contents::new(64);
+        let contents = Contents::new(64, Values::Random);
         let (mut context, before) = context_of(&[3, 4], &contents);
 
         context.owe_from(2);
@@ -204,7 +205,7 @@ pub(crate) mod tests {
 
     #[test]
     fn blocks_after_a_rewind_have_new_keys() {
-        let contents = Contents::new(64);
+        let contents = Contents::new(64, Values::Random);
         let (mut context, before) = context_of(&[3, 4], &contents);
 
         context.cut(9);
@@ -219,7 +220,7 @@ pub(crate) mod tests {
 
     #[test]
     fn a_fork_takes_stored_blocks_and_owed_keys_alike() {
-        let contents = Contents::new(64);
+        let contents = Contents::new(64, Values::Random);
         let (mut parent, blocks) = context_of(&[3, 4], &contents);
         assert_eq!(parent.share(4).expected(0).collect::<Vec<_>>(), blocks[..4]);
 

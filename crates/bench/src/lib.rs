@@ -58,6 +58,8 @@ pub struct Options {
     pub turns_file: Option<PathBuf>,
     /// How many threads run the engines. By default one for every two cores, up to 16.
     pub threads: Option<usize>,
+    /// Does not tell the layer which key a request's new ones follow.
+    pub withhold_after: bool,
     /// Shows progress on standard error, if that is a terminal.
     pub progress: bool,
 }
@@ -113,6 +115,8 @@ impl Trace {
             hosts: self.header.hosts,
             memory_bytes: self.header.host_memory_bytes,
             link_bytes_per_s: self.header.link_bytes_per_s,
+            disk_bytes: self.header.host_disk_bytes.unwrap_or(0),
+            disk_bytes_per_s: self.header.disk_bytes_per_s,
             ..ClusterOptions::default()
         })
     }
@@ -138,7 +142,7 @@ impl Bench {
             client
         };
         let clients = try_join_all((0..trace.header.hosts).map(connect)).await?;
-        let replay = Replay::new(Stage::new(trace, clients, threads, options.verify)?, cluster);
+        let replay = Replay::new(Stage::new(trace, clients, threads, options.verify)?, cluster, &options);
         let bench = Self { replay, options, turns_file, seconds };
         bench.replay.set_up(&progress).await?;
         Ok(bench)

@@ -16,7 +16,7 @@ use tensorkeel_client::{Client, NodeStatus};
 use tensorkeel_cluster::LocalCluster;
 
 use crate::stage::Stage;
-use crate::trace::Host;
+use crate::trace::{Header, Host};
 
 /// Short enough that the timed part starts within a second of the end of set-up.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
@@ -36,7 +36,9 @@ struct Reading {
 pub(crate) struct Totals {
     cpu: Duration,
     replayer_cpu: Duration,
-    pub(crate) sent_bytes: u64,
+    sent_bytes: u64,
+    disk_written_bytes: u64,
+    disk_read_bytes: u64,
     metadata_requests: u64,
     takeovers: u64,
     directory_requests: Vec<u64>,
@@ -50,6 +52,9 @@ pub(crate) struct Usage {
     pub(crate) sent_bytes: u64,
     pub(crate) metadata_requests: u64,
     pub(crate) takeovers: u64,
+    /// These two include set-up.
+    pub(crate) disk_written_bytes: u64,
+    pub(crate) disk_read_bytes: u64,
     /// For each host, in the second half.
     pub(crate) late_directory_requests: Vec<u64>,
     /// At the end.
@@ -98,6 +103,8 @@ impl Meter {
                 .sum(),
             replayer_cpu,
             sent_bytes: each(|status| status.sent_bytes).sum(),
+            disk_written_bytes: each(|status| status.disk_written_bytes).sum(),
+            disk_read_bytes: each(|status| status.disk_read_bytes).sum(),
             metadata_requests: each(|status| status.metadata_requests).sum(),
             takeovers: each(|status| status.takeovers).sum(),
             directory_requests: each(|status| status.directory_requests).collect(),
@@ -115,10 +122,18 @@ impl Totals {
         };
         if let Ok(status) = client.with_timeout(STATUS_TIMEOUT).status().await {
             (totals.sent_bytes, totals.metadata_requests) = (status.sent_bytes, status.metadata_requests);
+            (totals.disk_written_bytes, totals.disk_read_bytes) =
+                (status.disk_written_bytes, status.disk_read_bytes);
             (totals.takeovers, totals.directory_requests) =
                 (status.takeovers, vec![status.directory_requests]);
         }
         totals
+    }
+
+    /// Takes from a `later` reading what a host goes on doing for others after its own last event.
+    pub(crate) fn take_transfers(&mut self, later: &Self) {
+        self.sent_bytes = later.sent_bytes;
+        (self.disk_written_bytes, self.disk_read_bytes) = (later.disk_written_bytes, later.disk_read_bytes);
     }
 
     /// The process that listens at `socket`.
@@ -134,20 +149,24 @@ impl Usage {
         self.cpu += other.cpu;
         self.replayer_cpu += other.replayer_cpu;
         self.sent_bytes += other.sent_bytes;
+        self.disk_written_bytes += other.disk_written_bytes;
+        self.disk_read_bytes += other.disk_read_bytes;
         self.metadata_requests += other.metadata_requests;
         self.takeovers += other.takeovers;
         self.late_directory_requests.extend(&other.late_directory_requests);
         self.overhead_bytes += other.overhead_bytes;
     }
 
-    /// The nodes must still be running, since their memory is measured now.
-    pub(crate) fn new([start, half, end]: [Totals; 3], pids: impl IntoIterator<Item = u32>) -> Self {
+    /// `before` is from before set-up. The nodes must still be running, since their memory is measured now.
+    pub(crate) fn new([before, start, half, end]: [Totals; 4], pids: impl IntoIterator<Item = u32>) -> Self {
         let late = end.directory_requests.iter().zip(&half.directory_requests);
         let memory: Vec<_> = pids.into_iter().filter_map(Memory::of).collect();
         Self {
             cpu: end.cpu.saturating_sub(start.cpu),
             replayer_cpu: end.replayer_cpu.saturating_sub(start.replayer_cpu),
             sent_bytes: end.sent_bytes.saturating_sub(start.sent_bytes),
+            disk_written_bytes: end.disk_written_bytes.saturating_sub(before.disk_written_bytes),
+            disk_read_bytes: end.disk_read_bytes.saturating_sub(before.disk_read_bytes),
             metadata_requests: end.metadata_requests.saturating_sub(start.metadata_requests),
             takeovers: end.takeovers.saturating_sub(start.takeovers),
             late_directory_requests: late.map(|(end, half)| end.saturating_sub(*half)).collect(),
@@ -155,6 +174,25 @@ impl Usage {
                 + memory.iter().map(|node| node.program_bytes).max().unwrap_or(0),
         }
     }
+}
+
+/// An incident for each host whose cache's files take more than the trace allows.
+pub(crate) fn overfull_disks(header: &Header, cluster: &LocalCluster) -> Vec<String> {
+    let allowed = header.host_disk_bytes.unwrap_or(0);
+    let check = |host| {
+        let bytes = file_bytes(&cluster.data_dir(host).ok()?.join("cache"));
+        (bytes > allowed).then(|| format!("host {host} has {bytes} bytes of cache on a disk of {allowed}"))
+    };
+    (0..cluster.hosts()).filter_map(check).collect()
+}
+
+/// What the files under `dir` hold, without their holes.
+fn file_bytes(dir: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| {
+        let file = entry.metadata().ok()?;
+        Some(if file.is_dir() { file_bytes(&entry.path()) } else { file.len().min(file.blocks() * 512) })
+    };
+    fs::read_dir(dir).into_iter().flatten().flatten().filter_map(bytes).sum()
 }
 
 /// A node's memory outside its arena.
@@ -199,6 +237,14 @@ mod tests {
     use rustix::fs::{MemfdFlags, memfd_create};
 
     use super::*;
+
+    #[test]
+    fn disks_count_from_before_set_up_and_traffic_from_after_it() {
+        let totals =
+            |n| Totals { sent_bytes: n, disk_written_bytes: n, disk_read_bytes: 2 * n, ..Totals::default() };
+        let usage = Usage::new([1, 10, 50, 100].map(totals), []);
+        assert_eq!((usage.sent_bytes, usage.disk_written_bytes, usage.disk_read_bytes), (90, 99, 198));
+    }
 
     #[test]
     fn the_index_counts_as_overhead_and_the_arena_does_not() {

@@ -24,13 +24,15 @@ pub(crate) struct Recorder {
     pub(crate) counts: Counts,
 }
 
-/// Totals. All but `live_blocks` are of the timed part only.
+/// Totals. All but `live_blocks` and `stored_blocks` are of the timed part only.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counts {
     pub(crate) created_blocks: AtomicU64,
     pub(crate) freed_blocks: AtomicU64,
     /// A block that sessions share counts for the one that made it.
     pub(crate) live_blocks: AtomicI64,
+    /// Blocks whose append or put was acknowledged, those that were missed and stored again included.
+    pub(crate) stored_blocks: AtomicU64,
     pub(crate) moves: AtomicU64,
     pub(crate) failed_moves: AtomicU64,
     pub(crate) failed_frees: AtomicU64,
@@ -186,10 +188,11 @@ impl Counts {
         counts.into_iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}"))
     }
 
-    fn unsigned(&self) -> [&AtomicU64; 7] {
+    fn unsigned(&self) -> [&AtomicU64; 8] {
         [
             &self.created_blocks,
             &self.freed_blocks,
+            &self.stored_blocks,
             &self.moves,
             &self.failed_moves,
             &self.failed_frees,

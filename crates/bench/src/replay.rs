@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 
 use crate::faults::Faults;
 use crate::groups::{GroupWatch, slot_of};
-use crate::meter::{Meter, Usage};
+use crate::meter::{Meter, Totals, Usage, overfull_disks};
 use crate::order::Loans;
 use crate::pace::pace;
 use crate::record::{Timing, TurnRecord};
@@ -41,11 +41,11 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub(crate) fn new(stage: Stage, cluster: Arc<LocalCluster>) -> Arc<Self> {
+    pub(crate) fn new(stage: Stage, cluster: Arc<LocalCluster>, options: &Options) -> Arc<Self> {
         let (meter, stage) = (Arc::new(Meter::new(stage.engines.len())), Arc::new(stage));
         Arc::new(Self {
             sessions: Arc::new(Sessions::new(stage.clone())),
-            requests: Arc::new(Requests::new(stage.clone())),
+            requests: Arc::new(Requests::new(stage.clone(), options.withhold_after)),
             faults: Arc::new(Faults::new(stage.clone(), cluster.clone(), meter.clone())),
             models: Arc::new(Models::new(stage.clone(), cluster.clone(), meter.clone())),
             unfinished: Arc::default(),
@@ -71,9 +71,14 @@ impl Replay {
                 self.models.load(model, version, hosts, timing, self.unfinished.lend());
             }
             Op::Unload { ref model, ref version, ref hosts } => self.models.unload(model, version, hosts),
-            Op::Request { host, ref keys } => {
-                let request = self.requests.request(host, keys, timing, self.unfinished.lend());
-                self.stage.threads.spawn(host, request);
+            Op::Request(ref request) => {
+                let (requests, request, loan) =
+                    (self.requests.clone(), request.clone(), self.unfinished.lend());
+                self.stage.threads.spawn(request.host, async move {
+                    // Boxed on this thread, so that the pacing thread has only a small task to make.
+                    Box::pin(requests.run(&request, timing)).await;
+                    drop(loan);
+                });
             }
         }
     }
@@ -119,8 +124,10 @@ impl Replay {
             readings = async { tokio::join!(half, events) } => readings,
             () = groups.follow(stage, origin), if has_faults => unreachable!("it never ends"),
         };
-        let usage =
-            Usage::new([start, half, end], (0..cluster.hosts()).filter_map(|host| cluster.pid(host).ok()));
+        let usage = Usage::new(
+            [Totals::default(), start, half, end],
+            (0..cluster.hosts()).filter_map(|host| cluster.pid(host).ok()),
+        );
         self.sessions.finish_moves().await;
         stage.checker.finish().await;
         stage.outcome()?;
@@ -133,7 +140,7 @@ impl Replay {
             counts: &stage.recorder.counts,
             wrong_blocks: stage.checker.wrong_blocks(),
             errors: stage.recorder.take_errors(),
-            incidents: self.faults.incidents(),
+            incidents: [self.faults.incidents(), overfull_disks(&stage.trace.header, cluster)].concat(),
             groups: has_faults.then(|| groups.judge(&turns, |session| slot_of(stage, session))),
             rollouts: self.models.rollouts(&turns),
             half_time,

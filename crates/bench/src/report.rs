@@ -46,6 +46,12 @@ pub struct Report {
     pub replayer_cpu_cores: f64,
     /// All nodes' traffic to each other.
     pub sent_bytes: u64,
+    /// What engines stored, set-up included.
+    pub appended_bytes: u64,
+    /// What all nodes wrote to their cache's files, set-up included.
+    pub disk_written_bytes: u64,
+    /// What they read from them.
+    pub disk_read_bytes: u64,
     /// All nodes' requests to etcd.
     pub metadata_requests_per_s: f64,
     /// Changes of owner that nobody planned.
@@ -60,7 +66,7 @@ pub struct Report {
     pub failed_frees: u64,
     /// The errors that calls returned in the timed part, by kind. Most were followed by a retry.
     pub errors: BTreeMap<String, Errors>,
-    /// Nodes that crashed by themselves or did not come back, with the ends of their logs.
+    /// Nodes that crashed by themselves, did not come back, or took too much disk.
     pub incidents: Vec<String>,
     /// How the directory's groups came through, if hosts met faults.
     pub groups: Option<Groups>,
@@ -143,6 +149,9 @@ impl Report {
             cpu_cores: usage.cpu.as_secs_f64() / seconds,
             replayer_cpu_cores: usage.replayer_cpu.as_secs_f64() / seconds,
             sent_bytes: usage.sent_bytes,
+            appended_bytes: counts.stored_blocks.load(Relaxed) * header.block_bytes as u64,
+            disk_written_bytes: usage.disk_written_bytes,
+            disk_read_bytes: usage.disk_read_bytes,
             metadata_requests_per_s: usage.metadata_requests as f64 / seconds,
             takeovers: usage.takeovers,
             owner_skew: skew(&usage.late_directory_requests),

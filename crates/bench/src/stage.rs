@@ -58,7 +58,7 @@ impl Stage {
             let (cache, node) = (client.cache(NAMESPACE)?, client.node());
             Ok(Engine { client, cache, node, shared: SharedBlocks::default() })
         };
-        let contents = Arc::new(Contents::new(trace.header.block_bytes));
+        let contents = Arc::new(Contents::new(trace.header.block_bytes, trace.header.values()));
         Ok(Self {
             engines: clients.into_iter().map(engine).collect::<Result<_>>()?,
             checker: Checker::new(contents.clone(), verify).map_err(std::io::Error::other)?,

@@ -61,6 +61,9 @@ impl Report {
         let (sent, overhead) = (HumanBytes(self.sent_bytes), Figure(self.overhead_bytes_per_block));
         let cores = self.cpu_cores;
         row(f, "nodes", format_args!("{cores:.2} cores, {sent} sent, {overhead} bytes of overhead a block"))?;
+        let [appended, written, read] =
+            [self.appended_bytes, self.disk_written_bytes, self.disk_read_bytes].map(HumanBytes);
+        row(f, "disks", format_args!("{written} written and {read} read, for {appended} appended"))?;
         let (takeovers, etcd) = (self.takeovers, self.metadata_requests_per_s);
         row(f, "directory", format_args!("{takeovers} takeovers, {etcd:.1} requests a second to etcd"))?;
         row(

@@ -4,6 +4,7 @@
 //! keeps time and never meets an event that it cannot make sense of.
 
 use std::io::BufRead;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -11,6 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use tensorkeel_core::BlockInfo;
 
 use crate::BenchError;
+use crate::contents::Values;
+use crate::request::{Age, Appearances, Keys};
 
 /// A whole workload.
 #[derive(Debug)]
@@ -31,6 +34,15 @@ pub(crate) struct Header {
     pub(crate) block_bytes: usize,
     pub(crate) host_memory_bytes: u64,
     pub(crate) link_bytes_per_s: Option<u64>,
+    pub(crate) host_disk_bytes: Option<u64>,
+    pub(crate) disk_bytes_per_s: Option<u64>,
+    contents: Option<Values>,
+}
+
+impl Header {
+    pub(crate) fn values(&self) -> Values {
+        self.contents.unwrap_or_default()
+    }
 }
 
 /// A host's number.
@@ -48,7 +60,7 @@ pub(crate) enum Op {
     Free { session: SessionIndex },
     Move { session: SessionIndex, to: Host },
     Fault(Fault),
-    Request { host: Host, keys: Vec<u64> },
+    Request(Arc<Request>),
     Publish { model: String, version: String, host: Host, shards: usize, shard_bytes: usize },
     Load { model: String, version: String, hosts: Vec<Host> },
     Unload { model: String, version: String, hosts: Vec<Host> },
@@ -62,6 +74,26 @@ pub(crate) struct Turn {
     pub(crate) append: u32,
     pub(crate) keep: Option<u32>,
     pub(crate) from: Option<Source>,
+}
+
+/// Resolves the longest stored prefix of some keys, and stores the rest.
+///
+/// What the trace does not spell out is filled in when it is read.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+pub(crate) struct Request {
+    pub(crate) keys: Keys,
+    #[serde(rename = "host")]
+    place: Place,
+    /// Stands for the conversation, which only the router knows.
+    route: Option<u64>,
+    /// Where it goes. Keys have no home, so `"home"` is where the last request of its route went.
+    #[serde(skip)]
+    pub(crate) host: Host,
+    /// Where the search for a healthy host starts.
+    #[serde(skip)]
+    pub(crate) spare: Host,
+    #[serde(skip)]
+    pub(crate) age: Age,
 }
 
 /// Where the router sends a turn.
@@ -144,6 +176,9 @@ struct Reader {
     published: Vec<(String, String)>,
     /// Each session's length so far, or `None` while it does not exist.
     lengths: Vec<Option<u32>>,
+    appearances: Appearances,
+    /// Where each route's last request went.
+    routes: HashMap<u64, Host>,
 }
 
 impl Reader {
@@ -152,18 +187,20 @@ impl Reader {
         if header.trace != 1 {
             return Err(format!("format {} is not known", header.trace));
         }
-        if header.hosts == 0 || header.link_bytes_per_s == Some(0) {
-            return Err("there must be a host, and a link must carry something".into());
+        if header.hosts == 0 || [header.link_bytes_per_s, header.disk_bytes_per_s].contains(&Some(0)) {
+            return Err("there must be a host, and no rate can be zero".into());
         }
         BlockInfo::check_len(header.block_bytes).map_err(|error| error.to_string())?;
         let trace = Trace { header, setup: Vec::new(), timed: Vec::new(), sessions: Vec::new() };
-        Ok(Self { trace, indexes: HashMap::default(), published: Vec::new(), lengths: Vec::new() })
+        let (indexes, published, lengths, appearances, routes) = Default::default();
+        Ok(Self { trace, indexes, published, lengths, appearances, routes })
     }
 
     fn add(&mut self, text: &str) -> Result<(), String> {
         let Event { t, mut op } = serde_json::from_str(text).map_err(|error| error.to_string())?;
-        self.check(&mut op)?;
-        match t.map(Duration::try_from_secs_f64).transpose().map_err(|error| error.to_string())? {
+        let t = t.map(Duration::try_from_secs_f64).transpose().map_err(|error| error.to_string())?;
+        self.check(t, &mut op)?;
+        match t {
             None if self.trace.timed.is_empty() => self.trace.setup.push(op),
             Some(t) if t >= self.trace.duration() => self.trace.timed.push((t, op)),
             _ => return Err("events must be in order of time, after all set-up".into()),
@@ -171,7 +208,7 @@ impl Reader {
         Ok(())
     }
 
-    fn check(&mut self, op: &mut Op) -> Result<(), String> {
+    fn check(&mut self, t: Option<Duration>, op: &mut Op) -> Result<(), String> {
         match op {
             Op::Turn(turn) => self.check_turn(turn),
             Op::Free { session } => {
@@ -188,9 +225,8 @@ impl Reader {
                 Ok(())
             }
             Op::Fault(Fault { target: Target::Metadata, .. }) => Ok(()),
-            Op::Fault(Fault { target: Target::Host(host), .. }) | Op::Request { host, .. } => {
-                self.check_host(*host)
-            }
+            Op::Fault(Fault { target: Target::Host(host), .. }) => self.check_host(*host),
+            Op::Request(request) => self.check_request(t, Arc::make_mut(request)),
             Op::Publish { model, version, host, .. } => {
                 self.published.push((model.clone(), version.clone()));
                 self.check_host(*host)
@@ -222,6 +258,19 @@ impl Reader {
             Place::Host(host) => self.check_host(host),
             Place::Home => Ok(()),
         }
+    }
+
+    fn check_request(&mut self, t: Option<Duration>, request: &mut Request) -> Result<(), String> {
+        let spare = |route| (route % self.trace.header.hosts as u64) as Host;
+        request.host = match (request.place, request.route) {
+            (Place::Host(host), _) => host,
+            (Place::Home, Some(route)) => self.routes.get(&route).copied().unwrap_or(spare(route)),
+            (Place::Home, None) => return Err("a request needs a `route` to have a home".into()),
+        };
+        request.spare = request.route.map_or(request.host, spare);
+        request.age = self.appearances.note(t, &request.keys);
+        self.routes.extend(request.route.map(|route| (route, request.host)));
+        self.check_host(request.host)
     }
 
     fn check_host(&self, host: Host) -> Result<(), String> {
@@ -275,6 +324,22 @@ mod tests {
         assert_eq!(trace.timed[0], (Duration::ZERO, Op::Turn(turn)));
         let (target, lasts) = (Target::OwnerOf(SessionIndex(1)), Duration::from_millis(1500));
         assert_eq!(trace.timed[1].1, Op::Fault(Fault { kind: FaultKind::Pause, target, lasts }));
+    }
+
+    #[test]
+    fn a_route_gives_a_request_its_home_and_its_spare_host() {
+        let trace = read(
+            r#"{"op":"request","host":0,"keys":[1]}
+            {"op":"request","host":0,"route":7,"keys":[1]}
+            {"op":"request","host":"home","route":7,"keys":[1]}
+            {"op":"request","host":"home","route":9,"keys":[1]}"#,
+        );
+
+        let places = trace.unwrap().setup.into_iter().map(|op| match op {
+            Op::Request(request) => (request.host, request.spare),
+            other => panic!("{other:?}"),
+        });
+        assert!(places.eq([(0, 0), (0, 1), (0, 1), (1, 1)]));
     }
 
     #[test]

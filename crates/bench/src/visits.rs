@@ -114,6 +114,7 @@ impl Seen {
 mod tests {
     use super::*;
     use crate::contents::Contents;
+    use crate::contents::Values;
     use crate::context::tests::append;
 
     const A: Seat = Seat { host: 0, life: 0 };
@@ -126,7 +127,7 @@ mod tests {
 
     impl World {
         fn new() -> Self {
-            Self(Contents::new(64), Default::default())
+            Self(Contents::new(64, Values::Random), Default::default())
         }
 
         /// Gives how many blocks the engine had not read, and how many the host never held.

@@ -303,6 +303,7 @@ impl Taking<'_> {
             session.context.owe_from(at);
             session.visits.cut(at);
             session.context.acknowledge(&write, &versions);
+            add(&self.stage.recorder.counts.stored_blocks, end - at);
             at = end;
         }
         Ok(())

@@ -18,6 +18,7 @@ use super::relay::{Relay, Topic};
 use super::script::{Action, Model, PlannedTurn, Step};
 use crate::contents::{BytesSerial, Contents, KeySerial};
 use crate::record::{PATIENCE, Recorder, Stopwatch, Timing, TurnRecord, add};
+use crate::request::{Attempt, History};
 use crate::stage::Retries;
 use crate::trace::Host;
 use crate::verify::{Answer, Checker, Expected};
@@ -36,6 +37,7 @@ pub(super) struct Engine {
     pub(super) checker: Checker,
     pub(super) recorder: Recorder,
     pub(super) relay: Arc<Relay>,
+    pub(super) withhold_after: bool,
     pub(super) state: State,
 }
 
@@ -45,6 +47,7 @@ pub(super) struct State {
     pub(super) origin: OnceLock<Instant>,
     pub(super) loads: Mutex<Vec<Load>>,
     handles: Mutex<HashMap<u64, Session>>,
+    history: History,
     /// Of blocks that forks have named.
     versions: Mutex<HashMap<u64, Version>>,
     /// By the number of each model's first shard.
@@ -74,19 +77,12 @@ impl Engine {
         let (timed, failed) = (timing.t.is_some(), outcome.is_err());
         match &step.action {
             Action::Turn(turn) => {
-                counts.live_blocks.fetch_add(i64::from(turn.appended) - i64::from(turn.freed), Relaxed);
-                if failed && step.mark.doomed {
-                    add(&counts.abandoned_turns, 1);
-                } else if timed {
-                    add(&counts.created_blocks, if failed { 0 } else { turn.appended });
-                    add(&counts.freed_blocks, turn.freed);
-                    if failed {
-                        watch.fail()
-                    } else {
-                        watch.succeed()
-                    }
-                    self.recorder.turn(self.record(turn, watch.record));
-                }
+                watch.record = self.record(turn, watch.record);
+                self.conclude(step, watch, failed, (turn.appended, turn.freed));
+            }
+            Action::Request(request, first_hit) => {
+                (watch.record.host, watch.record.bystander) = (self.host, self.now() < *first_hit);
+                self.conclude(step, watch, failed, (request.age.new, 0));
             }
             Action::Free { freed, .. } => {
                 counts.live_blocks.fetch_sub((*freed).into(), Relaxed);
@@ -108,6 +104,24 @@ impl Engine {
             Action::Publish(_) | Action::Load(_) | Action::Unload(_) => {}
         }
         outcome
+    }
+
+    /// Records a turn or a request, which made and dropped so many blocks.
+    fn conclude(&self, step: &Step, mut watch: Stopwatch, failed: bool, (created, freed): (u32, u32)) {
+        let counts = &self.recorder.counts;
+        counts.live_blocks.fetch_add(i64::from(created) - i64::from(freed), Relaxed);
+        if failed && step.mark.doomed {
+            add(&counts.abandoned_turns, 1);
+        } else if step.t.is_some() {
+            add(&counts.created_blocks, if failed { 0 } else { created });
+            add(&counts.freed_blocks, freed);
+            if failed {
+                watch.fail()
+            } else {
+                watch.succeed()
+            }
+            self.recorder.turn(watch.record);
+        }
     }
 
     fn record(&self, turn: &PlannedTurn, measured: TurnRecord) -> TurnRecord {
@@ -155,6 +169,19 @@ impl Engine {
     ) -> Result<()> {
         match &step.action {
             Action::Turn(turn) => self.turn(turn, timing, sure, written, watch).await,
+            Action::Request(request, _) => {
+                let attempt = Attempt {
+                    request,
+                    cache: &self.cache,
+                    history: &self.state.history,
+                    contents: &self.contents,
+                    checker: &self.checker,
+                    counts: &self.recorder.counts,
+                    puts: None,
+                    withhold_after: self.withhold_after,
+                };
+                attempt.run(watch, timing.t.is_none()).await
+            }
             Action::Free { session, .. } => {
                 self.state.handles.lock().remove(session);
                 self.cache.free(&self.contents.session_name(*session)).await
@@ -246,7 +273,9 @@ impl Engine {
         while at < turn.kept + turn.appended || at < handle.len() {
             let blocks =
                 expected(turn, at).take(MAX_CALL_BLOCKS).map(|it| self.contents.block(it.key, it.bytes));
-            at += handle.replace_from(at, blocks.collect()).await?.len() as u32;
+            let stored = handle.replace_from(at, blocks.collect()).await?.len() as u32;
+            add(&self.recorder.counts.stored_blocks, stored);
+            at += stored;
         }
         Ok(())
     }

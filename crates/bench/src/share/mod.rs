@@ -60,12 +60,14 @@ pub struct Share {
     pub start: Option<SystemTime>,
     /// How much of each answer is compared.
     pub verify: Verify,
+    /// Does not tell the layer which key a request's new ones follow.
+    pub withhold_after: bool,
 }
 
 impl Share {
     /// Runs the set-up and the timed part. Turns run on the caller's runtime.
     pub async fn replay(self, trace: &Trace) -> Result<Part, BenchError> {
-        let Self { host, socket, peers, names, listener, salt, start, verify } = self;
+        let Self { host, socket, peers, names, listener, salt, start, verify, withhold_after } = self;
         let (header, duration) = (trace.header.clone(), trace.duration());
         if peers.len() != header.hosts || names.len() != header.hosts || host >= header.hosts {
             return Err(BenchError::Share(format!("the trace has hosts 0 to {}", header.hosts - 1)));
@@ -73,8 +75,10 @@ impl Share {
         // Fixed now, so that the clock can be set while the replay runs.
         let start = start.map(instant);
         let script = Arc::new(Script::new(trace, host)?);
-        let (client, contents) =
-            (Client::connect(&socket).await?, Arc::new(Contents::salted(header.block_bytes, salt)));
+        let (client, contents) = (
+            Client::connect(&socket).await?,
+            Arc::new(Contents::salted(header.block_bytes, header.values(), salt)),
+        );
         let engine = Arc::new(Engine {
             cache: client.cache(NAMESPACE)?,
             checker: Checker::new(contents.clone(), verify).map_err(std::io::Error::other)?,
@@ -85,17 +89,19 @@ impl Share {
             names,
             client,
             contents,
+            withhold_after,
         });
         let read = async |earlier: &Totals| earlier.again(&engine.client, &socket).await;
 
         let replay = async {
+            let before = read(&Totals::default()).await;
             let origin = timeout(SETUP_PATIENCE, set_up(&engine, &script, header.hosts, start)).await;
             let origin =
                 origin.map_err(|_| BenchError::Share("some host never finished its set-up".into()))??;
             engine.state.origin.get_or_init(|| origin);
             tokio::time::sleep_until(origin.into()).await;
             let first = async {
-                let first = read(&Totals::default()).await;
+                let first = read(&before).await;
                 tokio::time::sleep_until((origin + duration / 2).into()).await;
                 let half = read(&first).await;
                 tokio::time::sleep_until((origin + duration).into()).await;
@@ -105,8 +111,8 @@ impl Share {
             let (elapsed, mut end) = (origin.elapsed(), read(&half).await);
             // Others may still be loading from this host.
             drop(timeout(PATIENCE, await_all(&engine, &script)).await);
-            end.sent_bytes = read(&end).await.sent_bytes;
-            let usage = Usage::new([first, half, end], Totals::pid(&socket).await);
+            end.take_transfers(&read(&end).await);
+            let usage = Usage::new([before, first, half, end], Totals::pid(&socket).await);
             engine.checker.finish().await;
             drop(timeout(FAREWELL, engine.relay.unsent.at_most(0)).await);
             Ok(Part {

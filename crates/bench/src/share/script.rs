@@ -3,6 +3,7 @@
 //! Blocks are numbered in the order of the trace, and a number gives both key and bytes. The router is
 //! applied ahead of time, on the assumption that each fault hits when the trace says.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -11,7 +12,7 @@ use smallvec::SmallVec;
 use crate::BenchError;
 use crate::record::PATIENCE;
 use crate::router::DETECTION;
-use crate::trace::{Fault, Host, Op, Place, SessionIndex, Target, Trace, Turn};
+use crate::trace::{Fault, Host, Op, Place, Request, SessionIndex, Target, Trace, Turn};
 
 /// What one host does.
 #[derive(Default)]
@@ -53,8 +54,16 @@ type Marks = SmallVec<[Mark; 2]>;
 
 pub(super) enum Action {
     Turn(Box<PlannedTurn>),
-    Free { session: u64, freed: u32 },
-    Move { session: u64, to: Host },
+    /// With the time at which the first fault hits its host, or the one that it was meant for.
+    Request(Arc<Request>, Duration),
+    Free {
+        session: u64,
+        freed: u32,
+    },
+    Move {
+        session: u64,
+        to: Host,
+    },
     Publish(Model),
     Load(Model),
     Unload(Model),
@@ -159,7 +168,11 @@ impl<'a> Writer<'a> {
         match op {
             Op::Turn(turn @ Turn { host: Place::Host(host), .. }) => self.turn(t, turn, *host),
             Op::Turn(_) => return Err("a turn at \"home\""),
-            Op::Request { .. } => return Err("a request"),
+            Op::Request(request) => {
+                let (start, host) = self.route(t, request.host, request.spare);
+                let first_hit = self.first_hit(request.host).min(self.first_hit(host));
+                self.emit(t, start, host, Marks::new(), |_| Action::Request(request.clone(), first_hit));
+            }
             Op::Fault(Fault { target: Target::OwnerOf(_), .. }) => return Err("a fault of \"owner_of\""),
             Op::Fault(_) => {}
             Op::Free { session } => {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytesize::ByteSize;
 use tensorkeel_bench::{Bench, Options, Trace, Verify};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 
@@ -27,6 +28,15 @@ pub(crate) struct Args {
     /// How many threads make the engines' calls [default: half of the cores, up to 16]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
+    /// Does not tell the layer which key a request's new ones follow
+    #[arg(long)]
+    no_after: bool,
+    /// Limits what each host writes to its cache on disk, averaged over the long run
+    #[arg(long, value_name = "BYTES_PER_S")]
+    write_budget: Option<ByteSize>,
+    /// Where to make the directory for disks and logs [default: the temporary directory]
+    #[arg(long, value_name = "PATH")]
+    dir: Option<PathBuf>,
     /// Gives the nodes and etcd certificates, as in production
     #[arg(long)]
     secure: bool,
@@ -60,6 +70,8 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let fitting = trace.cluster_options()?;
     let cluster_options = ClusterOptions {
         binary: Some(std::env::current_exe()?),
+        write_budget_bytes_per_s: args.write_budget.map(|rate| rate.0),
+        dir: args.dir,
         secure: args.secure,
         node_args: args.node_args,
         keep_files: args.keep_files || fitting.keep_files,
@@ -67,7 +79,13 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let verify = args.verify.into();
     let threads = args.threads.map(usize::from);
-    let options = Options { verify, threads, turns_file: args.turns_file, progress: true };
+    let options = Options {
+        verify,
+        threads,
+        turns_file: args.turns_file,
+        withhold_after: args.no_after,
+        progress: true,
+    };
 
     // This runtime has the cluster, the faults and the rollouts. Turns run on the replayer's own threads.
     let workers = std::thread::available_parallelism()?.get().min(MAX_WORKERS);

@@ -41,6 +41,9 @@ pub(crate) struct Args {
     /// How much of each answer is compared after the clock has stopped
     #[arg(long, value_enum, default_value_t = Extent::New)]
     verify: Extent,
+    /// Does not tell the layer which key a request's new ones follow
+    #[arg(long)]
+    no_after: bool,
 }
 
 #[derive(Debug, clap::Args)]
@@ -62,6 +65,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         salt: args.salt,
         start: args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)),
         verify: args.verify.into(),
+        withhold_after: args.no_after,
         listener,
     };
     let part = share.replay(&trace).await?;

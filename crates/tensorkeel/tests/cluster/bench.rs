@@ -36,6 +36,7 @@ fn forks_cuts_and_frees_that_are_all_due_at_once_keep_their_order() {
     let figures =
         ["turns", "failed_turns", "wrong_blocks", "missed_blocks", "live_blocks"].map(|name| &report[name]);
     assert_eq!(figures, [60, 0, 0, 0, 40], "{report}");
+    assert_eq!(report["appended_bytes"], (4 + 20 * 5) * BLOCK_BYTES);
     assert!(turns.iter().filter(|turn| turn["session"] != 0).all(|turn| turn["host"] == 2));
     let probed =
         |session| turns.iter().filter(move |turn| turn["session"] == session).map(|turn| &turn["probed"]);
@@ -59,6 +60,53 @@ fn a_request_misses_only_keys_that_had_a_second_to_be_stored() {
     let column = |name| turns.iter().map(|turn| turn[name].as_u64().unwrap()).collect::<Vec<_>>();
     assert_eq!([column("found"), column("expected"), column("missed")], [[2, 1, 0], [2, 2, 3], [0, 1, 3]]);
     assert_eq!([&report["failed_turns"], &report["wrong_blocks"]], [0, 0], "{report}");
+}
+
+#[test]
+fn requests_probe_only_what_is_new_to_their_host_and_are_redirected_by_their_route() {
+    let request = |t, host, keys| json!({"t": t, "op": "request", "host": host, "route": 7, "keys": keys});
+    let (report, turns) = replay(
+        4,
+        &[
+            request(json!(null), 0, json!([[100, 40]])),
+            request(json!(0), 0, json!([[100, 40], [500, 3]])),
+            request(json!(0), 2, json!([[100, 30], 900])),
+            json!({"t": 0, "op": "fault", "kind": "kill", "target": {"host": 1}, "for": 60}),
+            request(json!(2), 1, json!([[100, 5]])),
+        ],
+    );
+
+    let column = |name| turns.iter().map(|turn| turn[name].as_u64().unwrap()).collect::<Vec<_>>();
+    let columns = ["host", "found", "probed", "never_held"].map(column);
+    assert_eq!(columns, [[0, 2, 3], [40, 30, 5], [0, 30, 5], [0, 30, 5]], "{report}");
+    let figures = ["wrong_blocks", "live_blocks", "appended_bytes"].map(|name| &report[name]);
+    assert_eq!(figures, [0, 44, 44 * BLOCK_BYTES], "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verifying_all_finds_one_flipped_bit_in_a_block_that_was_put() {
+    let request = |t| json!({"t": t, "op": "request", "host": 0, "keys": [[0, 20]]});
+    let (bench, cluster) = set_up(&trace(1, &[request(json!(null)), request(json!(0))])).await;
+
+    flip_a_bit(&cluster);
+
+    assert_eq!(bench.run().await.unwrap().wrong_blocks, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hosts_get_the_traces_disks_and_taking_more_is_an_incident() {
+    let disks = r#"{"host_disk_bytes":16777216,"disk_bytes_per_s":5000000,"contents":"bf16","#;
+    let turn = json!({"t": 0, "op": "turn", "session": 0, "host": 0, "append": 1});
+    let (bench, cluster) = set_up(&trace(2, &[turn]).replacen('{', disks, 1)).await;
+    let flags = fs::read_to_string(format!("/proc/{}/cmdline", cluster.pid(0).unwrap())).unwrap();
+    assert!(flags.contains("--cache-disk=16777216\0--cache-disk-rate=5000000\0"), "{flags}");
+    let cache = cluster.data_dir(1).unwrap().join("cache");
+    fs::create_dir_all(&cache).and_then(|()| fs::write(cache.join("excess"), vec![1; 17 << 20])).unwrap();
+
+    let report = bench.run().await.unwrap();
+
+    assert!(matches!(&report.incidents[..], [only] if only.starts_with("host 1 has")), "{report}");
+    assert_eq!(report.wrong_blocks, 0);
 }
 
 #[test]
@@ -253,6 +301,18 @@ async fn shares_keep_a_sessions_order_across_hosts_and_merge_into_one_report() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn shares_find_each_others_keys() {
+    let request = |t, host, keys| json!({"t": t, "op": "request", "host": host, "keys": keys});
+    let events = [request(json!(null), 0, json!([[10, 8]])), request(json!(0), 1, json!([[10, 6], [50, 2]]))];
+
+    let report = replay_in_shares(&[&events[..]; 2]).await;
+
+    let waits = &report.waits;
+    assert_eq!((waits.turns, waits.missed_blocks, waits.hit_ratio), (1, 0, Some(0.75)), "{report}");
+    assert_eq!((report.wrong_blocks, report.appended_bytes), (0, 10 * BLOCK_BYTES as u64), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_share_notices_blocks_that_are_not_those_of_its_trace() {
     let turn = |t, host| json!({"t": t, "op": "turn", "session": 0, "host": host, "append": 2});
     // The hosts number the blocks differently, because they disagree about the length of an earlier turn.
@@ -282,8 +342,18 @@ async fn replay_in_shares(events: &[&[Value]]) -> Report {
     let names: Vec<_> = (0..hosts).map(|host| cluster.name(host).to_string()).collect();
     let replays = listeners.into_iter().enumerate().map(|(host, listener)| {
         let (socket, peers, names) = (cluster.socket(host).unwrap(), peers.clone(), names.clone());
-        Share { host, socket, peers, names, listener, salt: 7, start: None, verify: Verify::All }
-            .replay(&traces[host])
+        Share {
+            host,
+            socket,
+            peers,
+            names,
+            listener,
+            salt: 7,
+            start: None,
+            verify: Verify::All,
+            withhold_after: false,
+        }
+        .replay(&traces[host])
     });
     let parts = try_join_all(replays).await.unwrap();
     Report::merge(serde_json::from_slice(&serde_json::to_vec(&parts).unwrap()).unwrap()).unwrap()

@@ -1,0 +1,132 @@
+//! One attempt at a request, on one host: resolve, check and put.
+
+use std::ops::Range;
+
+use tensorkeel_client::{Blocks, Cache};
+use tensorkeel_core::Result;
+use tensorkeel_core::engine::MAX_CALL_BLOCKS;
+
+use super::puts::Puts;
+use super::{History, Keys, serial};
+use crate::contents::{BytesSerial, Contents};
+use crate::record::{Counts, Stopwatch, TurnRecord, add};
+use crate::trace::Request;
+use crate::verify::{Answer, Checker, Expected};
+
+/// An engine that is about to serve a request.
+pub(crate) struct Attempt<'a> {
+    pub(crate) request: &'a Request,
+    pub(crate) cache: &'a Cache,
+    pub(crate) history: &'a History,
+    pub(crate) contents: &'a Contents,
+    pub(crate) checker: &'a Checker,
+    pub(crate) counts: &'a Counts,
+    /// `None` where other machines put blocks too. A key's number then gives its bytes.
+    pub(crate) puts: Option<&'a Puts>,
+    /// Does not tell the layer which key the new ones follow.
+    pub(crate) withhold_after: bool,
+}
+
+/// Answers that stay pinned until the attempt ends, and are audited however it does.
+struct Unaudited<'a> {
+    checker: &'a Checker,
+    answers: Vec<(Answer, Vec<Expected>)>,
+}
+
+impl Attempt<'_> {
+    pub(crate) async fn run(&self, watch: &mut Stopwatch, is_set_up: bool) -> Result<()> {
+        let (len, age) = (self.request.keys.len(), &self.request.age);
+        (watch.record.asked, watch.record.expected) = (len, age.expected(0..len));
+        let context = self.resolve(watch).await?;
+        let found = watch.record.found;
+        watch.record.missed = age.expected(found..len);
+
+        for positions in calls(found..len) {
+            self.put(positions, &mut watch.record).await?;
+        }
+        watch.record.appended = len - found;
+        watch.lap(|phases| &mut phases.append_ms);
+        drop(context);
+        if is_set_up {
+            // Set-up stands for many earlier turns, in which the engine would have read these blocks.
+            self.resolve(watch).await?;
+        }
+        Ok(())
+    }
+
+    /// Gets the longest stored prefix into local memory, and probes its new blocks.
+    async fn resolve(&self, watch: &mut Stopwatch) -> Result<Unaudited<'_>> {
+        let mut context = Unaudited { checker: self.checker, answers: Vec::new() };
+        (watch.record.found, watch.record.probed) = (0, 0);
+        for positions in calls(0..self.request.keys.len()) {
+            let asked = self.request.keys.slice(positions.clone());
+            let mut keys = Vec::with_capacity(positions.len());
+            keys.extend(asked.iter().map(|key| self.contents.client_key(serial(key))));
+            let blocks = self.cache.resolve(&keys).await?;
+            watch.lap(|phases| &mut phases.resolve_ms);
+
+            let found = blocks.len().min(asked.len());
+            let keys = asked.slice(0..found);
+            let (expected, seen) = (self.expected(&keys, &blocks), self.history.read(&keys, blocks.iter()));
+            let new = Vec::from(&expected[seen.known as usize..]);
+            let probe = self.checker.probe(&blocks, seen.known..found, new.into_iter());
+            let (answer, _) =
+                context.answers.push_mut((Answer { blocks, known: seen.known, counted: 0 }, expected));
+            answer.counted = probe.await;
+            watch.record.found += found;
+            watch.record.probed += found - seen.known;
+            watch.record.never_held += seen.never_held;
+            watch.lap(|phases| &mut phases.check_ms);
+            if found < asked.len() {
+                break;
+            }
+        }
+        Ok(context)
+    }
+
+    fn expected(&self, keys: &Keys, blocks: &Blocks) -> Vec<Expected> {
+        let found = |position| {
+            let block = blocks.get(position).expect("there is a block for each key");
+            (block.version(), block.data())
+        };
+        let by_number = |key| Expected { key: serial(key), bytes: BytesSerial(key), version: None };
+        match self.puts {
+            Some(puts) => puts.expected(keys, self.contents, found),
+            None => keys.iter().map(by_number).collect(),
+        }
+    }
+
+    async fn put(&self, positions: Range<u32>, record: &mut TurnRecord) -> Result<()> {
+        let (Request { keys, age, .. }, at) = (self.request, positions.start);
+        let after = keys.before(at).filter(|_| !self.withhold_after);
+        let keys = keys.slice(positions);
+        self.history.put(&keys, |i| record.never_held += age.expected(at + i..at + i + 1));
+
+        let put = self.puts.map(|puts| puts.begin(&keys, self.contents));
+        let blocks = (0..).zip(keys.iter()).map(|(i, key)| {
+            self.contents.block(serial(key), BytesSerial(put.as_ref().map_or(key, |put| put.first_bytes + i)))
+        });
+        let after = after.map(|key| self.contents.client_key(serial(key)));
+        let winners = self.cache.put_after(after, blocks.collect()).await?;
+        assert_eq!(winners.len(), keys.len() as usize, "the layer answers a version for each key");
+        if let Some(put) = put {
+            put.winners.get_or_init(|| winners);
+        }
+        add(&self.counts.stored_blocks, keys.len());
+        Ok(())
+    }
+}
+
+impl Drop for Unaudited<'_> {
+    fn drop(&mut self) {
+        for (answer, expected) in self.answers.drain(..) {
+            self.checker.audit(answer, expected.into_iter());
+        }
+    }
+}
+
+/// Cuts `positions` into parts that fit in a call.
+fn calls(positions: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    let end = positions.end;
+    positions.step_by(MAX_CALL_BLOCKS).map(move |at| at..end.min(at.saturating_add(MAX_CALL_BLOCKS as u32)))
+}
