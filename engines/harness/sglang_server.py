@@ -17,13 +17,19 @@ class Sglang(Server):
     health_path = "/model_info"
 
     def __init__(
-        self, model: Path, socket: Path, zero_copy: bool = True, flags: Sequence[object] = ()
+        self,
+        model: Path,
+        socket: Path,
+        zero_copy: bool = True,
+        flags: Sequence[object] = (),
+        module: str = "tensorkeel.engines.sglang",
     ) -> None:
         backend = {
             "backend_name": "tensorkeel",
-            "module_path": "tensorkeel.engines.sglang",
+            "module_path": module,
             "class_name": "TensorkeelStorage",
             "interface_v1": int(zero_copy),
+            "hicache_storage_pass_prefix_keys": True,
             "timeout": PATIENCE_S / 3,
         }
         port = free_port()

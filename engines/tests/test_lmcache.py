@@ -6,8 +6,10 @@ import select
 import subprocess
 import sys
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
+import tensorkeel as tk
 import torch
 from harness.lmcache_server import Lmcache, adapter
 from harness.models import TINY, TINY_RETRAINED
@@ -15,6 +17,7 @@ from harness.process import OFFLINE_ON_CPU, PATIENCE_S, running, until
 from harness.vllm_server import Vllm
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.memory_management import MemoryObjMetadata, TensorMemoryObj
+from recording import Call, calls, chain
 from support import cluster_of, prompt
 from tensorkeel.engines.lmcache import TensorkeelAdapter
 
@@ -116,9 +119,37 @@ def test_other_weights_and_other_dtypes_get_nothing(cluster):
         assert driver.load(keys_of(TINY, 1), [torch.empty(64, dtype=torch.float16)]) == 1
 
 
+def test_objects_of_two_prompts_in_one_store_each_follow_their_own(cluster, monkeypatch):
+    puts, put = [], tk.Cache.put
+
+    def recorded(cache, keys, buffers, timeout, after=None):
+        puts.append(Call(list(keys), after))
+        return put(cache, keys, buffers, after=after, timeout=timeout)
+
+    monkeypatch.setattr(tk.Cache, "put", recorded)
+    keys = keys_of(TINY, 6)
+    with closing(Driver(cluster.socket(0))) as driver:
+        assert driver.look_up(keys[0::2]) == driver.look_up(keys[1::2]) == 0
+        assert driver.store(keys[:4], [torch.ones(64)] * 4)
+        assert driver.store(keys[4:], [torch.ones(64)] * 2)
+
+        assert [len(chain(puts, put.keys[0])) for put in puts if put.after is None] == [3] * 4
+        assert driver.look_up(keys[0::2]) == driver.look_up(keys[1::2]) == 3
+
+
+def test_different_salts_share_nothing(cluster):
+    salted = [[replace(key, cache_salt=salt) for key in keys_of(TINY)] for salt in ("one", "another", "")]
+    with closing(Driver(cluster.socket(0))) as driver:
+        assert driver.store(salted[0], [torch.ones(64)] * 2)
+
+        assert list(map(driver.look_up, salted)) == [2, 0, 0]
+
+
 def test_vllm_on_another_host_gets_the_prefix_through_lmcache(cluster):
     with (
-        running(*(Lmcache(adapter(cluster.socket(host))) for host in (0, 1))) as servers,
+        running(
+            *(Lmcache(adapter(cluster.socket(host)) | {"module_path": "recording"}) for host in (0, 1))
+        ) as servers,
         running(*(Vllm(TINY, flags=server.vllm_flags) for server in servers)) as (first, second),
     ):
         tokens = prompt("lmcache")
@@ -130,6 +161,13 @@ def test_vllm_on_another_host_gets_the_prefix_through_lmcache(cluster):
         assert cold.cached_tokens == 0
         assert (answer.tokens, answer.cached_tokens) == (cold.tokens, 512)
         assert cluster.connect(1).status()["fetched_bytes"] >= 512 * 4096
+
+        # The next turn's objects follow those of the first, as heads and as parts, if the lookup names those.
+        second.forget()
+        second.generate(tokens + prompt("the next turn", 400))
+        until(lambda: stored_bytes(servers[1]) >= 512 * 4096)
+        puts = calls(servers[0], "put") + calls(servers[1], "put")
+        assert [len(chain(puts, put.keys[0])) for put in puts if put.after is None] == [4, 4]
 
 
 def stored_bytes(server):

@@ -6,7 +6,8 @@ import pytest
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.sglang_server import PAGE_TOKENS, Sglang
-from sglang.srt.mem_cache.utils import get_storage_hash_str
+from recording import calls, chain
+from sglang.srt.mem_cache.utils import get_storage_hash_str, storage_namespace_seed
 from support import altered, cluster_of, prompt
 
 
@@ -14,7 +15,9 @@ from support import altered, cluster_of, prompt
 def site(request):
     with cluster_of(3) as cluster:
         places = [(TINY, 0), (TINY, 1), (TINY_RETRAINED, 1)]
-        engines = [Sglang(model, cluster.socket(host), request.param) for model, host in places]
+        engines = [
+            Sglang(model, cluster.socket(host), request.param, module="recording") for model, host in places
+        ]
         with running(*engines) as (first, second, retrained):
             # Keys and values of four layers lie apart in the host pool.
             parts = 8 if request.param else 1
@@ -28,10 +31,15 @@ def compute_and_store(site, tokens):
     """The first engine's tokens, once its pages are in the layer, and their keys."""
     cold, cached = site.first.generate(tokens)
     assert cached == 0
-    hashes = get_storage_hash_str(tokens[:640], None, page_size=PAGE_TOKENS)
+    return cold, stored_keys(site, tokens)
+
+
+def stored_keys(site, tokens, salt=None):
+    whole = tokens[: len(tokens) // PAGE_TOKENS * PAGE_TOKENS]
+    hashes = get_storage_hash_str(whole, storage_namespace_seed(None, salt), PAGE_TOKENS)
     keys = [f"{page}/{part}".encode() for page in hashes for part in range(site.parts)]
     until(lambda: site.cache.prefix_len(keys) == len(keys))
-    return cold, keys
+    return keys
 
 
 def test_a_second_engine_gives_the_same_tokens_from_the_cache(site):
@@ -39,6 +47,54 @@ def test_a_second_engine_gives_the_same_tokens_from_the_cache(site):
     cold, _ = compute_and_store(site, tokens)
 
     assert site.second.generate(tokens) == (cold, 640)
+
+
+def test_a_conversation_is_put_as_one_chain_and_asked_for_from_its_first_key(site):
+    tokens = prompt("chain", 1290)
+    # Each turn is a node of SGLang's tree, on both engines.
+    for length in (330, 650):
+        site.first.generate(tokens[:length], 1)
+        stored_keys(site, tokens[:length])
+        assert site.second.generate(tokens[:length], 1)[1] == length - 10
+    cold, _ = site.first.generate(tokens)
+    keys = stored_keys(site, tokens)
+
+    assert site.second.generate(tokens) == (cold, 1280)
+
+    # SGLang names earlier pages only to the zero-copy calls.
+    if site.parts > 1:
+        until(lambda: any(put.keys[-1] == keys[-1] for put in calls(site.first, "put")))
+        assert chain(calls(site.first, "put"), keys[0]) == keys
+        for method in ("prefix_len", "resolve"):
+            asked = [call.keys for call in calls(site.second, method) if keys[-1] in call.keys]
+            assert {one[0] for one in asked} == {keys[0]}
+
+
+def test_pages_are_found_behind_earlier_ones_that_the_layer_has_lost(site):
+    tokens = prompt("lost", 1290)
+    for length in (330, 650):
+        site.second.generate(tokens[:length], 1)
+        stored_keys(site, tokens[:length])
+    cold, _ = site.first.generate(tokens)
+    keys = stored_keys(site, tokens)
+    # Nothing is still on its way when the blocks are dropped.
+    until(lambda: any(put.keys[-1] == keys[-1] for put in calls(site.first, "put")))
+    buffers = [bytes(block.data) for block in site.cache.resolve(keys)]
+    site.cache.drop()
+    site.cache.put(keys[20 * site.parts :], buffers[20 * site.parts :])
+    assert site.cache.prefix_len(keys) == 0
+
+    assert site.second.generate(tokens) == (cold, 1280)
+
+
+def test_different_salts_share_nothing(site):
+    tokens = prompt("salted")
+    site.first.generate(tokens, cache_salt="one tenant")
+    stored_keys(site, tokens, "one tenant")
+
+    assert site.second.generate(tokens, cache_salt="another tenant")[1] == 0
+    assert site.second.generate(tokens)[1] == 0
+    assert site.second.generate(tokens, cache_salt="one tenant")[1] == 640
 
 
 def test_two_versions_share_no_block_and_control_only_the_namespace_sees_to_that(site):

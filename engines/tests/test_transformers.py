@@ -38,8 +38,8 @@ def cold(tokens, folder=TINY):
     return generate(AutoModelForCausalLM.from_pretrained(folder), tokens)
 
 
-def take_turn(sessions, tokens):
-    turn = sessions.restore("chat", tokens)
+def take_turn(sessions, tokens, session="chat"):
+    turn = sessions.restore(session, tokens)
     tokens = generate(sessions.model, tokens, turn.cache)
     return tokens, turn.cached_tokens, turn.save(tokens)
 
@@ -55,12 +55,13 @@ def test_a_shared_model_lies_in_the_nodes_memory_and_a_private_one_can_be_traine
     assert shared.lm_head.weight.any()
 
 
-def test_a_conversation_follows_its_turns_from_host_to_host(sessions):
+@pytest.mark.parametrize("session", [None, "chat"])
+def test_a_conversation_follows_its_turns_from_host_to_host(sessions, session):
     history = prompt("chat")
     for turn, cached in enumerate((0, 640, 704)):
         expected = cold(history)
 
-        assert take_turn(sessions[turn % 2], history) == (expected, cached, True)
+        assert take_turn(sessions[turn % 2], history, session) == (expected, cached, True)
         history = expected + prompt(f"turn {turn}", 50)
 
 

@@ -7,6 +7,7 @@ import pytest
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import running
 from harness.vllm_server import BLOCK_TOKENS, Vllm, connector
+from recording import calls, chain
 from support import altered, cluster_of, prompt
 from tensorkeel.engines.checkout import checkout
 
@@ -23,9 +24,8 @@ def site():
 
         def engine(host, version, **options):
             folder = checkout(cluster.connect(host), "tiny", version)
-            return Vllm(
-                folder, cluster.socket(host), ["--load-format", "tensorkeel", *connector()], **options
-            )
+            flags = ["--load-format", "tensorkeel", *connector(module="recording")]
+            return Vllm(folder, cluster.socket(host), flags, **options)
 
         # The second has room for 96 blocks, so that a few requests make it preempt.
         engines = Vllm(TINY), engine(0, "1"), engine(1, "1", cache_bytes=12 << 20), engine(1, "2")
@@ -43,6 +43,31 @@ def test_a_second_engine_finds_a_prefix_by_its_keys(site):
 
     assert (computed.tokens, computed.cached_tokens) == (expected, 0)
     assert (loaded.tokens, loaded.cached_tokens) == (expected, WHOLE)
+
+
+def test_a_conversation_without_a_name_is_put_as_one_chain_and_resolved_from_its_first_key(site):
+    history, earlier = prompt("chain"), {e: len(calls(e, "put")) for e in (site.first, site.second)}
+    for engine in earlier:
+        history += engine.generate(history, tokens=70).tokens + prompt("a question", 50)
+        engine.forget()
+
+    assert site.first.generate(history, tokens=1).cached_tokens == 832
+
+    asked = calls(site.first, "resolve")[-1].keys
+    site.first.forget()
+    puts = [calls(engine, "put")[count:] for engine, count in earlier.items()]
+    assert chain(puts[0] + puts[1], asked[0]) == asked[:26]
+
+
+@pytest.mark.parametrize("session", [None, "salted"])
+def test_different_salts_share_nothing(site, session):
+    tokens = prompt(f"salted {session}")
+    site.first.generate(tokens, session, cache_salt="one tenant")
+    site.first.forget()
+
+    assert site.second.generate(tokens, session, cache_salt="one tenant").cached_tokens == WHOLE
+    assert site.second.generate(tokens, session, cache_salt="another tenant").cached_tokens == 0
+    assert site.second.generate(tokens, session).cached_tokens == 0
 
 
 def test_a_conversation_follows_its_turns_from_host_to_host(site):

@@ -97,6 +97,27 @@ def test_a_context_finds_what_another_host_saved_and_leaves_no_gap(
         assert Context(there, namespace, 8 * KIB, session).find(keys) == []
 
 
+def test_a_context_without_a_session_names_the_key_that_each_put_follows(
+    shared_cluster: tk.LocalCluster, namespace: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    keys, buffers = fresh(5)
+    followed, put = [], tk.Cache.put
+
+    def recorded(*arguments: Any, after: bytes | None = None, timeout: float) -> list[bytes]:
+        followed.append(after)
+        return put(*arguments, after=after, timeout=timeout)
+
+    monkeypatch.setattr(tk.Cache, "put", recorded)
+    with closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as layer:
+        for prompt, start, end in [(1, 0, 2), (3, 2, 5)]:
+            turn = Context(layer, namespace, 4 * KIB, None)
+            assert len(turn.find(keys[:prompt])) == start
+            for at in range(start, end):
+                assert turn.save(at, [keys[at]], [buffers[at]])
+
+    assert followed == [None, *keys[:-1]]
+
+
 def test_a_layer_misses_while_its_node_is_down_and_then_follows_it(lone_node: tk.LocalCluster) -> None:
     keys, buffers = fresh(1)
     lone_node.kill(0)

@@ -19,10 +19,12 @@ class Context:
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
         self._name = session
         self._session: tk.Session | None = None
+        self._keys: list[bytes] = []
 
     def find(self, keys: Sequence[bytes]) -> list[tk.Block]:
         """The longest prefix of ``keys``, local and pinned. No fault can take it away again."""
         found: list[tk.Block] = []
+        self._keys = list(keys)
         if self._name is not None:
             name = self._name
             found = self._layer.attempt(self._namespace, lambda cache: self._resume(cache, name, keys)) or []
@@ -44,12 +46,14 @@ class Context:
 
         def store(cache: tk.Cache) -> list[bytes]:
             if session is None:
-                return cache.put(keys, buffers, timeout=timeout)
+                after = self._keys[position - 1] if position else None
+                return cache.put(keys, buffers, after=after, timeout=timeout)
             return session.append(keys, buffers, at=position, truncate=True, timeout=timeout)
 
         if not self.accepts(position) or self._layer.attempt(self._namespace, store) is None:
             return False
-        self.stored = position + len(keys)
+        self._keys[position:] = keys
+        self.stored = len(self._keys)
         return True
 
     def _resume(self, cache: tk.Cache, name: str, keys: Sequence[bytes]) -> list[tk.Block]:

@@ -2,16 +2,17 @@
 
 LMCache's keys say nothing of an object's layout, and an object may exceed a block. So each is stored as
 parts, and a head that gives its layout and size. An object is loaded only into memory of the same layout.
+A conversation's heads form one chain of keys, and its parts another.
 """
 
 import json
 import logging
 import threading
-from collections import Counter, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
-from itertools import count, islice
+from itertools import count, islice, pairwise
 from typing import Any, NamedTuple
 
 import torch
@@ -27,6 +28,7 @@ from tensorkeel.engines.layer import Layer
 
 PART_BYTES = 32 << 20
 _THREADS = 4
+_REMEMBERED_KEYS = 1 << 16
 
 logger = logging.getLogger("tensorkeel")
 
@@ -51,6 +53,7 @@ class TensorkeelAdapter(L2AdapterInterface):
         self._lock = threading.Lock()
         self._pinned: dict[Any, _Object] = {}
         self._locks: Counter[Any] = Counter()
+        self._order = _Order()
         self._stored_bytes = 0
         self._weights_at = cache(identity.weights_at)
 
@@ -110,21 +113,31 @@ class TensorkeelAdapter(L2AdapterInterface):
     def _store(self, keys: list[Any], objects: list[Any]) -> Any:
         by_key = dict(zip(keys, objects, strict=True))
         for namespace, group in self._by_namespace(keys).items():
-            parts, heads = {}, {}
-            for key in group:
-                data, head = _bytes_of(by_key[key]), _head_of(by_key[key])
-                heads[_head_key(key)] = head
-                for index, part in enumerate(_part_keys(key, head)):
-                    parts[part] = data[index * PART_BYTES : (index + 1) * PART_BYTES]
-            # Heads last, so that an object is found only when all of it is there.
-            if not (self._put(namespace, parts) and self._put(namespace, heads)):
-                return L2StoreResult(False, 0)
+            for parent, stretch in self._order.stretches(group):
+                if not self._store_after(namespace, parent, {key: by_key[key] for key in stretch}):
+                    return L2StoreResult(False, 0)
         size = sum(len(_bytes_of(stored)) for stored in objects)
         with self._lock:
             self._stored_bytes += size
         return L2StoreResult(True, size)
 
+    def _store_after(self, namespace: str, parent: Any, objects: dict[Any, Any]) -> bool:
+        parts, heads = {}, {}
+        for key, stored in objects.items():
+            data, head = _bytes_of(stored), _head_of(stored)
+            heads[_head_key(key)] = head
+            for index, part in enumerate(_part_keys(key, head)):
+                parts[part] = data[index * PART_BYTES : (index + 1) * PART_BYTES]
+        last_part = last_head = None
+        if parent is not None:
+            # The objects of one conversation have one layout.
+            last_part, last_head = _part_keys(parent, head)[-1], _head_key(parent)
+        # Heads last, so that an object is found only when all of it is there.
+        return self._put(namespace, parts, last_part) and self._put(namespace, heads, last_head)
+
     def _look_up(self, keys: list[Any]) -> Any:
+        for group in self._by_namespace(keys).values():
+            self._order.learn(group)
         found, hits = self._fetch(keys), Bitmap(len(keys))
         with self._lock:
             for index, key in enumerate(keys):
@@ -158,9 +171,11 @@ class TensorkeelAdapter(L2AdapterInterface):
                     found[key] = _Object(head, fetched)
         return found
 
-    def _put(self, namespace: str, blocks: dict[bytes, Any]) -> bool:
-        layer = self._layer
-        return bool(layer.attempt(namespace, lambda c: c.put(blocks, blocks.values(), timeout=layer.timeout)))
+    def _put(self, namespace: str, blocks: dict[bytes, Any], after: bytes | None) -> bool:
+        def put(cache: tk.Cache) -> list[bytes]:
+            return cache.put(blocks, blocks.values(), after=after, timeout=self._layer.timeout)
+
+        return bool(self._layer.attempt(namespace, put))
 
     def _resolve(self, namespace: str, keys: list[bytes]) -> list[tk.Block]:
         layer = self._layer
@@ -183,6 +198,36 @@ class TensorkeelAdapter(L2AdapterInterface):
             ): members
             for (model, rank, group), members in groups.items()
         }
+
+
+class _Order:
+    """Which key follows which. LMCache's stores do not say, but a lookup lists a prompt in order."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._parents: OrderedDict[Any, Any] = OrderedDict()
+
+    def learn(self, prompt: list[Any]) -> None:
+        with self._lock:
+            for parent, key in pairwise([None, *prompt]):
+                # A lookup may leave out what the engine holds itself, so its first key may have a parent.
+                self._parents[key] = parent or self._parents.get(key)
+                self._parents.move_to_end(key)
+            while len(self._parents) > _REMEMBERED_KEYS:
+                self._parents.popitem(last=False)
+
+    def stretches(self, keys: list[Any]) -> list[tuple[Any, list[Any]]]:
+        """``keys`` by conversation, each with the key that it follows. Unknown ones stay in their order."""
+        stretches: list[tuple[Any, list[Any]]] = []
+        ending_in: dict[Any, list[Any]] = {}
+        with self._lock:
+            for before, key in pairwise([None, *keys]):
+                parent = self._parents.get(key, before)
+                if not (stretch := ending_in.pop(parent, [])):
+                    stretches.append((parent, stretch))
+                stretch.append(key)
+                ending_in[key] = stretch
+        return stretches
 
 
 class _Tasks:

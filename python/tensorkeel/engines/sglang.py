@@ -2,6 +2,9 @@
 
 With ``"interface_v1": 1`` each stretch of a page in SGLang's host pool is a block, so that bytes go between
 the pool and the node's memory in one copy. Otherwise a block is the flat page that SGLang hands over.
+
+With ``"hicache_storage_pass_prefix_keys": true`` SGLang names the pages before those of a call, so that
+the node can keep a conversation together and find it from its start.
 """
 
 import ctypes
@@ -14,6 +17,7 @@ import torch
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorage
 from sglang.srt.runtime_context import get_lora, get_model, get_serving
 
+import tensorkeel as tk
 from tensorkeel.engines import identity
 from tensorkeel.engines.layer import Layer
 
@@ -40,16 +44,22 @@ class TensorkeelStorage(HiCacheStorage):
         logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
-        blocks, timeout = self._keys(keys), self._layer.timeout
-        found = self._current().attempt(self._namespace, lambda c: c.prefix_len(blocks, timeout=timeout))
-        return (found or 0) // self._parts
+        wanted, timeout = self._keys(keys), self._layer.timeout
+
+        def count(cache: tk.Cache) -> int:
+            for earlier in self._starts(extra_info):
+                if (found := cache.prefix_len(earlier + wanted, timeout=timeout)) >= len(earlier):
+                    break
+            return found - len(earlier)
+
+        return (self._current().attempt(self._namespace, count) or 0) // self._parts
 
     def batch_get_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
-        loaded = self._load(keys, self._pages_in_pool(host_indices))
+        loaded = self._load(keys, self._pages_in_pool(host_indices), extra_info)
         return [index < loaded for index in range(len(keys))]
 
     def batch_set_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
-        return [self._store(keys, self._pages_in_pool(host_indices))] * len(keys)
+        return [self._store(keys, self._pages_in_pool(host_indices), extra_info)] * len(keys)
 
     def batch_get(self, keys: list[str], target_locations: Any = None, target_sizes: Any = None) -> list[Any]:
         loaded = self._load(keys, [[target.view(-1).view(torch.uint8)] for target in target_locations])
@@ -86,6 +96,11 @@ class TensorkeelStorage(HiCacheStorage):
     def _keys(self, keys: list[str]) -> list[bytes]:
         return [f"{key}/{part}".encode() for key in keys for part in range(self._parts)]
 
+    def _starts(self, extra_info: Any) -> list[list[bytes]]:
+        """What to put before a call's keys: all earlier ones, or none if the layer lacks those."""
+        earlier = self._keys(_earlier_pages(extra_info))
+        return [earlier, []] if earlier else [[]]
+
     def _pages_in_pool(self, indices: Any) -> list[Page]:
         addresses, sizes = self.mem_pool_host.get_page_buffer_meta(indices)
         parts = [
@@ -94,26 +109,38 @@ class TensorkeelStorage(HiCacheStorage):
         ]
         return [parts[at : at + self._parts] for at in range(0, len(parts), self._parts)]
 
-    def _load(self, keys: list[str], pages: Sequence[Page]) -> int:
+    def _load(self, keys: list[str], pages: Sequence[Page], extra_info: Any = None) -> int:
         """Fills a prefix of ``pages``, and says how many."""
         wanted, timeout = self._keys(keys), self._layer.timeout
-        blocks = self._current().attempt(self._namespace, lambda c: c.resolve(wanted, timeout=timeout))
-        if blocks is None:
-            return 0
-        filled = 0
-        with blocks:
-            for block, part in zip(blocks, (part for page in pages for part in page), strict=False):
-                if len(block.data) != len(part):
-                    break
-                part.copy_(torch.from_dlpack(block))
-                filled += 1
+
+        def fetch(cache: tk.Cache) -> list[tk.Block]:
+            for earlier in self._starts(extra_info):
+                with cache.resolve(earlier + wanted, timeout=timeout) as found:
+                    if len(found) >= len(earlier):
+                        return found[len(earlier) :]
+            return []
+
+        blocks, filled = self._current().attempt(self._namespace, fetch) or [], 0
+        for block, part in zip(blocks, (part for page in pages for part in page), strict=False):
+            if len(block.data) != len(part):
+                break
+            part.copy_(torch.from_dlpack(block))
+            filled += 1
         return filled // self._parts
 
-    def _store(self, keys: list[str], pages: Sequence[Page]) -> bool:
+    def _store(self, keys: list[str], pages: Sequence[Page], extra_info: Any = None) -> bool:
         blocks, timeout = self._keys(keys), self._layer.timeout
         buffers = [part.numpy() for page in pages for part in page]
-        stored = self._current().attempt(self._namespace, lambda c: c.put(blocks, buffers, timeout=timeout))
+        earlier = _earlier_pages(extra_info)
+        after = self._keys(earlier[-1:])[-1] if earlier else None
+        stored = self._current().attempt(
+            self._namespace, lambda cache: cache.put(blocks, buffers, after=after, timeout=timeout)
+        )
         return stored is not None
+
+
+def _earlier_pages(extra_info: Any) -> list[str]:
+    return (extra_info and extra_info.prefix_keys) or []
 
 
 def _weights_in_use() -> tuple[str, str]:

@@ -69,15 +69,18 @@ class Sessions:
             layout=layout,
         )
 
-    def restore(self, session: str, tokens: Sequence[int]) -> "Turn":
-        """Begins a turn whose whole prompt is ``tokens``, with as much of its cache as can be had."""
+    def restore(self, session: str | None, tokens: Sequence[int]) -> "Turn":
+        """Begins a turn whose whole prompt is ``tokens``, with as much of its cache as can be had.
+
+        Without a ``session``, its blocks are shared by their keys alone.
+        """
         return Turn(self, session, tokens)
 
 
 class Turn:
     """Pass ``cache`` to ``generate`` as ``past_key_values``, then call `save`."""
 
-    def __init__(self, sessions: Sessions, session: str, tokens: Sequence[int]) -> None:
+    def __init__(self, sessions: Sessions, session: str | None, tokens: Sequence[int]) -> None:
         self._sessions = sessions
         self._context = Context(sessions.layer, sessions.namespace, sum(sessions.sizes), session)
         # The last token is always computed, for its logits.
