@@ -2,11 +2,12 @@
 """Replay half of Harbor's load per host on 64 hosts, with a fault every 40 s, and watch what grows.
 
 Faults strike only the first 16 hosts. The figures are means over the others, which never restart, and
-are printed each minute. It fails if a block was wrong, a turn failed, a node crashed, or a figure's
-median is higher in the last third of the run than in the middle third.
+are printed each minute. It fails if a block was wrong, a turn failed, a node crashed, etcd kept old
+revisions, or a figure's median is higher in the last third of the run than in the middle third.
 """
 
 import argparse
+import base64
 import json
 import os
 import random
@@ -26,8 +27,14 @@ MEAN_APPEND = 16
 SAMPLE_SECONDS = 10
 # The load itself wanders by a percent or two, and a count near zero by a unit.
 TOLERANCE, SLACK = 1.03, 1
+# etcd's records and history are measured exactly. How many pages they take wanders by ten, of 4 KiB each.
+SLACK_OF = {"etcd_used_KiB": 40, "etcd_file_KiB": 40}
+# Once a minute etcd drops what is older than a minute, and a fault can make it miss a turn.
+MAX_HISTORY_SECONDS = 200
 ETCD_FIGURES = {
     "etcd_keys": ("etcd_debugging_mvcc_keys_total", 1),
+    "compacted": ("etcd_debugging_mvcc_compact_revision", 1),
+    "revision": ("etcd_debugging_mvcc_current_revision", 1),
     "etcd_used_KiB": ("etcd_mvcc_db_total_size_in_use_in_bytes", 1024),
     "etcd_file_KiB": ("etcd_mvcc_db_total_size_in_bytes", 1024),
 }
@@ -92,11 +99,17 @@ def read_node(binary, process, command):
     }
 
 
-def read_etcd(command):
-    endpoint = re.search(r"--etcd-endpoints=([^,\0]+)", command)[1]
+def ask_etcd(endpoint, path, request=None):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    text = direct.open(f"{endpoint}/metrics", timeout=30).read().decode()
-    return {
+    return direct.open(endpoint + path, request and json.dumps(request).encode(), timeout=30).read().decode()
+
+
+def read_etcd(endpoint):
+    everything = {"key": "AA==", "range_end": "AA==", "serializable": True}
+    records = json.loads(ask_etcd(endpoint, "/v3/kv/range", everything))["kvs"]
+    size = sum(len(base64.b64decode(record.get(part, ""))) for record in records for part in ("key", "value"))
+    text = ask_etcd(endpoint, "/metrics")
+    return {"etcd_record_bytes": size} | {
         name: float(re.search(rf"^{metric} (\S+)", text, re.MULTILINE)[1]) / unit
         for name, (metric, unit) in ETCD_FIGURES.items()
     }
@@ -107,8 +120,9 @@ def sample(binary, folder):
     nodes = list(survivors(folder))
     if len(nodes) < HOSTS - STRUCK_HOSTS:
         return None
+    endpoint = re.search(r"--etcd-endpoints=([^,\0]+)", nodes[0][1])[1]
     try:
-        return summary([read_node(binary, *node) for node in nodes], statistics.mean) | read_etcd(nodes[0][1])
+        return summary([read_node(binary, *node) for node in nodes], statistics.mean) | read_etcd(endpoint)
     except (OSError, subprocess.CalledProcessError):
         return None
 
@@ -150,7 +164,34 @@ def growth(samples, seconds):
     )
     for label, figures in ("first third", first), ("middle third", middle), ("last third", last):
         show(label, figures)
-    return [name for name in last if last[name] > max(middle[name] * TOLERANCE, middle[name] + SLACK)]
+    return [
+        name
+        for name in last
+        if name not in ("compacted", "revision")
+        and last[name] > max(middle[name] * TOLERANCE, middle[name] + SLACK_OF.get(name, SLACK))
+    ]
+
+
+def history_seconds(samples):
+    """The longest that etcd was seen to go without compacting a revision away."""
+    return max(
+        (
+            now - then
+            for now, later in samples
+            for then, earlier in samples
+            if later["compacted"] < earlier["revision"]
+        ),
+        default=0,
+    )
+
+
+def leaks(samples, seconds):
+    """What the samples show to be wrong."""
+    found, history = [f"{name} grew" for name in growth(samples, seconds)], history_seconds(samples)
+    print(f"etcd kept up to {history:.0f} s of history.")
+    if history > MAX_HISTORY_SECONDS:
+        found.append("etcd kept old revisions")
+    return found
 
 
 def main():
@@ -172,7 +213,7 @@ def main():
         sys.exit(f"{output.decode()}the replayer ended with status {bench.returncode}")
     report = json.loads(output)
     print(json.dumps(report))
-    failures = [f"{name} grew" for name in growth(samples, 60 * args.minutes)] + report["incidents"]
+    failures = leaks(samples, 60 * args.minutes) + report["incidents"]
     if report["failed_turns"]:
         failures.append(f"{report['failed_turns']} turns failed")
     if failures:

@@ -139,3 +139,20 @@ The slowest 1% waited 3.1 and 2.8 ms on average, which is within the noise. Over
 Two pairs of `turns --shrink 16` show no cost beyond their noise: 0.47 and 0.52 cores, 0.54 and 0.44, with tails of 8.2 and 7.4 ms, 9.5 and 7.5. In both comparisons the build without the change was a few commits older.
 
 At d72e437 the hour passed, and 30 minutes [failed by one page of etcd's](../docs/checks.md#the-soak). The change seems to have cured `rollout`'s stalls on the Xeon too, and may have made `harbor --load 4` worse: see [the benchmarks](../docs/benchmarks.md).
+
+## Pages were the wrong measure
+
+That failure was 132 against 136 KiB in use, in a figure that wandered between 124 and 176 while the keys stayed at 385. etcd's records are about 36,000 bytes, so three quarters of those pages are old
+revisions and empty space. A limit of one page failed on noise. It could also miss a leak of a tenth of the records, which is less than a page.
+
+The pages stood for three things, and the soak now measures each:
+
+| what could grow | measure | limit |
+|---|---|---|
+| the records, in number or in size | keys, and the bytes of all keys and values | 3%, about 1,100 bytes or a quarter of a page |
+| their history | the age of the oldest revision that is not compacted, at every sample | 200 s, where 120 are by design |
+| anything else | pages in use, and the file | ten pages |
+
+The last is looser than it was. Dropping it would have left nothing to notice a rising rate of writes, and a longer soak would only have failed on noise less often.
+`bench/test_soak.py` gives a real etcd a soak's records and rewrites, and plants a key every 30 s, 200 bytes a minute in one record, and a compaction that stops for the last five minutes. Each is found,
+and the same run without a leak passes. In that test the median of pages in use moved by nine between two thirds with nothing planted, so there it is not judged.
