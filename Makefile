@@ -57,6 +57,7 @@ lint:
 test-rust: etcd
 	@tools/install-promtool
 	cargo test --workspace --locked
+	[ "$$(id -u)" != 0 ] || cargo test --workspace --locked --test cluster -- --ignored security::users
 
 test-python: $(AT_HAND) .venv/dev-installed
 	.venv/bin/ruff format --check . && .venv/bin/ruff check .

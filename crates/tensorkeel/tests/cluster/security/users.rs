@@ -1,11 +1,11 @@
-//! Other users of a node's machine. Becoming one takes root, so elsewhere these tests say that they are skipped.
+//! Other users of a node's machine. Becoming one takes root, so these tests run only when they are asked
+//! for, as `make test` does for root. They fail for anybody else.
 
 use std::fs::{self, Permissions};
-use std::io::Write;
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
 use tensorkeel_client::{Client, Error};
@@ -32,16 +32,12 @@ fn as_nobody<T: Send>(groups: &[u32], story: impl AsyncFnOnce() -> Result<T> + S
     std::thread::scope(|scope| scope.spawn(tell).join().expect("the story holds"))
 }
 
-async fn start(test: &str) -> Result<Option<Fixture>> {
-    if as_nobody(&[ENGINES], async || Ok(())).is_err() {
-        // Unlike `eprintln`, this gets past the harness.
-        writeln!(std::io::stderr(), "SKIPPED, because only root can become another user: {test}")?;
-        return Ok(None);
-    }
+async fn start() -> Result<Fixture> {
+    as_nobody(&[ENGINES], async || Ok(())).context("only root can become another user")?;
     let node_args = vec![format!("--socket-group={ENGINES}"), format!("--admin-group={ADMINS}")];
     let cluster = Fixture::with(ClusterOptions { node_args, dir: Some("/tmp".into()), ..options(2) }).await?;
     set_mode(cluster.dir(), 0o755)?;
-    Ok(Some(cluster))
+    Ok(cluster)
 }
 
 fn set_mode(path: &Path, mode: u32) -> Result<()> {
@@ -49,8 +45,9 @@ fn set_mode(path: &Path, mode: u32) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs root"]
 async fn another_user_can_neither_read_nor_publish_even_through_sockets_that_were_left_open() -> Result<()> {
-    let Some(cluster) = start("the sockets check their peer's user").await? else { return Ok(()) };
+    let cluster = start().await?;
     let socket = cluster.socket(0)?;
     set_mode(&socket, 0o666)?;
     set_mode(&socket_beside(&socket), 0o666)?;
@@ -68,8 +65,9 @@ async fn another_user_can_neither_read_nor_publish_even_through_sockets_that_wer
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs root"]
 async fn an_engine_s_user_has_the_cache_and_only_an_administrator_has_the_cluster() -> Result<()> {
-    let Some(cluster) = start("administrative calls need authorisation").await? else { return Ok(()) };
+    let cluster = start().await?;
     cluster.clients[0].publish("smol", "1", model()).await?;
     let socket = cluster.socket(0)?;
     let administer = async || {
@@ -97,8 +95,9 @@ async fn an_engine_s_user_has_the_cache_and_only_an_administrator_has_the_cluste
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs root"]
 async fn an_engine_does_not_trust_a_default_directory_that_a_stranger_made() -> Result<()> {
-    let Some(cluster) = start("nobody can pose as a user's node").await? else { return Ok(()) };
+    let cluster = start().await?;
     let dir = cluster.dir().join(format!("tensorkeel-{NOBODY}"));
     fs::create_dir(&dir)?;
     set_mode(&dir, 0o755)?;
