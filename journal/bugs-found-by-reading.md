@@ -51,3 +51,10 @@ The price of pieces is that such a shard is not prefaulted in the engine and not
   to a second peer, and the test counts them twice.
 - The `streams` fuzzer's silent stop fits SIGPIPE from `sendfile`, which libFuzzer does not report and its script now ignores. It was not reproduced.
 - A restore takes anything that listens at a former member's address for that member. A test failed once when another process was given such a port; it now keeps them.
+
+## Two that needed no change to the node
+
+- **A handle's `resolve` can show an `Unconfirmed` append**, though the docstring said that a failed change leaves the handle as it was. The code is right. The change is committed and is the handle's own,
+  and an unconfirmed `replace_from` may already have freed the old blocks, so hiding it would turn hits into misses. Only the handle's length stays, which is what makes a repeat safe. A caller that appends
+  other blocks at that length gets a `Conflict`. The documents now say so, and a test holds them to it.
+- **Three tests of other users passed without root**, by returning early. They are now ignored unless asked for, and fail if they cannot become another user. `make test` asks for them when it runs as root.

@@ -12,7 +12,8 @@ class Session(SessionHandle):
     """A handle on a session whose home is this host.
 
     Its changes run one at a time, and raise `Moved` once the session is opened again, moved or freed. One
-    that raises leaves the handle as it was, so repeating the call after `Unconfirmed` is safe.
+    that raises leaves the handle's length as it was, so repeating the call after `Unconfirmed` is safe. Such
+    a change may land at any time, and `resolve` shows it from then on.
     """
 
     def append(
@@ -47,6 +48,8 @@ class Session(SessionHandle):
 
         With ``at_least`` it returns once that many are local, and `Blocks.arriving` counts the rest.
         ``verify`` hashes every block again, and raises `Miss` if one has changed.
+
+        It includes an `Unconfirmed` change that has landed, and so can be longer than ``len(session)``.
         """
         return Blocks(self._native.resolve(limit, at_least, verify, timeout).wait())
 

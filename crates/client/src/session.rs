@@ -15,8 +15,9 @@ use crate::{Blocks, Client};
 
 /// A handle on a session whose home is this host.
 ///
-/// Clones are the same handle, and their changes run one at a time. A change that fails leaves the
-/// handle as it was, so repeating the call after `Unconfirmed` names the same position and is safe.
+/// Clones are the same handle, and their changes run one at a time. A change that fails leaves
+/// [`Self::len`] as it was, so repeating the call after `Unconfirmed` names the same position and is safe.
+/// Such a change may land at any time, and [`Self::resolve`] shows it from then on.
 /// Once the session is opened again, moved or freed, changes fail with `Moved`.
 #[derive(Clone)]
 pub struct Session {
@@ -94,6 +95,8 @@ impl Session {
     }
 
     /// The longest prefix of the session that can be had, pinned in local memory.
+    ///
+    /// It includes an `Unconfirmed` change that has landed, and so can be longer than [`Self::len`].
     pub async fn resolve(&self) -> Result<Blocks> {
         self.resolve_first(u32::MAX).await
     }

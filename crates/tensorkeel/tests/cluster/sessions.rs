@@ -1,5 +1,7 @@
 //! Sessions on a healthy cluster: where bytes travel, and what becomes of memory.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use tensorkeel_client::Error;
 use tensorkeel_cluster::ClusterOptions;
@@ -12,6 +14,28 @@ const MIB: usize = 1 << 20;
 
 async fn one_host(memory_bytes: u64) -> Result<Fixture> {
     Fixture::with(ClusterOptions { hosts: 1, memory_bytes, metadata_members: 1, ..Default::default() }).await
+}
+
+#[tokio::test]
+async fn a_resolve_shows_an_unconfirmed_append_once_it_has_landed_and_the_handle_s_end_stays() -> Result<()> {
+    let cluster = Fixture::without_spares(options(3)).await?;
+    let session = cluster.caches[0].open(&cluster.name_owned_by(0, "agent").await?).await?;
+    session.append(blocks(0..2, 64)).await?;
+    (1..3).try_for_each(|backup| cluster.pause(backup))?;
+    let outcome = session.with_timeout(Duration::from_millis(500)).append(blocks(2..4, 64)).await;
+    assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+    assert_eq!(numbers(&session.resolve().await?), [0, 1]);
+    for backup in 1..3 {
+        cluster.resume(backup).await?;
+    }
+
+    eventually("it has landed", async || Ok(numbers(&session.resolve().await?) == [0, 1, 2, 3])).await?;
+
+    assert_eq!(numbers(&session.resolve_first(session.len()).await?), [0, 1]);
+    assert!(matches!(session.append(blocks(4..5, 64)).await, Err(Error::Conflict(_))));
+    session.append(blocks(2..4, 64)).await?;
+    assert_eq!((session.len(), numbers(&session.resolve().await?)), (4, vec![0, 1, 2, 3]));
+    Ok(())
 }
 
 #[tokio::test]
