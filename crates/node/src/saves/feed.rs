@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step};
 use tensorkeel_core::weights::{Blob, Upload};
@@ -44,8 +46,6 @@ impl Feed {
         socket.set_write_timeout(Some(PUBLISHER_STALL))?;
         let mut line = Line { socket, reported: Instant::now() };
         let offer = line.receive()?;
-        // This fails if the publisher left while its offer waited. Its upload would outlast a delete that came since.
-        line.send(&Step::Progress(0))?;
         let shared = Shared { line: Mutex::new(line), done_bytes: 0.into(), broken: false.into() };
         Ok((Self(Arc::new(shared)), offer))
     }
@@ -53,6 +53,13 @@ impl Feed {
     /// Whether the publisher has gone. It does not block.
     pub(super) fn is_broken(&self) -> bool {
         self.0.broken.load(Ordering::Relaxed)
+    }
+
+    /// Whether the publisher has hung up by now. It does not block, before any order has been given this feed.
+    pub(super) fn has_left(&self) -> bool {
+        let line = self.0.line.lock();
+        let mut hang_up = [PollFd::new(&line.socket, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut hang_up, Some(&Timespec::default()))) != Ok(0)
     }
 
     /// Waits for the publisher's word that the version may become visible.

@@ -2,9 +2,10 @@
 //!
 //! A parcel's holders change in one way only, whether for a publish, a repair or a drain: each new holder gives a
 //! fresh receipt, and then one transaction checks the upload, the parcel's stamp and the holders' incarnations.
-//! Files are deleted in two ways only: on their upload's tombstone, or by a node whose own such transaction has
+//! Intact files are deleted in two ways only: on their upload's tombstone, or by a node whose own such transaction has
 //! just named two other holders. Loading weights into memory is not done here.
 
+mod chore;
 mod disk;
 mod feed;
 mod keeper;

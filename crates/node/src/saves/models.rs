@@ -57,7 +57,7 @@ impl Models {
                 (model, Edit::Delete(upload))
             }
         };
-        let edited = timeout_at(deadline, self.edit(&name, || edit.clone(), &[])).await;
+        let edited = timeout_at(deadline, self.edit(&name, || Ok(edit.clone()), &[])).await;
         edited.map_err(|_| Error::Unconfirmed("etcd did not answer in time".into()))?.map(|_| Response::Done)
     }
 
@@ -79,18 +79,18 @@ impl Models {
         }
     }
 
-    /// Applies the edit that `edit` gives, and returns the record afterwards.
+    /// Applies the edit that `edit` gives after each reading of the record, and returns the record afterwards.
     ///
     /// Nothing is written if one of `holders` has changed; the record then shows that.
     pub(super) async fn edit(
         &self,
         name: &ModelName,
-        edit: impl Fn() -> Edit,
+        edit: impl Fn() -> Result<Edit>,
         holders: &[Member],
     ) -> Result<Model> {
         let mut before = self.read(name).await?;
         for _ in 0..RACES {
-            let Some(next) = edit().apply(name, &before)? else { return Ok(before) };
+            let Some(next) = edit()?.apply(name, &before)? else { return Ok(before) };
             let swap = self.catalog.swap_model(name, &before, &next.model, &next.uploads, holders);
             let after = swap.await.map_err(|error| Error::Unconfirmed(error.to_string()))?;
             self.remember(name, &after);

@@ -99,9 +99,14 @@ impl<'a> Publish<'a> {
             )));
         }
 
-        // Each try has an id of its own, since one whose outcome is unknown may have a tombstone by now.
         let intent = || {
-            Edit::Begin(Upload {
+            // The record was read before this look, and is written only if it is unchanged. So however long this node
+            // is paused, a delete that follows the publisher's leaving is never followed by its upload.
+            if feed.has_left() {
+                return Err(publisher_left());
+            }
+            // Each try has an id of its own, since one whose outcome is unknown may have a tombstone by now.
+            Ok(Edit::Begin(Upload {
                 id: UploadId(rand::random()),
                 model: name.clone(),
                 version: version.clone(),
@@ -109,7 +114,7 @@ impl<'a> Publish<'a> {
                 shards: manifest.shards().len() as u32,
                 bytes: manifest.bytes(),
                 state: UploadState::Open,
-            })
+            }))
         };
         let mut model = saves.models.edit(&name, intent, &[]).await.map_err(invisible)?;
         let upload = model.versions.remove(&version).filter(|upload| upload.manifest == blob);
@@ -215,7 +220,8 @@ impl<'a> Publish<'a> {
             return Ok(None);
         }
         let (upload, holders) = (&shipment.upload, Vec::from_iter(holders.into_values()));
-        let model = self.saves.models.edit(&upload.model, || Edit::Commit(upload.clone()), &holders).await?;
+        let model =
+            self.saves.models.edit(&upload.model, || Ok(Edit::Commit(upload.clone())), &holders).await?;
         self.saves.models.remember_parcels(shipment);
         Ok(model.resolve(&upload.version).cloned())
     }

@@ -7,17 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use futures::{FutureExt, StreamExt};
+use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::{Shipment, Touched};
 use tensorkeel_core::weights::{Parcel, ParcelId, Upload, UploadId, UploadState};
-use tensorkeel_core::{Member, NodeId, Result};
-use tensorkeel_protocol::saving::{Edit, Safeguard};
+use tensorkeel_core::{NodeId, Result};
+use tensorkeel_protocol::saving::{Edit, Hosts, Safeguard};
 use tokio::time::{Instant, sleep_until};
 use tracing::{debug, info, warn};
 
-use super::disk::ParcelLock;
-use super::order::{Patient, Refusal};
+use super::chore::{self, Setback};
+use super::order::Refusal;
 use super::partners::Partners;
 use super::{Saves, blocking};
 use crate::Upkeep;
@@ -25,7 +26,15 @@ use crate::Upkeep;
 /// Partners are pinged, and failed work is tried again, at least this often.
 const LONGEST_TICK: Duration = Duration::from_secs(5);
 const SHORTEST_TICK: Duration = Duration::from_millis(100);
-const CONCURRENT_PARCELS: usize = 4;
+/// Work on small parcels is mostly waiting for etcd and for `fsync`, so many go at once.
+const CONCURRENT_PARCELS: usize = 16;
+/// Beyond this many, the parcels that are being worked on must be small together.
+const CONCURRENT_LARGE_PARCELS: usize = 4;
+const SMALL_BYTES: u64 = 256 << 20;
+/// For how long work is begun before the records are read again. What has begun is then waited for.
+const ROUND: Duration = Duration::from_secs(1);
+/// How many uploads are read for each reading of their models, whose records list all their versions.
+const READ_BATCH: usize = 256;
 /// The most that scrubbing reads, on average.
 const SCRUB_BYTES_PER_S: f64 = 16e6;
 
@@ -48,6 +57,8 @@ pub(super) struct Steward {
     suspect: BTreeSet<ParcelId>,
     /// Those of them for which that has failed.
     unmended: BTreeSet<ParcelId>,
+    /// Unsaved parcels that have lost a damaged file, and are suspect if their version is ever saved.
+    incomplete: BTreeSet<ParcelId>,
     /// Parcels that are left alone until the next tick, because work on them has failed.
     resting: BTreeSet<ParcelId>,
     /// The parcel that was scrubbed last, and when the next is due.
@@ -62,16 +73,15 @@ struct Followed {
     read_at: Instant,
 }
 
-/// Why work on a parcel ended early.
-enum Setback {
-    Refused(NodeId, Refusal),
-    /// Another writer won, a holder restarted, or etcd did not answer.
-    NotRecorded,
+/// How work on a parcel ended.
+enum Done {
+    Saved { listed: Vec<NodeId>, settled: bool, outcome: Result<(), Setback> },
+    Unsaved { is_whole: bool },
 }
 
 impl Steward {
     pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep) -> Self {
-        let (uploads, suspect, unmended, resting) = Default::default();
+        let (uploads, suspect, unmended, incomplete, resting) = Default::default();
         Self {
             saves,
             upkeep,
@@ -79,6 +89,7 @@ impl Steward {
             partners: Partners::new(upkeep.repair_after),
             suspect,
             unmended,
+            incomplete,
             resting,
             scrub: (None, Instant::now()),
         }
@@ -98,6 +109,8 @@ impl Steward {
     async fn tend(&mut self) {
         let saves = self.saves.clone();
         let mut touches = saves.models.catalog.watch_uploads();
+        // Whatever is read before the watch has begun must be read again.
+        touches.next().await;
         let (mut next_tick, mut pace) = (Instant::now(), SHORTEST_TICK);
         self.scrub.1 = Instant::now() + self.upkeep.scrub_interval;
         loop {
@@ -114,7 +127,7 @@ impl Steward {
                 debug!(%error, "cannot read the catalog of weights");
             }
             self.schedule_scrub().await;
-            if self.work().await {
+            if self.work(&mut touches).await {
                 continue;
             }
             if self.uploads.is_empty() {
@@ -139,17 +152,23 @@ impl Steward {
     }
 
     fn outdate(&mut self, touched: &Touched) {
-        for (id, followed) in &mut self.uploads {
-            followed.outdated |= !matches!(touched, Touched::These(ids) if !ids.contains(id));
+        match touched {
+            Touched::Any => self.uploads.values_mut().for_each(|followed| followed.outdated = true),
+            Touched::These(ids) => {
+                for id in ids {
+                    self.uploads.entry(*id).and_modify(|followed| followed.outdated = true);
+                }
+            }
         }
     }
 
     /// Reads the records of what is on the disk, and acts on tombstones and abandoned uploads.
     async fn reconcile(&mut self) -> Result<()> {
-        let (models, held) = (&self.saves.models, self.saves.disk().parcels());
+        let held = BTreeSet::from_iter(self.saves.disk().parcels());
         let ids: BTreeSet<_> = held.iter().map(|parcel| parcel.upload).collect();
         self.uploads.retain(|id, _| ids.contains(id));
         self.suspect.retain(|parcel| held.contains(parcel));
+        self.incomplete.retain(|parcel| held.contains(parcel));
         self.unmended.retain(|parcel| self.suspect.contains(parcel));
         for &id in &ids {
             self.uploads.entry(id).or_insert(Followed {
@@ -158,23 +177,14 @@ impl Steward {
                 read_at: Instant::now(),
             });
         }
+        self.read_outdated().await?;
         for (&id, followed) in &mut self.uploads {
-            if followed.outdated {
-                let shipment = models.shipment(id).await?;
-                if let Some(shipment) = &shipment {
-                    models.remember_parcels(shipment);
-                    models.read(&shipment.upload.model).await?;
-                } else {
-                    warn!(upload = %id, "keeping weights of which etcd has no record");
-                }
-                *followed = Followed { shipment, outdated: false, read_at: Instant::now() };
-            }
             let upload = followed.shipment.as_ref().map(|shipment| &shipment.upload);
             if let Some(upload) = upload.filter(|upload| upload.state == UploadState::Open)
                 && followed.read_at.elapsed() >= self.upkeep.abandon_after
             {
                 info!(%upload.model, %upload.version, "giving up an abandoned upload");
-                models.edit(&upload.model, || Edit::Abandon(upload.clone()), &[]).await?;
+                self.saves.models.edit(&upload.model, || Ok(Edit::Abandon(upload.clone())), &[]).await?;
                 followed.outdated = true;
             } else if upload
                 .map_or(!Safeguard::DeleteOnlyOnTombstone.is_on(), |it| it.state == UploadState::Deleted)
@@ -182,7 +192,7 @@ impl Steward {
                 for &parcel in held.iter().filter(|parcel| parcel.upload == id) {
                     // A parcel that is locked is found again at the next tick.
                     if let Some(lock) = self.saves.disk().try_lock(parcel) {
-                        remove(lock).await;
+                        chore::remove(lock).await;
                     }
                 }
             }
@@ -190,7 +200,33 @@ impl Steward {
         Ok(())
     }
 
-    /// The parcels of saved versions of which the disk has files. An open upload is its publisher's concern.
+    async fn read_outdated(&mut self) -> Result<()> {
+        let models = &self.saves.models;
+        let outdated = Vec::from_iter(self.uploads.iter().filter(|(_, it)| it.outdated).map(|(&id, _)| id));
+        for ids in outdated.chunks(READ_BATCH) {
+            let reads = stream::iter(ids).map(|&id| models.shipment(id)).buffered(CONCURRENT_PARCELS);
+            let shipments: Vec<_> = reads.try_collect().await?;
+            shipments.iter().flatten().for_each(|shipment| models.remember_parcels(shipment));
+            let names = BTreeSet::from_iter(shipments.iter().flatten().map(|it| &it.upload.model));
+            let reads = stream::iter(names).map(|name| models.read(name)).buffered(CONCURRENT_PARCELS);
+            reads.try_for_each(async |_| Ok(())).await?;
+            for (&id, shipment) in ids.iter().zip(shipments) {
+                if shipment.is_none() {
+                    warn!(upload = %id, "keeping weights of which etcd has no record");
+                }
+                self.uploads.insert(id, Followed { shipment, outdated: false, read_at: Instant::now() });
+            }
+        }
+        Ok(())
+    }
+
+    /// The upload of `parcel` unless it is unknown or deleted, and the parcel's record if it has one.
+    fn records(&self, parcel: ParcelId) -> Option<(&Upload, Option<&Parcel>)> {
+        let Shipment { upload, parcels } = self.uploads.get(&parcel.upload)?.shipment.as_ref()?;
+        (upload.state != UploadState::Deleted).then(|| (upload, parcels.iter().find(|it| it.id == parcel)))
+    }
+
+    /// The parcels of saved versions of which the disk has files. An open upload's copies are its publisher's concern.
     fn saved(&self) -> Vec<(&Upload, &Parcel)> {
         let held = BTreeSet::from_iter(self.saves.disk().parcels());
         let shipments = self.uploads.values().filter_map(|followed| followed.shipment.as_ref());
@@ -209,68 +245,134 @@ impl Steward {
 
     /// Puts the next parcel under suspicion when its turn has come.
     async fn schedule_scrub(&mut self) {
-        let ((last, due), saved) = (self.scrub, self.saved());
+        let (last, due) = self.scrub;
         if Instant::now() < due {
             return;
         }
-        let Some((_, parcel)) = saved.iter().find(|(_, parcel)| Some(parcel.id) > last).or(saved.first())
-        else {
+        let disk = self.saves.disk().clone();
+        let parcels = Vec::from_iter(disk.parcels().into_iter().filter(|&id| self.records(id).is_some()));
+        let Some(&id) = parcels.iter().find(|&&id| Some(id) > last).or(parcels.first()) else {
             self.scrub.1 = Instant::now() + self.upkeep.scrub_interval;
             return;
         };
-        let (id, blobs, disk) = (parcel.id, parcel.blobs.clone(), self.saves.disk().clone());
+        let blobs = disk.blobs_of(id);
         let reading = Duration::from_secs_f64(
             blobs.iter().map(|blob| blob.len as f64).sum::<f64>() / SCRUB_BYTES_PER_S,
         );
         self.scrub =
-            (Some(id), Instant::now() + reading.max(self.upkeep.scrub_interval / saved.len() as u32));
+            (Some(id), Instant::now() + reading.max(self.upkeep.scrub_interval / parcels.len() as u32));
         blocking(move || disk.forget_cached(id, &blobs)).await;
         self.suspect.insert(id);
     }
 
-    /// Mends or settles a few parcels. Returns whether there were any.
-    async fn work(&mut self) -> bool {
+    /// Mends or settles parcels for one round. Returns whether there were any.
+    async fn work(&mut self, touches: &mut (impl Stream<Item = Touched> + Unpin)) -> bool {
         self.suspect.extend(self.saves.disk().take_damaged());
-        let (saves, me, hosts, saved) =
-            (&*self.saves, self.saves.keeper.me, self.saves.hosts(&self.partners.given_up()), self.saved());
-        let (mut tally, mut jobs) = (Tally::default(), Vec::new());
-        for (upload, parcel) in saved {
-            let listed = parcel.holders.iter().any(|id| id.key == me.key);
-            let (unsettled, suspect) = (hosts.is_unsettled(parcel, me), self.suspect.contains(&parcel.id));
-            if listed {
+        let (saves, until) = (self.saves.clone(), Instant::now() + ROUND);
+        let mut hosts = saves.hosts(&self.partners.given_up());
+        let (mut due, mut running) = (self.survey(&hosts).into_iter(), FuturesUnordered::new());
+        let (mut running_bytes, mut worked) = (0, false);
+        loop {
+            while running.len() < CONCURRENT_PARCELS
+                && (running.len() < CONCURRENT_LARGE_PARCELS || running_bytes < SMALL_BYTES)
+                && (!worked || Instant::now() < until)
+                && let Some(id) = due.next()
+            {
+                if let Some(job) = self.begin(id, &hosts) {
+                    let bytes: u64 = saves.disk().blobs_of(id).iter().map(|blob| blob.len).sum();
+                    running.push(job.map(move |done| (id, bytes, done)));
+                    (running_bytes, worked) = (running_bytes + bytes, true);
+                }
+            }
+            if running.is_empty() {
+                return worked;
+            }
+            tokio::select! {
+                biased;
+                // What the other holder has settled meanwhile is then passed over.
+                Some(touched) = touches.next() => self.outdate(&touched),
+                Some((id, bytes, done)) = running.next() => {
+                    running_bytes -= bytes;
+                    match done {
+                        Done::Saved { listed, settled, outcome } => {
+                            let has_failed = outcome.is_err();
+                            self.learn(id, &listed, settled, outcome);
+                            if has_failed {
+                                hosts = saves.hosts(&self.partners.given_up());
+                            }
+                        }
+                        Done::Unsaved { is_whole } => {
+                            self.suspect.remove(&id);
+                            self.incomplete.extend((!is_whole).then_some(id));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// Renews the tally, and lists the parcels that may need work.
+    ///
+    /// Both holders of a parcel see the same need, so they go through what they share from opposite ends.
+    fn survey(&mut self, hosts: &Hosts) -> Vec<ParcelId> {
+        let (me, mut tally, mut forwards, mut backwards) =
+            (self.saves.keeper.me, Tally::default(), vec![], vec![]);
+        let now_saved =
+            self.saved().into_iter().map(|(_, it)| it.id).filter(|id| self.incomplete.contains(id));
+        for id in Vec::from_iter(now_saved) {
+            self.incomplete.remove(&id);
+            self.suspect.insert(id);
+        }
+        for (_, parcel) in self.saved() {
+            let unsettled = hosts.is_unsettled(parcel, me);
+            if parcel.holders.iter().any(|id| id.key == me.key) {
                 tally.saved_shards += parcel.blobs.len() as u64;
                 let is_short = unsettled || self.unmended.contains(&parcel.id);
                 tally.unsettled_shards += u64::from(is_short) * parcel.blobs.len() as u64;
             }
-            // An unlisted copy that was just written is probably about to be listed by whoever ordered it.
-            let free = listed || saves.disk().has_rested(parcel.id, self.tick());
-            if !free || jobs.len() == CONCURRENT_PARCELS || self.resting.contains(&parcel.id) {
-                continue;
-            }
-            // Receipts for a record that may have changed would be wasted.
-            let holders = (unsettled && !self.uploads[&upload.id].outdated)
-                .then(|| hosts.repair(parcel, me.key))
-                .flatten();
-            if holders.is_some() || suspect {
-                jobs.push(async move {
-                    let outcome = match &holders {
-                        Some(holders) => settle(saves, upload, parcel, holders).await,
-                        None => mend(saves, upload, parcel).await,
-                    };
-                    (parcel.id, parcel.holders.clone(), holders.is_some(), outcome)
-                });
+            if unsettled && !self.suspect.contains(&parcel.id) {
+                let is_first = parcel.holders.iter().all(|id| me.key <= id.key);
+                if is_first { &mut forwards } else { &mut backwards }.push(parcel.id);
             }
         }
         if self.uploads.values().all(|followed| followed.shipment.is_some() || !followed.outdated) {
-            saves.tally.set(tally);
+            self.saves.tally.set(tally);
         }
+        let due = self.suspect.iter().copied().chain(forwards).chain(backwards.into_iter().rev());
+        due.filter(|id| !self.resting.contains(id)).collect()
+    }
 
-        let outcomes = join_all(jobs).await;
-        let worked = !outcomes.is_empty();
-        for (parcel, listed, settled, outcome) in outcomes {
-            self.learn(parcel, &listed, settled, outcome);
+    /// The work that can be done on a parcel now, if any.
+    fn begin(&self, id: ParcelId, hosts: &Hosts) -> Option<LocalBoxFuture<'static, Done>> {
+        let (saves, me, (upload, record)) = (self.saves.clone(), self.saves.keeper.me, self.records(id)?);
+        let listed = record.map_or(Vec::new(), |parcel| parcel.holders.clone());
+        let saved = record.filter(|_| upload.state == UploadState::Saved);
+        // Any other copy that was just written is probably about to be listed by whoever ordered it.
+        let is_holder = saved.is_some() && listed.iter().any(|id| id.key == me.key);
+        if !is_holder && !saves.disk().has_rested(id, self.tick()) {
+            return None;
         }
-        worked
+        let Some(parcel) = saved else {
+            let job =
+                async move { Done::Unsaved { is_whole: chore::mend_unsaved(&saves, id, &listed).await } };
+            return Some(job.boxed_local());
+        };
+        // Receipts for a record that may have changed would be wasted.
+        let unsettled = !self.uploads[&id.upload].outdated && hosts.is_unsettled(parcel, me);
+        let (holders, suspect) =
+            (unsettled.then(|| hosts.repair(parcel, me.key)).flatten(), self.suspect.contains(&id));
+        if holders.is_none() && !suspect {
+            return None;
+        }
+        let (upload, parcel) = (upload.clone(), parcel.clone());
+        let job = async move {
+            let outcome = match &holders {
+                Some(holders) => chore::settle(&saves, &upload, &parcel, holders, suspect).await,
+                None => chore::mend(&saves, &upload, &parcel).await,
+            };
+            Done::Saved { listed, settled: holders.is_some(), outcome }
+        };
+        Some(job.boxed_local())
     }
 
     fn learn(&mut self, parcel: ParcelId, listed: &[NodeId], settled: bool, outcome: Result<(), Setback>) {
@@ -296,45 +398,5 @@ impl Steward {
             }
         }
         self.resting.insert(parcel);
-    }
-}
-
-/// Makes `holders` the holders of `parcel`, and deletes this node's copy if it is not one of them.
-async fn settle(saves: &Saves, upload: &Upload, parcel: &Parcel, holders: &[Member]) -> Result<(), Setback> {
-    let me = saves.keeper.me;
-    let order =
-        saves.order(upload, parcel, [me.key].into_iter().chain(holders.iter().map(|member| member.id.key)));
-    for holder in holders {
-        let receipt = saves.ask(holder.id, order.clone(), Patient).await;
-        receipt.map_err(|refusal| Setback::Refused(holder.id, refusal))?;
-    }
-    // The lock is taken before the transaction and kept until the files are gone. The transaction voids every
-    // receipt that this node gave before, and it can give none in between, so no record can come to rely on them.
-    let leaving = holders.iter().all(|holder| holder.id != me);
-    let lock =
-        if leaving { Some(saves.disk().try_lock(parcel.id).ok_or(Setback::NotRecorded)?) } else { None };
-    if saves.models.catalog.swap_parcel(upload, parcel, holders).await != Ok(true) {
-        return Err(Setback::NotRecorded);
-    }
-    let names: Vec<_> = holders.iter().map(|holder| &holder.name).collect();
-    info!(%upload.model, %upload.version, parcel = parcel.id.index, holders = ?names, "settled a parcel");
-    if let Some(lock) = lock {
-        remove(lock).await;
-    }
-    Ok(())
-}
-
-/// Verifies this node's copy, and replaces what is damaged from the other holders. It needs no etcd.
-async fn mend(saves: &Saves, upload: &Upload, parcel: &Parcel) -> Result<(), Setback> {
-    let me = saves.keeper.me;
-    saves
-        .ask(me, saves.order(upload, parcel, []), Patient)
-        .await
-        .map_err(|refusal| Setback::Refused(me, refusal))
-}
-
-async fn remove(lock: ParcelLock) {
-    if let Err(error) = blocking(|| lock.remove()).await {
-        warn!(%error, "cannot delete weights");
     }
 }

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use tensorkeel_core::weights::{Blob, ParcelId};
@@ -44,6 +45,9 @@ impl Disk {
 impl ParcelLock {
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
+        if !self.disk.root.exists() {
+            self.disk.is_root_durable.store(false, Ordering::SeqCst);
+        }
         fs::create_dir_all(self.disk.dir(self.parcel))
     }
 
@@ -98,20 +102,40 @@ impl ParcelLock {
     /// Returns once all that was adopted or put would survive a power cut.
     pub(in crate::saves) fn sync(&mut self) -> io::Result<()> {
         self.flush()?;
-        // Any directory on the way here may be new, the data directory included.
-        for dir in self.disk.dir(self.parcel).ancestors() {
+        // The first time, any directory on the way here may be new, the data directory included.
+        let levels = if self.disk.is_root_durable.load(Ordering::SeqCst) { 2 } else { usize::MAX };
+        for dir in self.disk.dir(self.parcel).ancestors().take(levels) {
             match File::open(dir).and_then(|dir| dir.sync_all()) {
                 Err(error) if dir.starts_with(self.disk.root.parent().unwrap_or(dir)) => return Err(error),
                 // Further up lie directories that may not be ours to read, or on read-only file systems.
                 _ => {}
             }
         }
+        self.disk.is_root_durable.fetch_or(levels > 2, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Deletes the files that are not what their names say. One that cannot be read just now is kept.
+    pub(in crate::saves) fn remove_damaged(&mut self) -> io::Result<()> {
+        for blob in self.disk.blobs_of(self.parcel) {
+            let path = self.disk.path(self.parcel, &blob);
+            let read = RawBlob::open(&path, blob)
+                .and_then(|raw| each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |_| Ok(())));
+            match read.map_err(|error| error.kind()) {
+                Err(io::ErrorKind::InvalidData) => fs::remove_file(path)?,
+                Err(io::ErrorKind::NotFound) => {}
+                _ => continue,
+            }
+            self.disk.index.lock().remove(self.parcel, blob);
+        }
         Ok(())
     }
 
     /// Deletes the parcel's files.
     pub(in crate::saves) fn remove(mut self) -> io::Result<()> {
-        self.disk.index.lock().clear(self.parcel);
+        for blob in self.disk.blobs_of(self.parcel) {
+            self.disk.index.lock().remove(self.parcel, blob);
+        }
         match fs::remove_dir_all(self.disk.dir(self.parcel)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => self.removed = true,

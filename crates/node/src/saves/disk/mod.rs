@@ -10,6 +10,7 @@ mod lock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -30,6 +31,8 @@ const FORMAT: u32 = 1;
 /// The saved weights on this node.
 pub(crate) struct Disk {
     root: PathBuf,
+    /// The directories above `root` have been fsynced since it was made.
+    is_root_durable: AtomicBool,
     index: Mutex<Index>,
     changed: Notify,
 }
@@ -70,7 +73,8 @@ impl Disk {
             }
         }
 
-        let disk = Self { root, index: Mutex::default(), changed: Notify::new() };
+        let disk =
+            Self { root, is_root_durable: false.into(), index: Mutex::default(), changed: Notify::new() };
         for parcel in names_in(&disk.root)?.iter().filter_map(|name| parse_parcel(name)) {
             disk.index.lock().parcels.entry(parcel).or_default();
             for name in names_in(&disk.dir(parcel))? {
@@ -105,6 +109,11 @@ impl Disk {
     /// Every parcel that has a directory here, or is about to.
     pub(super) fn parcels(&self) -> Vec<ParcelId> {
         self.index.lock().parcels.keys().copied().collect()
+    }
+
+    /// The blobs of which `parcel` has a file.
+    pub(super) fn blobs_of(&self, parcel: ParcelId) -> Vec<Blob> {
+        self.index.lock().parcels.get(&parcel).into_iter().flat_map(|entry| &entry.blobs).copied().collect()
     }
 
     /// How many different blobs there are.
@@ -167,8 +176,8 @@ impl Index {
         }
     }
 
-    fn clear(&mut self, parcel: ParcelId) {
-        for blob in std::mem::take(&mut self.parcels.entry(parcel).or_default().blobs) {
+    fn remove(&mut self, parcel: ParcelId, blob: Blob) {
+        if self.parcels.entry(parcel).or_default().blobs.remove(&blob) {
             let parcels = self.blobs.get_mut(&blob).expect("both maps list it");
             parcels.retain(|other| *other != parcel);
             if parcels.is_empty() {

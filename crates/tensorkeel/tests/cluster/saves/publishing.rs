@@ -208,3 +208,26 @@ async fn an_offer_that_waited_at_a_paused_node_begins_no_upload_once_its_publish
     assert_eq!(models.values().flat_map(|model| model.versions.keys()).count(), 1, "{models:?}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_was_paused_after_it_took_an_offer_does_not_reopen_what_was_deleted_meanwhile()
+-> Result<()> {
+    let cluster = LocalCluster::start(options(4, &[])).await?;
+    let (files, other) = (Files::new(0..2), cluster.connect(0).await?);
+    files.publish(&other, "1").await?;
+    let late = (1..4).find(|host| !files.on_disks(&cluster).contains(host)).unwrap();
+    let impatient = cluster.connect(late).await?.with_timeout(Duration::from_millis(300));
+    cluster.metadata().pause(Members::All)?;
+    assert!(matches!(files.publish(&impatient, "2").await, Err(Error::Unavailable(_))));
+    cluster.pause(late)?;
+    cluster.metadata().resume(Members::All)?;
+    files.publish(&other, "2").await?;
+    other.delete_version(MODEL, "2").await?;
+
+    cluster.resume(late).await?;
+    until("the node is done with it", async || Ok(cluster.log(late)?.contains("lost a publisher"))).await?;
+
+    let models = other.models().await?;
+    assert_eq!(models.values().flat_map(|model| model.versions.keys()).count(), 1, "{models:?}");
+    Ok(())
+}

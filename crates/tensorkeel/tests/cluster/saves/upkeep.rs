@@ -200,6 +200,52 @@ async fn rot_that_cannot_be_mended_raises_the_alarm_until_the_version_is_publish
     until("it is whole", async || Ok(client.status().await?.unsettled_shards == 0)).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn rot_in_an_open_upload_is_mended_or_else_removed() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &["--scrub-interval=200ms", "--repair-after=1s"])).await?;
+    let (client, files) = (cluster.connect(0).await?, Files::new(0..4));
+    let crash = async { Ok(cluster.restart(0, Disk::Same).await?) };
+    assert!(files.publish_through(&client, "1", |at| at.stage == Stage::Committing, crash).await.is_err());
+
+    flip(&cluster, 1, &files.0[1].1, 300_000)?;
+    until("it is mended", async || Ok(files.on_disks(&cluster) == [0, 1])).await?;
+
+    cluster.restart(0, Disk::Empty).await?;
+    flip(&cluster, 1, &files.0[3].1, 300_000)?;
+    until("it is removed", async || Ok(paths_of(&cluster, 1, &files.0[3].1).is_empty())).await?;
+    assert_eq!(files.publish(&client, "1").await?.sent_bytes, files.0[3].1.len() as u64);
+    assert_eq!(files.on_disks(&cluster), [0, 1]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_costs_few_requests_for_each_version_and_no_reading_of_the_other_copy() -> Result<()> {
+    const VERSIONS: u64 = 100;
+    let cluster = LocalCluster::start(options(2, &["--scrub-interval=1day"])).await?;
+    let (partner, mut bytes) = (cluster.connect(0).await?, 0);
+    for version in 0..VERSIONS {
+        let files = Files::new((0..3).map(|shard| 2 * (3 * version + shard)));
+        files.publish(&partner, &version.to_string()).await?;
+        bytes += files.bytes();
+    }
+    let partner_has_read = || -> Result<u64> {
+        let counts = fs::read_to_string(format!("/proc/{}/io", cluster.pid(0)?))?;
+        Ok(counts.split_whitespace().nth(1).context("rchar comes first")?.parse()?)
+    };
+    until("it holds all", async || Ok(partner.status().await?.saved_shards == 3 * VERSIONS)).await?;
+    let (read_before, asked_before) = (partner_has_read()?, partner.status().await?.metadata_requests);
+
+    cluster.restart(1, Disk::Same).await?;
+    let restarted = cluster.connect(1).await?;
+    until("every copy counts", async || Ok(restarted.status().await?.unsettled_shards == 0)).await?;
+
+    let asked = restarted.status().await?.metadata_requests + partner.status().await?.metadata_requests
+        - asked_before;
+    let read = partner_has_read()? - read_before;
+    assert!(asked < 7 * VERSIONS && read < bytes / 2, "{asked} requests, and {read} of {bytes} bytes");
+    Ok(())
+}
+
 fn flip(cluster: &LocalCluster, host: usize, shard: &[u8], at: usize) -> std::io::Result<()> {
     let file = fs::File::options().write(true).open(paths_of(cluster, host, shard).remove(0))?;
     file.write_all_at(&[shard[at] ^ 1], at as u64)
