@@ -21,6 +21,7 @@ mod manifest;
 mod mapping;
 mod prefault;
 mod region;
+mod slabs;
 mod space;
 mod streaming;
 
