@@ -14,7 +14,6 @@ use crate::chunk::Resident;
 use crate::extents::Extents;
 use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
-use crate::slabs::Slabs;
 use crate::space::{GRANULE_BYTES, Space};
 use crate::{Chunk, Draft, Extent, Full};
 
@@ -70,7 +69,7 @@ impl Arena {
         let index_bytes = index_bytes(capacity_bytes);
         let (arena_file, arena) = Region::create("tensorkeel-arena", capacity_bytes, Access::Write)?;
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
-        let space = Space { arena: Slabs::new(capacity_bytes), index: Extents::new(index_bytes) };
+        let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
         let state = Mutex::new(State { space, chunks: BTreeMap::new(), census: Census::default() });
         Ok(Self(Arc::new(Shared { arena, index, state, files: [arena_file, index_file] })))
     }
@@ -122,7 +121,7 @@ impl Arena {
 
     /// How much is free, but in holes that are too small for a block of `len` bytes.
     pub fn stranded_bytes(&self, len: u32) -> u64 {
-        self.0.state.lock().space.arena.bytes_unfit_for(len)
+        self.0.state.lock().space.arena.bytes_in_holes_under(len.into())
     }
 
     /// The payload of the chunks of `namespace`.

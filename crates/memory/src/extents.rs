@@ -54,10 +54,6 @@ impl Extents {
         self.free_bytes
     }
 
-    pub(crate) fn largest_hole(&self) -> u64 {
-        self.by_len.last().map_or(0, |&(len, _)| len)
-    }
-
     /// How much of what is free lies in holes that are shorter than `len`. It takes time for each of those.
     pub(crate) fn bytes_in_holes_under(&self, len: u64) -> u64 {
         self.by_len.range(..(len, 0)).map(|&(hole_len, _)| hole_len).sum()

@@ -21,7 +21,6 @@ mod manifest;
 mod mapping;
 mod prefault;
 mod region;
-mod slabs;
 mod space;
 mod streaming;
 

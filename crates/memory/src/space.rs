@@ -5,7 +5,6 @@ use tensorkeel_core::engine::Piece;
 
 use crate::extents::{Extents, PAGE_BYTES, Placement};
 use crate::manifest::{Manifest, Place};
-use crate::slabs::Slabs;
 
 /// Every block starts on a cache line, and occupies whole ones.
 pub(crate) const GRANULE_BYTES: u64 = 64;
@@ -18,7 +17,7 @@ const MAX_PIECES: u64 = 1 << 16;
 /// The free space of an arena.
 #[derive(Debug)]
 pub(crate) struct Space {
-    pub(crate) arena: Slabs,
+    pub(crate) arena: Extents,
     pub(crate) index: Extents,
 }
 
@@ -56,12 +55,28 @@ impl Space {
         if Manifest::most_bytes(lens.len()) > self.index.free_bytes() {
             return Err(Full::Index);
         }
-        if lens.is_empty() { Ok(Vec::new()) } else { self.arena.place(lens).ok_or(full) }
+        let Some(&first) = lens.first() else { return Ok(Vec::new()) };
+        let mut places = Vec::with_capacity(lens.len());
+        if let Some(mut offset) = self.arena.take(wanted_bytes, placement(first)) {
+            for &len in lens {
+                places.push(Place { offset, len });
+                offset += footprint(len);
+            }
+            return Ok(places);
+        }
+        for &len in lens {
+            let Some(offset) = self.arena.take(footprint(len), placement(len)) else {
+                self.vacate(places);
+                return Err(full);
+            };
+            places.push(Place { offset, len });
+        }
+        Ok(places)
     }
 
     /// Takes another place for a block, if moving it there would join holes. The old one is still to be vacated.
     pub(crate) fn place_tighter(&mut self, Place { offset, len }: Place) -> Option<Place> {
-        let offset = self.arena.take_tighter(Place { offset, len })?;
+        let offset = self.arena.take_tighter(offset, footprint(len), placement(len))?;
         Some(Place { offset, len })
     }
 
@@ -77,28 +92,35 @@ impl Space {
         let wanted_bytes = extent_footprint(len);
         let full = Full::Arena { wanted_bytes, free_bytes: self.arena.free_bytes() };
         // Only the low bits matter for the placement.
-        if let Some(offset) = self.arena.pool.take(wanted_bytes, placement(len as u32)) {
+        if let Some(offset) = self.arena.take(wanted_bytes, placement(len as u32)) {
             return Ok(vec![Piece { offset, len }]);
         }
         let (least, unit) = (capacity_bytes / MAX_PIECES, chunk_bytes.next_multiple_of(LARGEST_PAGE_BYTES));
         assert!(unit.is_multiple_of(chunk_bytes), "no chunk may lie in two pieces");
-        let pieces =
-            self.arena.pool.take_pieces(wanted_bytes, least, LARGEST_PAGE_BYTES, unit).ok_or(full)?;
+        let pieces = self.arena.take_pieces(wanted_bytes, least, LARGEST_PAGE_BYTES, unit).ok_or(full)?;
         let mut pieces = Vec::from_iter(pieces.into_iter().map(|(offset, len)| Piece { offset, len }));
         pieces.last_mut().expect("something was wanted").len -= wanted_bytes - len;
         Ok(pieces)
     }
 
     pub(crate) fn vacate_extent(&mut self, pieces: &[Piece]) {
-        pieces.iter().for_each(|piece| self.arena.pool.give_back(piece.offset, extent_footprint(piece.len)));
+        pieces.iter().for_each(|piece| self.arena.give_back(piece.offset, extent_footprint(piece.len)));
     }
 
+    /// Frees blocks, a stretch of neighbours at a time.
     pub(crate) fn vacate(&mut self, places: impl IntoIterator<Item = Place>) {
-        places.into_iter().for_each(|place| self.arena.vacate(place));
+        let mut places = places.into_iter().peekable();
+        while let Some(first) = places.next() {
+            let mut len = footprint(first.len);
+            while let Some(next) = places.next_if(|next| next.offset == first.offset + len) {
+                len += footprint(next.len);
+            }
+            self.arena.give_back(first.offset, len);
+        }
     }
 }
 
-pub(crate) fn footprint(len: u32) -> u64 {
+fn footprint(len: u32) -> u64 {
     u64::from(len.max(1)).next_multiple_of(GRANULE_BYTES)
 }
 
@@ -107,7 +129,7 @@ fn extent_footprint(len: u64) -> u64 {
 }
 
 /// Whole pages and odd sizes grow from opposite ends, so the odd ones do not spoil the others' alignment.
-pub(crate) fn placement(len: u32) -> Placement {
+fn placement(len: u32) -> Placement {
     if u64::from(len).is_multiple_of(PAGE_BYTES) { Placement::Paged } else { Placement::High }
 }
 
@@ -119,7 +141,7 @@ mod tests {
     use super::*;
 
     fn space(arena_bytes: u64) -> Space {
-        Space { arena: Slabs::new(arena_bytes), index: Extents::new(1 << 30) }
+        Space { arena: Extents::new(arena_bytes), index: Extents::new(1 << 30) }
     }
 
     proptest! {
@@ -158,8 +180,7 @@ mod tests {
                 prop_assert!(live.windows(2).all(|pair| end(&pair[0]) <= pair[1].offset));
                 prop_assert!(live.iter().all(|place| end(place) <= ARENA));
                 let used: u64 = live.iter().map(|place| footprint(place.len)).sum();
-                // Classes round a size up by a sixteenth at most.
-                prop_assert!((used..=used + used / 16).contains(&(ARENA - space.arena.free_bytes())));
+                prop_assert_eq!(space.arena.free_bytes(), ARENA - used);
                 if !live.is_empty() {
                     space.vacate([live.remove(victim.index(live.len()))]);
                 }
@@ -170,7 +191,7 @@ mod tests {
                 }
             }
             space.vacate(live);
-            prop_assert_eq!(space.arena.pool.take(ARENA, Placement::Low), Some(0));
+            prop_assert_eq!(space.arena.take(ARENA, Placement::Low), Some(0));
         }
     }
 
@@ -197,7 +218,7 @@ mod tests {
 
     #[test]
     fn an_exhausted_index_refuses_reservations() {
-        let mut space = Space { arena: Slabs::new(1 << 20), index: Extents::new(1024) };
+        let mut space = Space { arena: Extents::new(1 << 20), index: Extents::new(1024) };
         assert_eq!(space.place(&[64; 10]), Err(Full::Index));
         assert_eq!(space.arena.free_bytes(), 1 << 20);
     }
