@@ -34,7 +34,7 @@ BAD_CALLS: dict[str, tuple[type[Exception], Callable[[Any, Any], object]]] = {
     "empty name": (ValueError, lambda c, s: c.open("")),
     "oversized name": (ValueError, lambda c, s: c.free("n" * 513)),
     "number for a name": (TypeError, lambda c, s: c.read(42)),
-    "unknown target": (ValueError, lambda c, s: c.move("agent", to="host-9")),
+    "unknown target": (tk.Unavailable, lambda c, s: c.move("agent", to="host-9")),
     "fork into itself": (ValueError, lambda c, s: c.fork("agent", "agent")),
     "short version": (ValueError, lambda c, s: c.fork("agent", "child", versions=[b"v"])),
     "blocks and versions": (ValueError, lambda c, s: c.fork("agent", "child", 0, versions=[])),

@@ -4,9 +4,11 @@
 //! were issued after the backup would be issued again. Instead the cluster gets a later [`ClusterId`]. Processes
 //! of earlier generations can then use neither the store nor its nodes, and every new token and handle is
 //! above all of theirs.
+//!
+//! A restore cannot know of an earlier one whose store was lost too, unless it is told. The disks of the nodes
+//! that ran then know, and refuse a generation that is not later.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -108,15 +110,22 @@ impl Catalog {
 
     /// Replaces all that the store holds of the cluster with `backup`, and returns the new generation's id.
     ///
-    /// Nodes that start meanwhile wait. If it is interrupted, it can be run again.
-    pub async fn restore(&self, backup: &Backup, initial_hosts: u32) -> Result<ClusterId> {
+    /// That is later than the backup's, the store's and `after_generation`. Nodes that start meanwhile wait. If it is
+    /// interrupted, it can be run again.
+    pub async fn restore(
+        &self,
+        backup: &Backup,
+        initial_hosts: u32,
+        after_generation: u32,
+    ) -> Result<ClusterId> {
         let key = self.keys.cluster();
         let before = self.get(key.clone()).await?;
         let present = before.as_ref().and_then(|record| decode::<Founding>(record).ok());
-        // The clock covers generations that began after the backup, in a store that has since been lost.
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs() as u32);
         let known = present.map_or(0, |it| it.id.generation()).max(backup.census.cluster.generation());
-        let id = backup.census.cluster.in_generation(now.max(known + 1));
+        let latest = backup.census.cluster.in_generation(known.max(after_generation));
+        let id = latest.in_next_era(rand::random()).ok_or_else(|| {
+            CatalogError::Invalid(format!("there is no generation after {}", latest.generation()))
+        })?;
         let [marker, founding] =
             [RESTORING, FORMAT].map(|format| encode(&Founding { format, id, initial_hosts }));
 

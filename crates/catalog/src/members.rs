@@ -1,7 +1,5 @@
 //! Founding a cluster, joining it and leaving it.
 
-use std::time::SystemTime;
-
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
 
@@ -72,11 +70,11 @@ impl Catalog {
     /// A node that an operator has drained still is.
     pub async fn join(&self, applicant: &Applicant) -> Result<Joined> {
         let founding = self.find_or_found(applicant).await?;
-        let member = self.change_member(&applicant.name, |previous| {
-            // The clock keeps incarnations rising even for a name that was forgotten in between.
-            let next = previous.map_or(0, |member| member.id.incarnation.0 + 1).max(wall_clock_us());
+        let member = self.change_member(&applicant.name, |previous, revision| {
+            let incarnation =
+                Incarnation::next(previous.map(|member| member.id.incarnation), founding.id, revision);
             Some(Member {
-                id: NodeId { key: NodeKey::of(&applicant.name), incarnation: Incarnation(next) },
+                id: NodeId { key: NodeKey::of(&applicant.name), incarnation },
                 name: applicant.name.clone(),
                 host: applicant.host.clone(),
                 address: applicant.address.clone(),
@@ -96,13 +94,13 @@ impl Catalog {
 
     /// Removes `dead`, on an operator's word. Returns false, and leaves it, if it has started again since.
     pub async fn forget(&self, dead: &Member) -> Result<bool> {
-        let change = |member: Option<&Member>| member.filter(|member| member.id != dead.id).cloned();
+        let change = |member: Option<&Member>, _| member.filter(|member| member.id != dead.id).cloned();
         Ok(self.change_member(&dead.name, change).await?.is_none())
     }
 
     /// Marks a member as being emptied, or no longer. Returns whether there is one.
     pub async fn set_draining(&self, name: &Name, draining: bool) -> Result<bool> {
-        let change = |member: Option<&Member>| {
+        let change = |member: Option<&Member>, _| {
             member.map(|member| Member { draining, stopping: false, ..member.clone() })
         };
         Ok(self.change_member(name, change).await?.is_some())
@@ -110,7 +108,7 @@ impl Catalog {
 
     /// Marks the process `me` as being emptied until it ends, unless it is draining anyway.
     pub async fn set_stopping(&self, me: &Member) -> Result<()> {
-        let change = |member: Option<&Member>| match member? {
+        let change = |member: Option<&Member>, _| match member? {
             member if member.id != me.id || member.draining => Some(member.clone()),
             member => Some(Member { draining: true, stopping: true, ..member.clone() }),
         };
@@ -135,6 +133,13 @@ impl Catalog {
             Some(mark) if mark.cluster == founding.id => self.guard.admit(mark.revision, revision)?,
             // An operator has restored the store, so its revisions have nothing to do with the mark.
             Some(mark) if founding.id.succeeds(mark.cluster) => {}
+            Some(mark) if founding.id.in_generation(mark.cluster.generation()) == mark.cluster => {
+                let seen = mark.cluster.generation();
+                return Err(self.guard.refuse(format!(
+                    "it was restored without knowledge of generation {seen}, in which this node has run (restore \
+                     it again, with `--replace --after-generation {seen}`)"
+                )));
+            }
             Some(_) => {
                 return Err(self.guard.refuse("it holds another cluster than this node belonged to".into()));
             }
@@ -145,25 +150,27 @@ impl Catalog {
     }
 
     /// Replaces a member's record by compare-and-swap, and returns the new one. `None` is no record.
+    ///
+    /// `change` is also given the revision at which the store held the old one.
     async fn change_member(
         &self,
         name: &Name,
-        change: impl Fn(Option<&Member>) -> Option<Member>,
+        change: impl Fn(Option<&Member>, u64) -> Option<Member>,
     ) -> Result<Option<Member>> {
         let key = self.keys.member(NodeKey::of(name));
-        let mut record = self.get(key.clone()).await?;
+        let mut reply = self.transact(vec![Op::get(key.clone())]).await?;
         for _ in 0..RACES {
-            let before = member_in(record.as_ref(), name)?;
-            let after = change(before.as_ref());
+            let record = reply.records.last();
+            let after = change(member_in(record, name)?.as_ref(), reply.revision.unsigned_abs());
             let writes = match &after {
                 Some(member) => vec![Op::put(key.clone(), encode_member(member))],
                 None => vec![Op::delete(key.clone()), Op::delete(self.keys.intent(NodeKey::of(name)))],
             };
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
             let ops = vec![Txn::when([unchanged], writes, []).into(), Op::get(key.clone())];
-            record = self.transact(ops).await?.records.pop();
+            reply = self.transact(ops).await?;
             // The record tells, not the comparison: a repeat of this very request may have won.
-            if member_in(record.as_ref(), name)? == after {
+            if member_in(reply.records.last(), name)? == after {
                 return Ok(after);
             }
         }
@@ -179,10 +186,6 @@ fn member_in(record: Option<&KeyValue>, name: &Name) -> Result<Option<Member>> {
         ))),
         member => Ok(member),
     }
-}
-
-fn wall_clock_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use tensorkeel_core::{Name, NodeKey};
 
 use crate::process::Process;
 use crate::sandbox::Sandbox;
-use crate::{ClusterError, Result};
+use crate::{ClusterError, Result, WallClock};
 
 /// A probe gives up this soon, so that the death of a process is noticed while waiting for it.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,6 +19,8 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Host {
     pub(crate) process: Process,
     pub(crate) socket: PathBuf,
+    /// Its wall clock, once that has been set.
+    pub(crate) clock: parking_lot::Mutex<Option<WallClock>>,
     /// The current process has been heard from, so it has joined and no longer needs etcd to answer.
     pub(crate) joined: AtomicBool,
     /// What the current process was last told to lose, or `None` if that is in doubt. Locked while telling it.
@@ -31,6 +33,7 @@ impl Host {
         Self {
             socket: sandbox.socket(&name),
             process: Process::new(sandbox, name),
+            clock: None.into(),
             joined: false.into(),
             partition: None.into(),
         }
@@ -52,8 +55,9 @@ impl Host {
         let client = self.connect(timeout).await?.with_timeout(PROBE_TIMEOUT);
         let probe = || async {
             match client.status().await {
-                Ok(status) if status.ready => Ok(()),
-                Ok(_) => Err("it answers, but some shard has no owner or lacks a backup".to_owned()),
+                Ok(status) => {
+                    status.why_not_ready().map_or(Ok(()), |why| Err(format!("it answers, but {why}")))
+                }
                 Err(error) => Err(error.to_string()),
             }
         };

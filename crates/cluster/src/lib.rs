@@ -15,6 +15,7 @@
 //! Nothing outlives the cluster, in the process table or on disk, even if its creator is killed.
 
 mod certificates;
+mod clock;
 mod disk;
 mod error;
 mod host;
@@ -26,6 +27,7 @@ mod options;
 mod process;
 mod sandbox;
 
+pub use clock::WallClock;
 pub use disk::Disk;
 pub use error::{ClusterError, Result};
 pub use local::LocalCluster;

@@ -15,7 +15,7 @@ use tensorkeel_core::{Error, Name, Namespace, SessionId};
 use crate::host::{self, Host};
 use crate::network::Network;
 use crate::sandbox::link_socket;
-use crate::{ClusterError, ClusterOptions, Disk, Members, Metadata, Result, locate};
+use crate::{ClusterError, ClusterOptions, Disk, Members, Metadata, Result, WallClock, locate};
 
 /// How many nodes are talked to at once, which bounds the harness's descriptors and mappings.
 const CONCURRENT_HOSTS: usize = 32;
@@ -205,6 +205,19 @@ impl LocalCluster {
         self.settle(&node).await
     }
 
+    /// Puts a host's wall clock `offset_s` seconds ahead, or behind if that is negative.
+    ///
+    /// A node that was started before its clock was first set keeps the true time until it restarts. Any other's jumps.
+    pub fn set_clock(&self, host: usize, offset_s: i64) -> Result<()> {
+        let node = self.host(host)?;
+        let clock = &mut *node.clock.lock();
+        match clock {
+            Some(clock) => clock,
+            None => clock.insert(WallClock::new(&self.dir().join(format!("{}.clock", node.process.name)))?),
+        }
+        .set(offset_s)
+    }
+
     /// Copies a host's disk, for a later [`Disk::Old`]. The node is paused meanwhile.
     pub async fn snapshot(&self, host: usize) -> Result<()> {
         self.host(host)?.process.snapshot().await
@@ -323,6 +336,7 @@ impl LocalCluster {
         }
         command.args(options.http.iter().filter(|_| *name == self.name(0)).map(|at| format!("--http={at}")));
         command.args(&options.node_args).envs(options.node_env.iter().cloned());
+        host.clock.lock().iter().for_each(|clock| clock.govern(&mut command));
         // These would be meant for this machine's production node.
         for setting in [
             "CONFIG",

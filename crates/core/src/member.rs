@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::Name;
+use crate::{ClusterId, Name};
 
 /// A node's record in the metadata store. It says nothing about whether the node is running.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,3 +56,34 @@ impl NodeKey {
 /// Rises each time that a node starts. A higher one proves that the lower ones are dead.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    /// Earlier releases took incarnations from the clock, in microseconds. This is above those until the year 2112.
+    const FIRST: u64 = 1 << 52;
+    /// With this many for each era, an incarnation stays below 2^53, and so exact for every reader of JSON.
+    const ERA_REVISIONS: u64 = 1 << 38;
+
+    /// For a node whose record held `previous` when the metadata store of `cluster` was at `revision`.
+    ///
+    /// Every join is a write, so a later one sees a higher revision, even if the node was forgotten in between.
+    /// A restore may lower the revision, but raises the era.
+    pub fn next(previous: Option<Self>, cluster: ClusterId, revision: u64) -> Self {
+        let least = Self::FIRST + u64::from(cluster.era()) * Self::ERA_REVISIONS + revision;
+        Self(previous.map_or(least, |previous| least.max(previous.0 + 1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn incarnations_are_above_the_clocks_of_earlier_releases_and_exact_as_floats() {
+        let in_2100_us = 4_102_444_800_000_000;
+        let (first, last) = (ClusterId::first(7), ClusterId::first(7).in_generation(u32::MAX));
+
+        assert!(Incarnation::next(None, first, 1) > Incarnation(in_2100_us));
+        assert!(Incarnation::next(None, last, Incarnation::ERA_REVISIONS - 1).0 < 1 << f64::MANTISSA_DIGITS);
+        assert_eq!(last.in_next_era(0), None);
+    }
+}

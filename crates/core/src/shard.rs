@@ -110,11 +110,15 @@ pub struct Stamp {
 
 /// Drawn when a cluster is founded, so that its nodes never mistake another cluster for their own.
 ///
-/// Its lower half is the generation in which its shards begin, which a restore from a backup raises.
+/// Its lower half is the generation in which its shards begin. Generations are divided into *eras*, and each
+/// restore from a backup begins a later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
 impl ClusterId {
+    /// A restore begins in the first half of an era. The rest is for shards that lose their groups.
+    const ERA_GENERATIONS: u32 = 1 << 18;
+
     /// The id of a new cluster.
     pub fn first(random: u32) -> Self {
         Self(u64::from(random) << u32::BITS).in_generation(1)
@@ -130,9 +134,20 @@ impl ClusterId {
         self.0 as u32
     }
 
-    /// Whether this is a later generation of `earlier`.
+    /// Rises with each restore.
+    pub fn era(self) -> u32 {
+        self.generation() / Self::ERA_GENERATIONS
+    }
+
+    /// The same cluster in the next era, if there is one. `random` tells apart two restores that know nothing of each other.
+    pub fn in_next_era(self, random: u32) -> Option<Self> {
+        let first = (self.era() + 1).checked_mul(Self::ERA_GENERATIONS)?;
+        Some(self.in_generation(first + random % (Self::ERA_GENERATIONS / 2)))
+    }
+
+    /// Whether this is a later era of `earlier`.
     pub fn succeeds(self, earlier: Self) -> bool {
-        self.generation() > earlier.generation() && self.in_generation(earlier.generation()) == earlier
+        self.era() > earlier.era() && self.in_generation(earlier.generation()) == earlier
     }
 }
 

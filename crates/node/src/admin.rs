@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Response};
-use tensorkeel_core::{Error, Result};
+use tensorkeel_core::{Error, NodeId, Result};
 use tensorkeel_transport::Links;
 
 use crate::clock::Clock;
@@ -55,8 +55,10 @@ impl Admin {
     pub(crate) fn status(&self) -> NodeStatus {
         let (usage, directory) = (self.room.store().usage(), self.directory.machine());
         let (home_sessions, spare_sessions) = self.sessions.counts();
+        let refusal = self.refusal();
         NodeStatus {
-            ready: directory.is_settled(self.clock.now()),
+            ready: refusal.is_none() && directory.is_settled(self.clock.now()),
+            refusal,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
             blocks: usage.blocks,
@@ -82,6 +84,15 @@ impl Admin {
             url: self.url.clone(),
             evicted_bytes: self.room.evicted_bytes(),
         }
+    }
+
+    fn refusal(&self) -> Option<String> {
+        let directory = self.directory.machine();
+        let member = |node: NodeId| directory.topology().member(node.key).filter(|member| member.id == node);
+        let by_peer = self.links.refusal(|peer| member(peer).is_some()).and_then(|(peer, reason)| {
+            Some(format!("its peers refuse it, {} among them ({reason})", member(peer)?.name))
+        });
+        by_peer.or_else(|| self.directory.refusal().map(String::from))
     }
 
     fn map(&self) -> ClusterMap {

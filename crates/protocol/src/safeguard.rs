@@ -33,6 +33,8 @@ pub enum Safeguard {
     Receipts,
     /// A late duplicate does nothing, even when its verdict has been forgotten.
     ReceiptFloor,
+    /// A request that a shard drops as stale is not answered.
+    StaleIsNoAnswer,
     /// Only the home of the current epoch appends.
     AppendNamesEpoch,
     /// A free hits only the incarnation that it names.

@@ -19,6 +19,8 @@ pub(crate) const MAX_BYTES: usize = 1024;
 const MAGIC: [u8; 4] = *b"keel";
 /// How TLS begins. The length of a [`Hello`] never looks like this.
 const TLS_OPENING: &[u8] = &[22, 3];
+/// How the reason begins for which a superseded caller is refused.
+const LATER_LIFE: &str = "a later life of";
 
 /// The caller's first frame, after the magic and the protocol version.
 #[derive(Serialize, Deserialize)]
@@ -86,7 +88,7 @@ impl Hello {
         } else if hello.to != endpoint.id {
             Err(refusal(true, format!("the callee is {:?}, not {:?}", endpoint.id, hello.to)))
         } else if matches!(endpoint.locate(hello.from), Whereabouts::Superseded) {
-            Err(refusal(false, format!("a later life of {:?} has started", hello.from)))
+            Err(refusal(false, format!("{LATER_LIFE} {:?} has started", hello.from)))
         } else {
             Ok(hello)
         }
@@ -94,6 +96,12 @@ impl Hello {
 }
 
 impl Refusal {
+    /// Whether `error` is a callee's word that the caller's node has started again.
+    pub(crate) fn is_for_a_later_life(error: &io::Error) -> bool {
+        let refusal = error.get_ref().and_then(|inner| inner.downcast_ref::<Self>());
+        refusal.is_some_and(|refusal| refusal.reason.starts_with(LATER_LIFE))
+    }
+
     /// For a caller whose first bytes show that it disagrees with `endpoint` about using certificates.
     pub(crate) fn of_opening(opening: &[u8], endpoint: &Endpoint) -> Option<Self> {
         let reason = match (opening, &endpoint.security) {

@@ -31,7 +31,7 @@ async fn a_restore_brings_back_saved_versions_and_shuts_out_the_old_generation()
     let backup = Backup::decode(&operator.back_up().await?.encode())?;
     let later = record(&old, 99, UploadState::Saved).await?;
 
-    let cluster = operator.restore(&backup, 3).await?;
+    let cluster = operator.restore(&backup, 3, 0).await?;
 
     assert!(matches!(old.swap(&[create(&config(0, 1, 2))]).await, Err(CatalogError::Regressed(_))));
     assert_eq!(
@@ -44,5 +44,28 @@ async fn a_restore_brings_back_saved_versions_and_shuts_out_the_old_generation()
     assert!(new.shipment(UploadId(70)).await?.is_some());
     // Neither is open or a tombstone, so no holder deletes its files.
     assert_eq!((new.shipment(open.id).await?, new.shipment(later.id).await?), (None, None));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_that_knows_nothing_of_an_earlier_one_is_refused_until_it_is_told() -> Result<()> {
+    let stores = futures::future::try_join_all((0..3).map(|_| start_etcd(1))).await?;
+    let catalog = |store: usize| connect(&stores[store].endpoints());
+    catalog(0).join(&applicant("a")).await?;
+    let backup = catalog(0).back_up().await?;
+    let lost = catalog(1).restore(&backup, 3, 0).await?;
+    let node = catalog(1);
+    let mut last = node.join(&applicant("a")).await?.member;
+    for _ in 0..20 {
+        last = node.join(&applicant("a")).await?.member;
+    }
+    let same_disk = Applicant { remembered: node.watermark(), ..applicant("a") };
+
+    catalog(2).restore(&backup, 3, 0).await?;
+    assert!(matches!(catalog(2).join(&same_disk).await, Err(CatalogError::Regressed(_))));
+    assert!(catalog(2).restore(&backup, 3, lost.generation()).await?.succeeds(lost));
+
+    assert!(catalog(2).join(&applicant("a")).await?.member.id.incarnation > last.id.incarnation);
+    catalog(2).join(&same_disk).await?;
     Ok(())
 }

@@ -18,8 +18,10 @@ pub enum AdminRequest {
 /// A node's figures. Counters run from its start.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// It knows an owner for every slot, and the shards that it owns have the groups that they should.
+    /// It knows an owner for every slot, the shards that it owns have the groups that they should, and it is not refused.
     pub ready: bool,
+    /// Why its peers will not serve it, if they will not.
+    pub refusal: Option<String>,
     /// The size of the arena.
     pub capacity_bytes: u64,
     /// How much of the arena is taken.
@@ -68,6 +70,13 @@ pub struct NodeStatus {
     pub damaged_chunks: u64,
     /// The address of its page and its HTTP API, if it serves them.
     pub url: Option<String>,
+}
+
+impl NodeStatus {
+    /// Why it is not ready, for a person.
+    pub fn why_not_ready(&self) -> Option<&str> {
+        (!self.ready).then(|| self.refusal.as_deref().unwrap_or("some shard has no owner or lacks a backup"))
+    }
 }
 
 /// The cluster as one node knows it.

@@ -18,6 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// longer for a shard whose owner and a backup both refuse connections.
 const STALLED_PATIENCE: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
+const SUPERSEDED: &str = "the directory drops this node's requests, because it knows of a later life of it";
 
 impl Directory {
     /// Waits for something that depends on the shard of `slot`, for as long as that is likely to answer.
@@ -32,14 +33,24 @@ impl Directory {
         loop {
             match timeout_at(until.min(deadline), &mut outcome).await {
                 Ok(outcome) => return Some(outcome),
-                Err(_) if until >= deadline || self.is_stranded(slot) => return None,
+                Err(_) if until >= deadline || self.is_stranded(slot) || self.refusal().is_some() => {
+                    return None;
+                }
                 Err(_) => until += STALLED_POLL,
             }
         }
     }
 
-    /// Keeps requests from piling up in front of a shard that is down.
+    /// Why the directory will take no more requests from this process, if it will not.
+    pub(crate) fn refusal(&self) -> Option<&'static str> {
+        self.machine().is_superseded().then_some(SUPERSEDED)
+    }
+
+    /// Keeps requests from piling up in front of a shard that is down, or that would drop them.
     pub(super) async fn await_recovery(&self, slot: Slot, deadline: Instant) -> Result<()> {
+        if let Some(refusal) = self.refusal() {
+            return Err(Error::Unavailable(refusal.into()));
+        }
         let deadline = deadline.min(Instant::now() + STALLED_PATIENCE);
         while self.machine().stalled_for(self.clock.now(), slot) >= PATIENCE {
             if Instant::now() + STALLED_POLL > deadline {
@@ -64,6 +75,9 @@ impl Directory {
 
     /// Why the shard of `slot` keeps its callers waiting, for a person.
     pub(crate) fn trouble_at(&self, slot: Slot) -> String {
+        if let Some(refusal) = self.refusal() {
+            return refusal.into();
+        }
         let machine = self.machine();
         let Some(config) = machine.topology().shard_at(slot) else {
             return "the directory has no shards yet, because its initial hosts have not all joined".into();

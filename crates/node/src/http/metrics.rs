@@ -17,7 +17,7 @@ pub(super) fn render(figures: &Figures) -> String {
     let build = format!("version=\"{}\",protocol=\"{PROTOCOL_VERSION}\"", env!("CARGO_PKG_VERSION"));
     out.family("build_info", "The release and its wire protocol.", [(build, 1)]);
     for (name, value, help) in [
-        ("ready", u64::from(status.ready), "Whether every slot has an owner, and this node's shards their groups."),
+        ("ready", u64::from(status.ready), "Whether every slot has an owner, this node's shards have their groups, and its peers accept it."),
         ("draining", u64::from(figures.draining), "Whether this node is being emptied."),
         ("certificate_expiry_timestamp_seconds", figures.certificate_expiry.map_or(0, unix_ms) / 1000, "When the certificate that this node started with expires, or 0 without one."),
         ("members", figures.members as u64, "Members of the cluster, running or not."),

@@ -69,8 +69,10 @@ impl Routes {
                 figures if figures.draining => {
                     refuse(StatusCode::SERVICE_UNAVAILABLE, "the node is draining")
                 }
-                figures if figures.status.ready => Ok((TEXT, "ready\n".into())),
-                _ => refuse(StatusCode::SERVICE_UNAVAILABLE, "some shard has no owner or lacks a backup"),
+                figures => match figures.status.why_not_ready() {
+                    None => Ok((TEXT, "ready\n".into())),
+                    Some(reason) => refuse(StatusCode::SERVICE_UNAVAILABLE, reason),
+                },
             },
             "/metrics" => Ok((metrics::CONTENT_TYPE, metrics::render(&*self.bridge.figures().await?).into())),
             _ if !self.public && !is_local(request, client) => refuse(

@@ -89,7 +89,8 @@ impl Moves {
         match self.sessions.directory.machine().topology().member(NodeKey::of(name)) {
             Some(member) if member.draining => Err(Error::Unavailable(format!("{name} is being drained"))),
             Some(member) => Ok(member.id),
-            None => Err(Error::Invalid(format!("the cluster has no node called {name:?}"))),
+            // It may have been forgotten a moment ago, or be about to join.
+            None => Err(Error::Unavailable(format!("the cluster has no node called {name:?}"))),
         }
     }
 

@@ -249,6 +249,11 @@ impl Directory {
             && self.succession.is_idle(situation)
     }
 
+    /// Whether a shard has dropped a request because it knows of another life of this node. Only a restart mends that.
+    pub fn is_superseded(&self) -> bool {
+        self.requester.is_superseded
+    }
+
     /// Whether this node could own the shard of `config` with as many backups as that has without the draining.
     pub fn could_keep(&self, now: Time, config: &ShardConfig) -> bool {
         let stays = |node: &NodeId| self.topology.member(node.key).is_some_and(|member| !member.draining);

@@ -10,7 +10,7 @@ use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Token};
 
 use super::Topology;
 use super::message::{Action, Message, Outbox};
-use crate::state::{Command, Reply, RequestId};
+use crate::state::{Command, Reply, RequestId, Verdict};
 use crate::{Safeguard, Time};
 
 /// Terms of silence after which a request is sent again, although no link has reported a loss.
@@ -28,6 +28,8 @@ pub(super) struct Requester {
     open: BTreeMap<RequestId, Request>,
     by_slot: BTreeSet<(Slot, RequestId)>,
     stalls: BTreeMap<ShardId, Stall>,
+    /// A shard has dropped an open request as stale, so it knows of another life of this node.
+    pub(super) is_superseded: bool,
 }
 
 /// What can be said of a request when its caller gives up.
@@ -61,7 +63,7 @@ struct Stall {
 impl Requester {
     pub(super) fn new(term: Duration) -> Self {
         let (last_id, open, by_slot, stalls) = Default::default();
-        Self { term, last_id, open, by_slot, stalls }
+        Self { term, last_id, open, by_slot, stalls, is_superseded: false }
     }
 
     pub(super) fn submit(
@@ -113,6 +115,11 @@ impl Requester {
         // A later generation has been sent the request too, and knows nothing of this verdict. Its own is the true one.
         let newest = self.open.get(&id).and_then(|request| topology.shard_at(request.slot));
         if newest.is_some_and(|config| config.token.generation > token.generation) {
+            return;
+        }
+        // It stays open, and keeps its bytes, because an earlier copy may have landed.
+        if reply.verdict == Verdict::Stale && Safeguard::StaleIsNoAnswer.is_on() {
+            self.is_superseded |= self.open.contains_key(&id);
             return;
         }
         let Some(request) = self.close(id) else { return };
@@ -216,7 +223,6 @@ mod tests {
     use tensorkeel_core::{ConfigId, Incarnation, NodeKey, Stamp};
 
     use super::*;
-    use crate::state::Verdict;
 
     #[test]
     fn a_request_that_went_to_a_new_generation_is_not_answered_by_the_lost_one() {
@@ -237,6 +243,25 @@ mod tests {
             _ => None,
         });
         assert_eq!(answers.collect::<Vec<_>>(), [2]);
+    }
+
+    #[test]
+    fn a_stale_reply_answers_nothing_and_supersedes_only_a_node_that_still_waits() {
+        let (mut topology, mut out, now) = (Topology::default(), Outbox::new(node(0)), Time::default());
+        let (mut requester, config) = (Requester::new(Duration::from_secs(1)), config(1));
+        topology.learn_config(&config);
+        let [answered, open] =
+            [(); 2].map(|()| requester.submit(now, &topology, Slot(0), Command::Cancel(None), &mut out));
+        requester.replied(&topology, answered, config.token, reply(config.token), &mut out);
+        out.actions.clear();
+        let stale = Reply { verdict: Verdict::Stale, ..reply(config.token) };
+
+        requester.replied(&topology, answered, config.token, stale.clone(), &mut out);
+        assert!(!requester.is_superseded);
+        requester.replied(&topology, open, config.token, stale, &mut out);
+
+        assert!(requester.is_superseded && out.actions.is_empty());
+        assert_eq!(requester.give_up(open), Doubt::Unconfirmed);
     }
 
     #[test]

@@ -143,6 +143,9 @@ pub enum Verdict {
     Frozen,
     /// Its sender withdrew it in time.
     Cancelled,
+    /// It was dropped, because its sender has a later life or has had the verdict. Whether an earlier copy landed is
+    /// not known, so this is never passed on as an answer.
+    Stale,
 }
 
 /// Tells a holder that its copy matters less than it did. A lost notice costs memory until the holder asks.

@@ -29,10 +29,9 @@ impl Receipts {
         let account = self.0.get(&entry.from.key).filter(|_| Safeguard::Receipts.is_on())?;
         match entry.from.incarnation.cmp(&account.incarnation) {
             Ordering::Greater => None,
-            // Nobody is waiting for the answer to these two.
-            Ordering::Less => Some(Verdict::Cancelled),
+            Ordering::Less => Some(Verdict::Stale),
             Ordering::Equal if entry.id < account.floor && Safeguard::ReceiptFloor.is_on() => {
-                Some(Verdict::Cancelled)
+                Some(Verdict::Stale)
             }
             Ordering::Equal => {
                 account.verdicts.iter().find(|(id, _)| *id == entry.id).map(|(_, verdict)| *verdict)

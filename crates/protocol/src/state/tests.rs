@@ -55,7 +55,7 @@ fn a_late_write_of_a_former_life_does_nothing() {
 
     let reply = shard.ask(A, 2, SessionOp::Open);
 
-    assert_eq!((reply.verdict, reply.session.unwrap().home), (Verdict::Cancelled, RESTARTED_A));
+    assert_eq!((reply.verdict, reply.session.unwrap().home), (Verdict::Stale, RESTARTED_A));
 }
 
 #[test]

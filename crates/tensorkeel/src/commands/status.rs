@@ -93,10 +93,12 @@ impl fmt::Display for Report {
         let s = &self.status;
         let [used, capacity, sent, fetched, evicted] =
             [s.used_bytes, s.capacity_bytes, s.sent_bytes, s.fetched_bytes, s.evicted_bytes].map(ByteSize);
-        let state = match (s.ready, self.shards) {
-            (true, _) => "ready",
-            (false, 0) => "waiting for the cluster's initial hosts to join",
-            (false, _) => "not ready: some shard has no owner or lacks a backup",
+        let state = match s.why_not_ready() {
+            None => "ready".into(),
+            Some(_) if self.shards == 0 && s.refusal.is_none() => {
+                "waiting for the cluster's initial hosts to join".into()
+            }
+            Some(reason) => format!("not ready: {reason}"),
         };
         writeln!(f, "{} is {state}", self.node)?;
         s.url.iter().try_for_each(|url| writeln!(f, "  page       {url}"))?;

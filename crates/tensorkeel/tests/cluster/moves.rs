@@ -43,7 +43,7 @@ async fn a_move_that_cannot_be_made_says_why_and_leaves_the_session_whole() -> R
     cluster.caches[1].open("filler").await?.append(blocks(200..300, BLOCK_BYTES)).await?;
     cluster.kill(2).await?;
 
-    assert!(matches!(cache.move_to("agent", "nowhere").await, Err(Error::Invalid(_))));
+    assert!(matches!(cache.move_to("agent", "nowhere").await, Err(Error::Unavailable(_))));
     assert!(matches!(cache.move_to("agent", "host-1").await, Err(Error::Full(_))));
     assert!(matches!(cache.move_to("agent", "host-2").await, Err(Error::Unavailable(_))));
     assert!(matches!(cache.move_to("freed", "host-3").await, Err(Error::Miss(_))));

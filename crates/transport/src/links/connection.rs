@@ -242,8 +242,10 @@ impl Connection {
     }
 
     fn take_answer(&mut self, answer: Answer) -> io::Result<()> {
+        let serial = answer?;
         self.awaits_answer = false;
-        let Some(serial) = answer? else { return Ok(()) };
+        self.links.clear_rejection(self.peer.id);
+        let Some(serial) = serial else { return Ok(()) };
         // The peer sends on one connection at a time, so it has hung up on this one or on the other.
         if self.peer.can_receive() || self.peer.has_moved_past(serial) {
             return Err(io::ErrorKind::ConnectionReset.into());
@@ -305,6 +307,9 @@ impl Connection {
         match error.kind() {
             io::ErrorKind::InvalidData => warn!(peer = ?self.peer.id, %error, "closed a link"),
             _ => debug!(peer = ?self.peer.id, %error, "a link went down"),
+        }
+        if self.awaits_answer {
+            self.links.note_failed_handshake(self.peer.id, error);
         }
         let refused = error.kind() == io::ErrorKind::ConnectionRefused;
         self.links.close(&self.peer, if refused { Down::Refused } else { Down::Reset });

@@ -12,6 +12,7 @@
 mod connection;
 mod mesh;
 mod peer;
+mod rejections;
 mod routes;
 
 use std::cell::{Cell, RefCell};
@@ -34,6 +35,7 @@ use tracing::{debug, error, warn};
 
 use self::connection::{Connection, Path};
 use self::peer::Peer;
+use self::rejections::Rejection;
 use self::routes::Routes;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Serial};
@@ -53,6 +55,7 @@ pub struct Links {
     last_serial: Cell<Serial>,
     reads: Cell<u32>,
     routes: Routes,
+    rejections: RefCell<HashMap<NodeId, Rejection>>,
     /// Shared by all connections. Each keeps only what it has of an unfinished frame.
     read_buffer: RefCell<Box<[MaybeUninit<u8>]>>,
     /// Callbacks never run inside a caller's call, so these two wait for a task of their own.
@@ -121,6 +124,7 @@ impl Links {
             last_serial: Cell::default(),
             reads: Cell::default(),
             routes: Routes::default(),
+            rejections: RefCell::default(),
             read_buffer: RefCell::new(Box::new_uninit_slice(READ_BUFFER_BYTES)),
             downs: RefCell::default(),
             to_self: RefCell::default(),
@@ -228,6 +232,7 @@ impl Links {
         let superseded = self.endpoint.learn(id, address);
         if let Some(peer) = superseded.and_then(|old| self.peers.borrow_mut().remove(&old)) {
             peer.hang_up();
+            self.clear_rejection(peer.id);
             self.report(peer.id, Down::Refused);
         }
         self.address_learned.notify_waiters();
@@ -243,6 +248,7 @@ impl Links {
         tls: Option<Box<Tls>>,
     ) {
         let peer = self.peer(from);
+        self.clear_rejection(from);
         if peer.has_moved_past(serial) || via.is_some_and(|helper| self.endpoint.is_cut_from(helper)) {
             return;
         }

@@ -222,3 +222,26 @@ fn no_mangled_handshake_harms_the_listener() {
         a.hears(b.id(), "unharmed").await;
     });
 }
+
+#[test]
+fn a_node_blames_itself_for_refusals_only_if_they_outnumber_its_links() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    on_control_thread(async {
+        let [ours, theirs] = dirs.each_ref().map(|dir| Network::secured(dir.path(), Payloads::Clear));
+        for stranger in [OPEN, theirs] {
+            let ((mut a, b), mut odd) = (ours.pair(), stranger.start("odd"));
+            b.say(a.id(), "hello");
+            a.hears(b.id(), "hello").await;
+            a.links.set_member(&odd.member);
+            a.say(odd.id(), "hello");
+            odd.links.set_member(&b.member);
+            odd.say(b.id(), "hello");
+            assert_eq!(a.next().await, Event::Down(odd.id(), Down::Reset));
+            assert_eq!(odd.next().await, Event::Down(b.id(), Down::Reset));
+
+            assert_eq!(a.links.refusal(|_| true), None);
+            assert_eq!(odd.links.refusal(|_| true).map(|(peer, _)| peer), Some(b.id()));
+            assert_eq!(odd.links.refusal(|peer| peer != b.id()), None);
+        }
+    });
+}

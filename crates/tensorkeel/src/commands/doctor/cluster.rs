@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const MAX_NAMED_MEMBERS: usize = 5;
 const UNREACHABLE: &str =
     "check that it runs and has a leader, and check --etcd-endpoints, --etcd-certs and the firewall";
+const UNSETTLED: &str = "start the missing members (a new cluster waits for --initial-hosts), or forget those that are gone for good";
+const REFUSED: &str = "see that no other node has its name, and that it has its peers' release, their --certs and a clock at which those are valid; then restart it";
 
 pub(super) struct Node {
     pub(super) is_running: bool,
@@ -37,11 +39,9 @@ pub(super) async fn node(config: &Config) -> Node {
         }
     };
     let findings = vec![
-        Finding::new(
-            "node",
-            if status.ready { "ready" } else { "some shard has no owner or lacks a backup" },
-        )
-        .fail_if(!status.ready, "start the missing members (a new cluster waits for --initial-hosts), or forget those that are gone for good"),
+        Finding::new("node", status.why_not_ready().unwrap_or("ready"))
+            .fail_if(!status.ready, UNSETTLED)
+            .fail_if(status.refusal.is_some(), REFUSED),
         Finding::new(
             "weights",
             format!("{} saved shards, {} short of a copy", status.saved_shards, status.unsettled_shards),

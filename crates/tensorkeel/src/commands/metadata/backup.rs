@@ -33,6 +33,9 @@ pub(super) struct RestoreArgs {
     /// The new generation starts to serve once this many hosts have joined [default: as at the cluster's start]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     initial_hosts: Option<u32>,
+    /// Begins a generation later than this one, which a node names if it refuses the restored catalog
+    #[arg(long, value_name = "NUMBER")]
+    after_generation: Option<u32>,
     #[command(flatten)]
     catalog: CatalogTarget,
 }
@@ -76,8 +79,14 @@ pub(super) async fn restore(args: RestoreArgs, output: Output) -> anyhow::Result
     }
     let known_hosts = backup.census.members.len().max(1) as u32;
     let initial_hosts = args.initial_hosts.unwrap_or(backup.census.initial_hosts.min(known_hosts));
-    let cluster =
-        catalog.restore(&backup, initial_hosts).await.context("the restore is unfinished: run it again")?;
+    // The backup knows nothing of earlier restores from it, and their store may be lost too.
+    let note = args.file.with_added_extension("restored");
+    let noted = fs::read_to_string(&note).ok().and_then(|text| text.trim().parse().ok());
+    let restore = catalog.restore(&backup, initial_hosts, args.after_generation.max(noted).unwrap_or(0));
+    let cluster = restore.await.context("the restore is unfinished: run it again")?;
+    if let Err(error) = fs::write(&note, format!("{}\n", cluster.generation())) {
+        eprintln!("warning: cannot write {}: {error}. Take a new backup now.", note.display());
+    }
     output.print(&Restored { generation: cluster.generation(), versions: backup.versions(), initial_hosts });
     Ok(())
 }

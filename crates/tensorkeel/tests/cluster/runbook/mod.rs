@@ -1,6 +1,7 @@
 //! The procedures of `docs/runbook.md`, carried out with its commands. Replacing an etcd member is in `operator`.
 
 mod certificates;
+mod clocks;
 pub(crate) mod restores;
 
 use anyhow::Result;

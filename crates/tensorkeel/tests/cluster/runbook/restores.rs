@@ -14,13 +14,13 @@ use tensorkeel_core::NodeKey;
 
 use super::*;
 
-async fn back_up(cluster: &Fixture) -> Result<String> {
+pub(super) async fn back_up(cluster: &Fixture) -> Result<String> {
     let file = cluster.dir().join("catalog.backup").display().to_string();
     succeed(cluster, &["metadata", "backup", &file]).await.map(|_| file)
 }
 
 /// Kills `hosts`, and keeps their ports from other tests' processes, which a restore would take for running nodes.
-async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result<Vec<Socket>> {
+pub(super) async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result<Vec<Socket>> {
     let (members, mut ports) = (cluster.clients[1].map().await?.members, Vec::new());
     for host in hosts {
         let member = members.iter().find(|member| member.name.as_str() == cluster.name(host)).unwrap();
@@ -33,7 +33,10 @@ async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result<Vec<Socket
     Ok(ports)
 }
 
-async fn start_nodes(cluster: &Fixture, hosts: impl IntoIterator<Item = (usize, Disk)>) -> Result<()> {
+pub(super) async fn start_nodes(
+    cluster: &Fixture,
+    hosts: impl IntoIterator<Item = (usize, Disk)>,
+) -> Result<()> {
     try_join_all(hosts.into_iter().map(|(host, disk)| cluster.restart(host, disk))).await?;
     Ok(cluster.wait_ready().await?)
 }
