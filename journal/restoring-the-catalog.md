@@ -13,7 +13,7 @@ reconnects by itself and keeps its handles. So an old handle could have matched 
   founded. A restore sets it to the clock's seconds, or to one more than any that it knows of. The checks that keep clusters apart then shut out old
   processes, in etcd and between nodes, with no new message. A disk accepts a later generation of its own cluster and nothing else.
 
-It trusts the operator's clock not to be behind that of an earlier restore whose store was lost too.
+It trusts the operator's clock not to be behind that of an earlier restore whose store was lost too. That was given up later: see [living without a clock](living-without-a-clock.md).
 
 **Open uploads are left out.** One that was open at the backup may have been confirmed a moment later. Restored as open, it would be abandoned after a
 day, and confirmed weights deleted. With no record, its files are kept.

@@ -150,6 +150,8 @@ pub enum FaultKind {
     EtcdEmptyDisk,
     EtcdFullDisk,
     EtcdCutOff,
+    Forget,
+    WrongClock,
 }
 
 /// A token, which was issued no later than it was seen.

@@ -339,3 +339,14 @@ fn a_saved_record_is_explained_again_by_its_timeline() {
     assert_eq!(timeline.len(), expected.len());
     assert!(timeline.iter().zip(expected).all(|(line, words)| line.contains(words)), "{timeline:#?}");
 }
+
+#[test]
+fn a_session_has_no_home_only_while_its_own_home_is_forgotten() {
+    let homeless = |story: Story| story.call(1, Op::Home { session: S }, Answer::Miss(String::new()));
+
+    homeless(Story::begun().fault(FaultKind::Forget, &[0])).read(view(&[1, 2], 0)).breaks(&[]);
+    homeless(Story::begun().fault(FaultKind::Forget, &[2])).breaks(&[RightBytes]);
+    homeless(Story::begun().fault(FaultKind::Kill, &[0])).breaks(&[RightBytes]);
+    homeless(Story::begun().fault(FaultKind::Forget, &[0]).read(view(&[1, 2], 0))).breaks(&[RightBytes]);
+    Story::begun().fault(FaultKind::Forget, &[0]).read(Answer::Miss(String::new())).breaks(&[RightBytes]);
+}

@@ -49,6 +49,9 @@ impl LocalCluster {
             linked: false,
             metadata,
         };
+        for (host, &offset_s) in cluster.options.clock_offsets_s.iter().enumerate() {
+            cluster.set_clock(host, offset_s)?;
+        }
         cluster.start_nodes().await?;
         if let Some(link) = &cluster.options.socket_link {
             // Only a convenience: the caller learns from `socket_link` that it has to name a socket.

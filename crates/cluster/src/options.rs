@@ -12,6 +12,8 @@ pub struct ClusterOptions {
     pub host_labels: Vec<String>,
     /// The racks of the first nodes.
     pub racks: Vec<String>,
+    /// How far the wall clock of each of the first hosts is ahead, or behind if that is negative.
+    pub clock_offsets_s: Vec<i64>,
     /// The size of each node's arena.
     pub memory_bytes: u64,
     /// The limit on each node's traffic with its peers.
@@ -60,6 +62,7 @@ impl Default for ClusterOptions {
             hosts: 3,
             host_labels: Vec::new(),
             racks: Vec::new(),
+            clock_offsets_s: Vec::new(),
             memory_bytes: 256 << 20,
             link_bytes_per_s: None,
             disk_bytes: 0,

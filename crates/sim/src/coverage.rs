@@ -98,6 +98,10 @@ interleavings! {
     KeysAcrossSplit,
     /// An owner removes the holdings of a dead process.
     DeadHolderPurged,
+    /// A process's clock jumps hours ahead.
+    ClockJumps,
+    /// A node that was forgotten joins again, at an earlier date by its own clock.
+    RejoinWithEarlierClock,
 }
 
 /// How often each interleaving has occurred.

@@ -17,6 +17,8 @@ pub enum Flaw {
     RestartedNodeAnswersSeal,
     /// A move's target lets go of the blocks while it waits for the directory.
     TargetUnpins,
+    /// A node that was forgotten takes its next incarnation from the date.
+    IncarnationFromClock,
 }
 
 impl Sim {

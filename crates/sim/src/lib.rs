@@ -5,6 +5,7 @@
 //! to the tests on real processes.
 
 mod check;
+mod clocks;
 mod coverage;
 mod drain;
 mod event;

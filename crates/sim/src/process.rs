@@ -20,6 +20,8 @@ pub(crate) struct Process {
     pub(crate) host: Host,
     /// The virtual time at which its clock read zero, moved on by the time for which that stood still.
     pub(crate) clock_origin: Duration,
+    /// How far its clock has jumped ahead.
+    pub(crate) clock_lead: Duration,
     pub(crate) paused_since: Option<Duration>,
     /// What has arrived during a pause.
     pub(crate) inbox: VecDeque<Input>,
@@ -34,7 +36,7 @@ pub(crate) struct Process {
 
 impl Sim {
     pub(crate) fn start_process(&mut self, node: usize) {
-        let me = self.store.join(node, self.nodes[node].failure_domain);
+        let me = self.join(node);
         let settings = Settings {
             me,
             lease: self.lease,
@@ -47,6 +49,7 @@ impl Sim {
         self.nodes[node].process = Some(Process {
             host,
             clock_origin: self.now,
+            clock_lead: Duration::ZERO,
             paused_since: None,
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
@@ -86,9 +89,10 @@ impl Sim {
 
     fn set_timers(&mut self, id: NodeId) {
         let now = self.now;
-        let Process { host, clock_origin, tick_at, hedge_at, .. } = self.process(id).expect("it is running");
+        let Process { host, clock_origin, clock_lead, tick_at, hedge_at, .. } =
+            self.process(id).expect("it is running");
         let delay_if_new = |timer: &mut Option<Duration>, time: Time| {
-            let due = (*clock_origin + time.0).max(now);
+            let due = (*clock_origin + time.0).saturating_sub(*clock_lead).max(now);
             (timer.replace(due) != Some(due)).then(|| due - now)
         };
         let tick = delay_if_new(tick_at, host.directory.poll_timeout());
@@ -115,7 +119,7 @@ impl Sim {
         }
         let process = self.nodes[node].process.as_mut().expect("it is running");
         self.lookout.before(&process.host, &input, &self.store);
-        let output = process.host.handle(Time(self.now - process.clock_origin), input);
+        let output = process.host.handle(Time(self.now - process.clock_origin + process.clock_lead), input);
         let id = process.host.id;
         process.outbox.extend(output.effects);
         for report in output.reports {

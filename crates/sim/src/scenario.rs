@@ -23,6 +23,8 @@ use crate::{
 
 /// Bursts of calls in one run.
 const ROUNDS: u32 = 120;
+/// The chance in each round that a clock is set, if clocks go wrong in that run.
+const CLOCK_FAULT_RATE: f64 = 0.08;
 const PROGRESS_EVERY: u64 = 5_000;
 
 /// What some runs did, and how they ended.
@@ -72,6 +74,8 @@ struct Scenario {
     fault_rate: f64,
     /// The chance that something happens to a key along with a call.
     key_rate: f64,
+    /// Draws what happens to clocks, in the runs in which they go wrong.
+    clocks: Option<SmallRng>,
     faults: u64,
 }
 
@@ -177,9 +181,11 @@ impl Scenario {
                 [0.03, 0.1, 0.3][rng.random_range(0..3)],
             ),
         };
+        let clocks_go_wrong = seed % 5 == 4 && kinds != [StopStore];
         Self {
             sim,
             rng,
+            clocks: clocks_go_wrong.then(|| SmallRng::seed_from_u64(seed.rotate_left(32))),
             homes: vec![0; sessions.len()],
             sessions: sessions.into_iter().collect(),
             kinds,
@@ -203,6 +209,7 @@ impl Scenario {
             if self.rng.random_bool(self.fault_rate) {
                 self.inject_fault();
             }
+            self.disturb_a_clock();
             for _ in 0..self.rng.random_range(1..=4 + self.sim.nodes.len() / 8) {
                 self.make_call();
                 if self.rng.random_bool(self.key_rate) {
@@ -379,6 +386,24 @@ impl Scenario {
             Fault::Drain => self.sim.drain(if self.rng.random() { node } else { self.homes[0] }, span),
             Fault::Trap => self.sim.set_trap(*Trap::all().choose(&mut self.rng).expect("there are some")),
         }
+    }
+
+    /// Now and then sets a clock: under a running process, across a restart, or across a forget.
+    fn disturb_a_clock(&mut self) {
+        let Some(rng) = &mut self.clocks else { return };
+        if !rng.random_bool(CLOCK_FAULT_RATE) {
+            return;
+        }
+        self.faults += 1;
+        let node = rng.random_range(0..self.sim.nodes.len());
+        if rng.random_ratio(2, 3) {
+            self.sim.crash(node, Crash::Kill);
+            if rng.random() {
+                self.sim.forget(node);
+            }
+            self.sim.schedule(Duration::from_secs(2).mul_f64(rng.random()), Event::Mend(Mend::Restart(node)));
+        }
+        self.sim.set_clock(node, rng.random_range(-12..=12));
     }
 
     /// Up to `most`, and the more often short the higher `skew`.

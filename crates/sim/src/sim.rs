@@ -11,6 +11,7 @@ use tensorkeel_protocol::copies::Role;
 use twox_hash::XxHash3_64;
 
 use crate::check::Checks;
+use crate::clocks::WallClock;
 use crate::coverage::Lookout;
 use crate::event::Event;
 use crate::host::{Effect, Host, Input, Packet, Ticket};
@@ -54,6 +55,7 @@ pub(crate) struct Node {
     pub(crate) failure_domain: usize,
     /// The machine is off, so nothing refuses connections.
     pub(crate) is_dark: bool,
+    pub(crate) clock: WallClock,
 }
 
 /// The session with this number.
@@ -101,7 +103,12 @@ impl Sim {
             lease,
             hedge,
             nodes: failure_domains
-                .map(|failure_domain| Node { process: None, failure_domain, is_dark: false })
+                .map(|failure_domain| Node {
+                    process: None,
+                    failure_domain,
+                    is_dark: false,
+                    clock: WallClock::default(),
+                })
                 .collect(),
             network: Network::default(),
             store: Store::with_racks(racks),

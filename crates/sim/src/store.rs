@@ -1,9 +1,11 @@
 //! A model of the metadata store: linearizable records, compared by value, and a log of changes for watches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tensorkeel_core::{Incarnation, Member, Name, NodeId, NodeKey, ShardConfig, ShardId, Slot, Swap};
+use tensorkeel_core::{
+    ClusterId, Incarnation, Member, Name, NodeId, NodeKey, ShardConfig, ShardId, Slot, Swap,
+};
 
 use crate::host::{Effect, Input, Update};
 
@@ -12,7 +14,7 @@ pub(crate) struct Store {
     /// Hosts are dealt to so many racks in turn. With none, they name no rack.
     racks: usize,
     members: BTreeMap<NodeKey, Member>,
-    lives: BTreeMap<NodeKey, u64>,
+    ever_joined: BTreeSet<NodeKey>,
     shards: BTreeMap<ShardId, ShardConfig>,
     changes: Vec<Arc<Update>>,
 }
@@ -24,10 +26,19 @@ impl Store {
 
     /// Registers a new life of the node at `index`, whose key is that index so that traces are easy to read.
     pub(crate) fn join(&mut self, index: usize, host: usize) -> NodeId {
+        let revision = self.changes.len() as u64;
+        self.join_as(index, host, Incarnation::next(self.incarnation(index), ClusterId::first(0), revision))
+    }
+
+    /// What the record of the node at `index` holds, unless it was forgotten.
+    pub(crate) fn incarnation(&self, index: usize) -> Option<Incarnation> {
+        self.members.get(&NodeKey(index as u64)).map(|member| member.id.incarnation)
+    }
+
+    pub(crate) fn join_as(&mut self, index: usize, host: usize, incarnation: Incarnation) -> NodeId {
         let key = NodeKey(index as u64);
-        let lives = self.lives.entry(key).or_default();
-        *lives += 1;
-        let id = NodeId { key, incarnation: Incarnation(*lives) };
+        self.ever_joined.insert(key);
+        let id = NodeId { key, incarnation };
         let name = |text: String| Name::new(&text).expect("it is short");
         let rack = host.checked_rem(self.racks).map(|rack| name(format!("rack-{rack}")));
         let (name, host) = (name(format!("node-{index}")), name(format!("host-{host}")));
@@ -107,7 +118,12 @@ impl Store {
     pub(crate) fn snapshot(&self) -> Update {
         Update {
             members: self.members.values().cloned().collect(),
-            forgotten: self.lives.keys().filter(|key| !self.members.contains_key(key)).copied().collect(),
+            forgotten: self
+                .ever_joined
+                .iter()
+                .filter(|key| !self.members.contains_key(key))
+                .copied()
+                .collect(),
             shards: self.shards.values().cloned().collect(),
         }
     }

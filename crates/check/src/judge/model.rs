@@ -61,6 +61,8 @@ pub(super) enum Step {
         ended: Micros,
     },
     Home(Host),
+    /// It is absent, or its home is one of these hosts, which were forgotten at the time.
+    Homeless(Vec<Host>),
     Move(Host),
     /// The shard began this generation, empty.
     Lose(u32),
@@ -99,7 +101,7 @@ impl State {
             (Step::Create { host, began, grant }, None) => {
                 Some(Session::new(*host, *began, None).opened(*host, grant.as_ref())?)
             }
-            (Step::Absent | Step::Free { .. }, None) => None,
+            (Step::Absent | Step::Homeless(_) | Step::Free { .. }, None) => None,
             (Step::Free { ended }, Some(session)) if session.born <= *ended => None,
             (Step::Lose(generation), Some(_)) if floor.is_none_or(|floor| floor.generation < *generation) => {
                 None
@@ -137,6 +139,7 @@ impl Session {
             Step::Home(host) => {
                 self.home.is_none_or(|home| home == *host).then(|| Self { home: Some(*host), ..self.clone() })
             }
+            Step::Homeless(hosts) => self.home.is_none_or(|home| hosts.contains(&home)).then(|| self.clone()),
             Step::Leave(host) => self.home.is_none_or(|home| home == *host).then(|| Self {
                 home: None,
                 writer: None,

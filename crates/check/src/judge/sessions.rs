@@ -10,7 +10,7 @@ use super::model::{Grant, List, Step};
 use super::search::{Claim, Event, Failure, linearize};
 use super::{Verdict, handles};
 use crate::Promise;
-use crate::record::{Answer, BlockNo, Call, Micros, Op, SessionNo};
+use crate::record::{Answer, BlockNo, Call, Fault, FaultKind, Micros, Op, SessionNo};
 
 /// How far back a new token or a move is taken to be the cause of a wrong answer.
 const SUSPECT: Micros = 2_000_000;
@@ -102,7 +102,15 @@ impl<'a> Histories<'a> {
             (Op::Read { .. }, Answer::View { blocks, missed, .. }) => {
                 Step::See { blocks: padded(blocks, blocks.len() + *missed as usize), limit: None }
             }
-            (Op::Read { .. } | Op::Home { .. }, Answer::Miss(_)) => {
+            (Op::Home { .. }, Answer::Miss(_)) => {
+                let overlaps = |fault: &&Fault| fault.start <= call.end && call.start <= fault.end;
+                let forgets =
+                    verdict.record.faults.iter().filter(|it| it.kind == FaultKind::Forget).filter(overlaps);
+                let hosts: Vec<_> = forgets.flat_map(|fault| fault.targets.clone()).collect();
+                let step = if hosts.is_empty() { Step::Absent } else { Step::Homeless(hosts) };
+                return self.push(session, call, Some(call.end), Claim::Certain(step));
+            }
+            (Op::Read { .. }, Answer::Miss(_)) => {
                 return self.push(session, call, Some(call.end), Claim::Certain(Step::Absent));
             }
             (Op::Home { .. }, Answer::Home(home)) => Step::Home(*home),

@@ -2,6 +2,7 @@
 
 mod arena;
 mod caller;
+mod clocks;
 mod contents;
 mod disks;
 mod engine;
@@ -69,6 +70,7 @@ pub async fn run(options: Options) -> Result<Record> {
         memory_bytes: MEMORY_BYTES * u64::from(options.scale),
         metadata_members: 3,
         secure: options.secure,
+        clock_offsets_s: clocks::first_offsets_s(&mut SmallRng::seed_from_u64(!options.seed)),
         node_args: NODE_ARGS.map(String::from).into_iter().chain(options.node_args).collect(),
         binary: Some(options.binary.clone()),
         keep_files: options.keep_files || defaults.keep_files,

@@ -20,11 +20,13 @@ use super::disks::{self, Damage};
 use super::engine::{self, EngineProcess};
 use super::probes::{self, LocalCopies};
 use super::stage::{HOSTS, Stage};
-use super::{contents, operator, tokens};
+use super::{clocks, contents, operator, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
 const LONG_PAUSE: Duration = Duration::from_secs(20);
+/// On average, so many episodes come between one forget and the next.
+const EPISODES_PER_FORGET: u32 = 12;
 
 #[derive(Debug, Clone, Copy)]
 enum Episode {
@@ -82,13 +84,16 @@ pub(super) struct Nemesis<'a> {
     stage: &'a Stage,
     binary: &'a Path,
     rng: SmallRng,
+    /// Clocks and forgets come between the episodes, and leave a seed's order of those as it is.
+    clock_rng: SmallRng,
     until: Instant,
     etcd_is_whole: bool,
 }
 
 impl<'a> Nemesis<'a> {
     pub(super) fn new(stage: &'a Stage, binary: &'a Path, seed: u64, until: Instant) -> Self {
-        Self { stage, binary, rng: SmallRng::seed_from_u64(seed), until, etcd_is_whole: true }
+        let [rng, clock_rng] = [seed, !seed].map(SmallRng::seed_from_u64);
+        Self { stage, binary, rng, clock_rng, until, etcd_is_whole: true }
     }
 
     /// Fails if the cluster could not be brought back after a fault, or if a node ended by itself.
@@ -111,6 +116,11 @@ impl<'a> Nemesis<'a> {
             }
             let mut hosts: [Host; HOSTS] = std::array::from_fn(|host| host);
             hosts.shuffle(&mut self.rng);
+            let host = self.clock_rng.random_range(0..HOSTS);
+            if self.clock_rng.random_ratio(1, EPISODES_PER_FORGET) {
+                self.single(FaultKind::Forget, &[host]).await?;
+            }
+            self.single(FaultKind::WrongClock, &[host]).await?;
             match deck.pop().expect("it was just filled") {
                 Episode::Single(kind) => self.single(kind, &hosts).await?,
                 Episode::KillTwo => self.kill_two(hosts[0], hosts[1]).await?,
@@ -156,6 +166,8 @@ impl<'a> Nemesis<'a> {
                 }
                 Ok(cluster.heal().await?)
             }
+            WrongClock => clocks::jump(stage, host, &mut self.clock_rng),
+            Forget => clocks::forget_then_rejoin(stage, host, &mut self.clock_rng).await,
             DeadLinks => self.dead_links(hosts).await,
             Drain => operator::drain_then_kill(stage, host, hosts[1]).await,
             ShardMoves => operator::shuffle_shards(stage, host, &mut self.rng).await,

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use tensorkeel_protocol::Safeguard;
-use tensorkeel_sim::{Barrier, Call, Crash, Flaw, LEASE, Promise, Summary, run_seed, run_seed_with};
+use tensorkeel_sim::{Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, run_seed, run_seed_with};
 
 use crate::story::{LONG, Story};
 
@@ -80,6 +80,35 @@ fn a_restarted_replica_answering_a_seal() {
 #[test]
 fn a_target_unpinning_while_it_waits() {
     assert_some_seed_breaks(Promise::Moved, |seed| run_seed_with(seed, Flaw::TargetUnpins));
+}
+
+#[test]
+fn a_forgotten_node_taking_its_incarnation_from_the_clock() {
+    assert_some_seed_breaks(Promise::Progress, |seed| run_seed_with(seed, Flaw::IncarnationFromClock));
+}
+
+#[test]
+fn answering_a_request_that_was_dropped_as_stale() {
+    let free_after_a_rejoin = |flaw| {
+        let mut story = Story::begin();
+        let node = story.bystander;
+        story.sim.set_flaw(flaw);
+        for (hours_ahead, call) in [(1, Some(Call::Open)), (0, None)] {
+            story.sim.crash(node, Crash::Kill);
+            story.sim.forget(node);
+            story.sim.set_clock(node, hours_ahead);
+            story.sim.restart(node);
+            story.sim.run_for(LEASE * 10);
+            call.into_iter().for_each(|call| assert!(matches!(story.call(node, call), Outcome::Done(_))));
+        }
+        let is_acknowledged = matches!(story.call(node, Call::Free), Outcome::Done(_));
+        (is_acknowledged, story.sim.verdict().map_err(|violation| violation.promise))
+    };
+    assert_eq!(free_after_a_rejoin(None), (true, Ok(())));
+    assert_eq!(free_after_a_rejoin(Some(Flaw::IncarnationFromClock)), (false, Ok(())));
+    let unguarded =
+        Safeguard::StaleIsNoAnswer.turned_off(|| free_after_a_rejoin(Some(Flaw::IncarnationFromClock)));
+    assert_eq!(unguarded, (true, Err(Promise::Linearizable)));
 }
 
 #[test]

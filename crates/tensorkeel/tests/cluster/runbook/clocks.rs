@@ -70,8 +70,8 @@ async fn a_forgotten_node_rejoins_with_an_earlier_clock_and_its_frees_count() ->
     cluster.caches[0].free(&name).await?;
     assert!(matches!(cluster.caches[2].read(&name).await, Err(Error::Miss(_))));
     cluster.set_clock(0, 5 * HOUR_S)?;
-    assert_eq!(hours_ahead(&cluster, 0).await?, 5);
-    Ok(())
+    // An overview is reused for a moment.
+    eventually("its clock has jumped", async || Ok(hours_ahead(&cluster, 0).await? == 5)).await
 }
 
 #[tokio::test]
