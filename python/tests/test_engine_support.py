@@ -1,15 +1,18 @@
 """What the engines' adapters share, as far as it needs no engine."""
 
+import hashlib
 import os
 import shutil
+import threading
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy
 import pytest
 import tensorkeel as tk
-from support import KIB, PATIENCE_S, fresh, until
+from support import KIB, MIB, PATIENCE_S, fresh, until
 from tensorkeel.engines import identity
 from tensorkeel.engines.checkout import checkout, open_weights
 from tensorkeel.engines.context import Context
@@ -42,6 +45,23 @@ def test_weights_are_known_by_their_contents_and_not_by_their_place(folder: Path
     weights.unlink()
     with pytest.raises(ValueError, match="no weights"):
         identity.weights_at(folder)
+
+
+def test_a_file_server_with_a_slow_clock_hides_no_change(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    weights, (first, second) = tmp_path / "weights.bin", (bytes([n]) * 16 * MIB for n in range(2))
+    weights.write_bytes(first)
+    # Both writes fall in one tick of a clock that is years behind.
+    stat = SimpleNamespace(st_ino=1, st_size=len(first), st_ctime_ns=0)
+    monkeypatch.setattr(identity, "os", SimpleNamespace(environ=os.environ, fstat=lambda _: stat))
+    writer = threading.Timer(0.3, weights.write_bytes, [second])
+    writer.start()
+    identity.weights_at(weights)
+    writer.join()
+
+    assert identity.weights_at(weights) == hashlib.sha256(second).hexdigest()[:32]
+    assert len(list((identity.cache_dir() / "hashes").iterdir())) == 1
 
 
 def test_everything_that_decides_the_bytes_decides_the_namespace() -> None:

@@ -8,6 +8,7 @@ import hashlib
 import json
 import os
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
@@ -19,6 +20,10 @@ WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
 # In a checkout, this file stands for the weights. It names a version, and has the digest of its contents.
 CHECKOUT_MARKER = "tensorkeel.json"
 _HASHING_THREADS = 8
+# A file system's clock is coarse. For this long a file may change again, and keep its time of change.
+_TICK_S = 2.0
+# Smaller files are hashed every time, which is quicker than waiting for a tick.
+_REMEMBERED_BYTES = 16 << 20
 
 
 def namespace(
@@ -41,16 +46,14 @@ def weights_at(model: StrPath, revision: str | None = None, config: str = "confi
     if not path.exists():
         path = _downloaded(str(model), revision, config)
     if path.is_file():
-        return _hash_file(path)[:32]
+        return _hash_files([path])[0][:32]
     files = sorted(
         file for file in path.rglob("*") if file.suffix in WEIGHT_SUFFIXES or file.name == CHECKOUT_MARKER
     )
     if not files:
         raise ValueError(f"there are no weights in {path}")
     files += path.glob(config)
-    with ThreadPoolExecutor(_HASHING_THREADS) as pool:
-        hashes = list(pool.map(_hash_file, files))
-    return digest([[file.relative_to(path) for file in files], hashes])
+    return digest([[file.relative_to(path) for file in files], _hash_files(files)])
 
 
 def model_settings(config: dict[str, object]) -> dict[str, object]:
@@ -81,23 +84,40 @@ def _downloaded(repository: str, revision: str | None, config: str) -> Path:
     return Path(file).parent
 
 
-def _hash_file(path: Path) -> str:
-    """SHA-256, read only once for as long as the file is not touched."""
+def _hash_files(files: list[Path]) -> list[str]:
+    """SHA-256 of each. A large one is read only once for as long as it is not touched."""
+    notes = [_note_for(file) for file in files]
+    # Timed here, since the clock that stamps the files may be another machine's.
+    settled_at = time.monotonic() + _TICK_S
+    with ThreadPoolExecutor(_HASHING_THREADS) as pool:
+        return list(pool.map(lambda file, note: _hash_file(file, note, settled_at), files, notes))
+
+
+def _hash_file(path: Path, note: Path | None, settled_at: float) -> str:
     target = path.resolve()
     if target.parent.name == "blobs" and re.fullmatch("[0-9a-f]{64}", target.name):
         return target.name  # Hugging Face's cache has named it by this very hash.
-    with target.open("rb") as file:
-        stat = os.fstat(file.fileno())
-        # Unlike the time of modification, the time of change cannot be set back by a copying tool.
-        note = cache_dir() / "hashes" / digest([target, stat.st_ino, stat.st_size, stat.st_ctime_ns])
+    if note:
         with suppress(OSError):
             if len(known := note.read_text()) == 64:
                 return known
+        time.sleep(max(0.0, settled_at - time.monotonic()))
+    with target.open("rb") as file:
         found = hashlib.file_digest(file, "sha256").hexdigest()
     with suppress(OSError):
-        note.parent.mkdir(parents=True, exist_ok=True)
-        # A file system's clock is coarse, so a file that was written just now may change again unnoticed.
-        note.touch()
-        if note.stat().st_ctime_ns > stat.st_ctime_ns + 2_000_000_000:
+        if note and note == _note_for(path):
+            note.parent.mkdir(parents=True, exist_ok=True)
             note.write_text(found)
     return found
+
+
+def _note_for(path: Path) -> Path | None:
+    """Where the hash of the file as it is now is remembered, if it is worth that."""
+    target = path.resolve()
+    # Opening it makes a network file system ask its server afresh.
+    with target.open("rb") as file:
+        stat = os.fstat(file.fileno())
+    if stat.st_size < _REMEMBERED_BYTES:
+        return None
+    # Unlike the time of modification, the time of change cannot be set back by a copying tool.
+    return cache_dir() / "hashes" / digest([target, stat.st_ino, stat.st_size, stat.st_ctime_ns])
