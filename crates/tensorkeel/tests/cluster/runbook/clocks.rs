@@ -1,6 +1,6 @@
 //! Forgetting and restoring on machines whose clocks are wrong, and a node that its peers refuse.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::LocalSet;
+use tokio::time::timeout;
 
 use super::restores::{back_up, start_nodes, stop_nodes};
 use super::*;
@@ -120,7 +121,14 @@ async fn impersonate_host_1(cluster: &Fixture, owner: usize) -> Result<()> {
                 let request =
                     Message::Request { replica, id, oldest_open: id, command: Command::Cancel(None) };
                 links.send(owner.id, Channel::Directory, &request);
-                Ok(matches!(answers.recv().await, Some(Message::Reply { id: logged, .. }) if logged == id))
+                // An owner that is sealed meanwhile answers nobody.
+                let is_reply = |message| matches!(message, Message::Reply { id: logged, .. } if logged == id);
+                while let Ok(Some(message)) = timeout(Duration::from_millis(200), answers.recv()).await {
+                    if is_reply(message) {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
             })
             .await?;
         }
