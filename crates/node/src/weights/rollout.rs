@@ -39,7 +39,8 @@ pub(super) async fn give(
     }
     let find = |name: &Name| {
         let node = weights.members.borrow().get(&NodeKey::of(name)).copied();
-        node.ok_or_else(|| Error::Invalid(format!("there is no node called {name}")))
+        // It may have been forgotten a moment ago, or be about to join.
+        node.ok_or_else(|| Error::Unavailable(format!("there is no node called {name}")))
     };
     let ids: Vec<NodeId> = nodes.iter().map(find).collect::<Result<_>>()?;
     let deadline = deadline.min(Instant::now() + ANSWER_TIME);

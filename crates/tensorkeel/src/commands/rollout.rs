@@ -39,8 +39,13 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.target.connect().await?;
+    let members = client.map().await?.members;
+    // The node would call it unavailable, and a mistyped name would be waited for.
+    if let Some(name) = args.to.iter().find(|name| members.iter().all(|it| it.name.as_str() != *name)) {
+        bail!("there is no node called {name}; see `tensorkeel status`");
+    }
     let nodes: Vec<Name> = if args.to.is_empty() {
-        let members = client.map().await?.members.into_iter();
+        let members = members.into_iter();
         members.filter(|member| args.withdraw || !member.draining).map(|member| member.name).collect()
     } else {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
