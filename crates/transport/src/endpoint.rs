@@ -9,9 +9,9 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey};
+use tensorkeel_shaper::Shaper;
 
 use crate::Security;
-use crate::shaper::Shaper;
 
 /// This node's end of the network.
 pub(crate) struct Endpoint {

@@ -17,13 +17,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tensorkeel_core::{NodeId, frame};
+use tensorkeel_shaper::CRUMB_BYTES;
 use tracing::debug;
 
 use super::Service;
 use super::sealed::Sealed;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
-use crate::shaper::CRUMB_BYTES;
 use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);

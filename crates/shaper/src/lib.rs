@@ -1,4 +1,4 @@
-//! One direction of a capped link.
+//! A cap on the rate of one direction of a link, or of a host's drives.
 //!
 //! Traffic books time on an imaginary wire and waits until its booking ends. Time that passed unused
 //! may still be booked for a short while, which is the burst, and which makes up for late wake-ups.
@@ -17,7 +17,7 @@ const BURST_TIME: Duration = Duration::from_millis(1);
 const MIN_BURST_BYTES: u64 = 64 << 10;
 const MAX_PIECE_BYTES: u64 = 256 << 10;
 /// A tag or a short header is not worth a sleep or a packet of its own.
-pub(crate) const CRUMB_BYTES: usize = 64;
+pub const CRUMB_BYTES: usize = 64;
 /// A turn that booked this recently is taken to be between two pieces.
 const TURN_LINGER: Duration = Duration::from_millis(2);
 
@@ -31,7 +31,7 @@ pub enum Urgency {
 }
 
 /// Paces the bytes that go one way, or lets them all pass if there is no cap.
-pub(crate) struct Shaper {
+pub struct Shaper {
     wire: Option<Mutex<Wire>>,
     piece_bytes: usize,
     /// Behind a turn, background threads wait for room one at a time, so that each gets its share.
@@ -39,28 +39,30 @@ pub(crate) struct Shaper {
 }
 
 impl Shaper {
-    pub(crate) fn new(bytes_per_s: Option<NonZeroU64>) -> Self {
+    /// A shaper that has nothing booked.
+    pub fn new(bytes_per_s: Option<NonZeroU64>) -> Self {
         let wire = bytes_per_s.map(|rate| Wire::new(rate.get(), Instant::now()));
         let piece_bytes = wire.as_ref().map_or(usize::MAX, |wire| wire.piece_bytes);
         Self { wire: wire.map(Mutex::new), piece_bytes, background: FairMutex::new(()) }
     }
 
-    pub(crate) fn bytes_per_s(&self) -> Option<u64> {
+    /// The cap.
+    pub fn bytes_per_s(&self) -> Option<u64> {
         self.wire.as_ref().map(|wire| wire.lock().bytes_per_s)
     }
 
     /// The most bytes to move for one booking.
-    pub(crate) fn piece_bytes(&self) -> usize {
+    pub fn piece_bytes(&self) -> usize {
         self.piece_bytes
     }
 
     /// How many bytes have ever been given precedence.
-    pub(crate) fn turn_bytes(&self) -> u64 {
+    pub fn turn_bytes(&self) -> u64 {
         self.wire.as_ref().map_or(0, |wire| wire.lock().turn_bytes)
     }
 
     /// Blocks until `bytes` of payload have had their time. `express` goes before other background traffic.
-    pub(crate) fn pass(&self, bytes: usize, urgency: Urgency, express: bool) {
+    pub fn pass(&self, bytes: usize, urgency: Urgency, express: bool) {
         let Some(wire) = &self.wire else { return };
         let mut booking = match urgency {
             Urgency::Turn => wire.lock().book(Instant::now(), bytes, urgency),
@@ -89,7 +91,7 @@ impl Shaper {
     }
 
     /// Charges control bytes that have moved. Returns when more may move, if not at once.
-    pub(crate) fn charge(&self, bytes: usize) -> Option<Instant> {
+    pub fn charge(&self, bytes: usize) -> Option<Instant> {
         let mut wire = self.wire.as_ref()?.lock();
         let now = Instant::now();
         Some(wire.book_control(now, bytes)).filter(|&end| end > now)

@@ -1,0 +1,183 @@
+//! All I/O on one file: paced, counted, timed, and subject to injected faults. Offsets and lengths are whole pages.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::io::Errno;
+use tensorkeel_shaper::{Shaper, Urgency};
+
+use crate::buffer::{Buffer, Pool};
+use crate::folder::CacheFile;
+use crate::health::{Condition, Health};
+use crate::layout::{Entry, Layout, PAGE};
+use crate::{Fault, Priority};
+
+/// The most to move in one operation, so that its time says something about the drive.
+const MAX_OPERATION_BYTES: usize = 4 << 20;
+
+pub(crate) struct Device {
+    file: CacheFile,
+    shaper: Arc<Shaper>,
+    pub(crate) pool: Pool,
+    health: Mutex<Health>,
+    fault: Mutex<Option<Fault>>,
+    pub(crate) written_bytes: AtomicU64,
+    pub(crate) read_bytes: AtomicU64,
+    pub(crate) errors: AtomicU64,
+}
+
+impl Device {
+    pub(crate) fn new(file: CacheFile, shaper: Arc<Shaper>, pool: Pool) -> Self {
+        let [written_bytes, read_bytes, errors] = Default::default();
+        Self {
+            file,
+            shaper,
+            pool,
+            health: Mutex::default(),
+            fault: Mutex::default(),
+            written_bytes,
+            read_bytes,
+            errors,
+        }
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        self.file.layout
+    }
+
+    pub(crate) fn condition(&self) -> Condition {
+        self.health.lock().condition(Instant::now())
+    }
+
+    pub(crate) fn inject(&self, fault: Option<Fault>) {
+        *self.fault.lock() = fault;
+        *self.health.lock() = Health::default();
+    }
+
+    pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], priority: Priority) -> io::Result<()> {
+        let urgency = if priority == Priority::Turn { Urgency::Turn } else { Urgency::Background };
+        for part in into.chunks_mut(self.operation_bytes()) {
+            self.shaper.pass(part.len(), urgency, false);
+            self.operate(|| self.file.file.read_exact_at(part, offset))?;
+            self.read_bytes.fetch_add(part.len() as u64, Relaxed);
+            offset += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Buffer> {
+        let mut buffer = self.pool.take(range.end - range.start);
+        self.read(range.start, &mut buffer, Priority::Background)?;
+        Ok(buffer)
+    }
+
+    /// What the segment's summary lists, if it has an intact one.
+    pub(crate) fn read_summary(&self, segment: usize) -> io::Result<Option<Vec<Entry>>> {
+        let (layout, start) = (self.layout(), self.layout().summary_area(segment).start);
+        let first = self.read_range(start..start + PAGE)?;
+        let Some(len) = layout.summary_len(segment, &first) else { return Ok(None) };
+        let mut whole = self.pool.take(len.next_multiple_of(PAGE));
+        let (front, rest) = whole.split_at_mut(PAGE as usize);
+        front.copy_from_slice(&first);
+        self.read(start + PAGE, rest, Priority::Background)?;
+        Ok(layout.decode_summary(segment, &whole[..len as usize]))
+    }
+
+    /// The segment's summary area must be empty.
+    pub(crate) fn write_summary(&self, segment: usize, entries: &[Entry]) -> io::Result<()> {
+        let layout = self.layout();
+        let entry_bytes = entries.iter().map(|entry| entry.extent().entry_bytes()).sum();
+        if entries.is_empty() || !layout.summary_fits(segment, entry_bytes) {
+            return Ok(());
+        }
+        let summary = layout.encode_summary(segment, entries);
+        let mut buffer = self.pool.take((summary.len() as u64).next_multiple_of(PAGE));
+        let (front, padding) = buffer.split_at_mut(summary.len());
+        front.copy_from_slice(&summary);
+        padding.fill(0);
+        self.write(layout.summary_area(segment).start, &buffer)
+    }
+
+    pub(crate) fn write(&self, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
+        for part in bytes.chunks(self.operation_bytes()) {
+            self.shaper.pass(part.len(), Urgency::Background, false);
+            self.operate(|| {
+                let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
+                match *self.fault.lock() {
+                    Some(Fault::Full) => Err(Errno::NOSPC),
+                    _ => Ok(()),
+                }?;
+                self.file.file.write_all_at(&part[..powered], offset)?;
+                if powered < part.len() { Err(Errno::IO.into()) } else { Ok(()) }
+            })?;
+            self.written_bytes.fetch_add(part.len() as u64, Relaxed);
+            offset += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Makes the range zeros: by giving its blocks back to the file system, or else by overwriting them.
+    pub(crate) fn discard(&self, range: Range<u64>) -> io::Result<()> {
+        let (file, len) = (&self.file.file, range.end - range.start);
+        let punched = self.operate(|| {
+            self.steps(1);
+            match fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.start, len) {
+                Err(Errno::OPNOTSUPP) => Ok(false),
+                result => result.map(|()| true).map_err(io::Error::from),
+            }
+        })?;
+        if punched {
+            // If somebody else has taken the space meanwhile, the write that needs it will fail.
+            let _ = fallocate(file, FallocateFlags::KEEP_SIZE, range.start, len);
+            return Ok(());
+        }
+        let mut zeros = self.pool.take(len);
+        zeros.fill(0);
+        self.write(range.start, &zeros)
+    }
+
+    /// Whether the file system knows that nothing is written in the range.
+    pub(crate) fn is_blank(&self, range: Range<u64>) -> bool {
+        match seek(&self.file.file, SeekFrom::Data(range.start)) {
+            Ok(data) => data >= range.end,
+            Err(error) => error == Errno::NXIO,
+        }
+    }
+
+    fn operation_bytes(&self) -> usize {
+        self.shaper.piece_bytes().min(MAX_OPERATION_BYTES) / PAGE as usize * PAGE as usize
+    }
+
+    fn operate<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let (began, fault) = (Instant::now(), *self.fault.lock());
+        if let Some(Fault::Slow(delay)) = fault {
+            std::thread::sleep(delay);
+        }
+        let result = match fault {
+            Some(Fault::Errors | Fault::PowerLoss(0)) => Err(Errno::IO.into()),
+            _ => operation(),
+        };
+        if result.is_ok() {
+            self.health.lock().succeeded(began, Instant::now());
+        } else {
+            self.errors.fetch_add(1, Relaxed);
+            self.health.lock().failed(Instant::now());
+        }
+        result
+    }
+
+    /// How many of `wanted` steps happen before an injected power loss.
+    fn steps(&self, wanted: u64) -> u64 {
+        let Some(Fault::PowerLoss(left)) = &mut *self.fault.lock() else { return wanted };
+        let taken = wanted.min(*left);
+        *left -= taken;
+        taken
+    }
+}

@@ -1,0 +1,192 @@
+//! One drive: its index, its writer, and the thread that erases. Reads wait for no lock that is held during I/O.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::device::Device;
+use crate::health::Condition;
+use crate::index::Index;
+use crate::layout::{Extent, HEADER_BYTES, PAGE, pages_around};
+use crate::recovery::{Recovered, recover};
+use crate::writer::Writer;
+use crate::{Contents, ERASE_DELAY, Found, Priority, Record, RecordId};
+
+/// Locks are taken in the order of the fields.
+pub(crate) struct Drive {
+    pub(crate) writer: Mutex<Writer>,
+    eraser: Mutex<Eraser>,
+    pub(crate) index: Mutex<Index>,
+    closing: Condvar,
+    pub(crate) device: Arc<Device>,
+    pub(crate) capacity_bytes: u64,
+}
+
+/// The thread runs only while there is something to erase.
+#[derive(Default)]
+struct Eraser {
+    thread: Option<JoinHandle<()>>,
+    running: bool,
+    closed: bool,
+}
+
+impl Drive {
+    pub(crate) fn open(device: Device) -> (Arc<Self>, Vec<Found>) {
+        let Recovered { index, space, next_serial, found } = recover(&device);
+        let (layout, device) = (device.layout(), Arc::new(device));
+        let areas = (0..layout.segments()).map(|segment| layout.data_area(segment));
+        let drive = Arc::new(Self {
+            writer: Mutex::new(Writer::new(device.clone(), space, next_serial)),
+            eraser: Mutex::default(),
+            index: Mutex::new(index),
+            closing: Condvar::new(),
+            device,
+            capacity_bytes: areas.map(|area| area.end - area.start).sum(),
+        });
+        drive.start_eraser();
+        (drive, found)
+    }
+
+    /// Writes the records that fit, after erasing as much as they need, and leaves the others in `rest`.
+    pub(crate) fn write(self: &Arc<Self>, writer: &mut Writer, rest: &mut Vec<&Record>) -> io::Result<()> {
+        loop {
+            let mut placed = Vec::new();
+            let result = writer.write(rest, &mut placed);
+            let mut index = self.index.lock();
+            if let Err(error) = result {
+                placed.iter().for_each(|(_, extents)| index.erase_later(extents));
+                drop(index);
+                self.start_eraser();
+                return Err(error);
+            }
+            placed.iter().for_each(|(id, extents)| index.insert(*id, extents));
+            let mut written = placed.iter().map(|(id, _)| id).peekable();
+            rest.retain(|record| written.next_if_eq(&&record.id).is_none());
+            drop(index);
+            while !rest.iter().any(|record| writer.fits(record)) {
+                let erased = if rest.is_empty() { None } else { self.erase_next(writer, 0) };
+                let Some((_, result)) = erased else { return Ok(()) };
+                result?;
+            }
+        }
+    }
+
+    /// Returns `None` if the record is not here, and removes it if it is not intact.
+    pub(crate) fn read(self: &Arc<Self>, id: RecordId, priority: Priority) -> io::Result<Option<Contents>> {
+        let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
+        let result = self.read_pieces(id, &extents, priority);
+        let mut index = self.index.lock();
+        index.unpin(&extents);
+        if matches!(result, Ok(None)) && index.get(id) == Some(extents) {
+            index.remove(id);
+            drop(index);
+            self.device.errors.fetch_add(1, Relaxed);
+            self.start_eraser();
+        }
+        result
+    }
+
+    pub(crate) fn remove(self: &Arc<Self>, ids: &[RecordId]) {
+        let mut index = self.index.lock();
+        ids.iter().for_each(|&id| index.remove(id));
+        drop(index);
+        self.start_eraser();
+    }
+
+    /// Erases what has been removed, and lets writes pass between segments.
+    pub(crate) fn erase_removed(&self) -> io::Result<()> {
+        let (mut writer, mut first, mut result) = (self.writer.lock(), 0, Ok(()));
+        while let Some((segment, erased)) = self.erase_next(&mut writer, first) {
+            (first, result) = (segment + 1, result.and(erased));
+            MutexGuard::bump(&mut writer);
+        }
+        result
+    }
+
+    /// Ends the thread, erases what has been removed, and spares the next start a scan.
+    pub(crate) fn close(&self) -> io::Result<()> {
+        let mut eraser = self.eraser.lock();
+        eraser.closed = true;
+        self.closing.notify_all();
+        let thread = eraser.thread.take();
+        drop(eraser);
+        thread.into_iter().for_each(|thread| drop(thread.join()));
+        self.erase_removed()?;
+        self.writer.lock().finish_segment()
+    }
+
+    /// Reads each piece to just after those before it, and closes the gap.
+    fn read_pieces(
+        &self,
+        id: RecordId,
+        extents: &[Extent],
+        priority: Priority,
+    ) -> io::Result<Option<Contents>> {
+        let mut buffer =
+            self.device.pool.take(extents.iter().map(|extent| extent.space_bytes()).sum::<u64>() + 4 * PAGE);
+        let mut range = 0..0_usize;
+        for &extent in extents {
+            let pages = pages_around(extent.space());
+            let at = range.end.next_multiple_of(PAGE as usize);
+            self.device.read(
+                pages.start,
+                &mut buffer[at..][..(pages.end - pages.start) as usize],
+                priority,
+            )?;
+            let at = at + (extent.offset - pages.start) as usize;
+            let piece = self.device.layout().piece(extent.offset, &buffer[at..][..extent.bytes as usize]);
+            if !piece.is_some_and(|(header, _)| header.id() == id && header.extent(extent.offset) == extent) {
+                return Ok(None);
+            }
+            let contents =
+                at + HEADER_BYTES as usize + usize::from(extent.label_bytes)..at + extent.bytes as usize;
+            if range.end == 0 {
+                range = contents;
+            } else {
+                buffer.copy_within(contents.clone(), range.end);
+                range.end += contents.len();
+            }
+        }
+        Ok(Some(Contents { buffer, range }))
+    }
+
+    /// Erases the removed pieces of the first segment from `first` on that has any. Returns that segment.
+    fn erase_next(&self, writer: &mut Writer, first: usize) -> Option<(usize, io::Result<()>)> {
+        let (segment, extents) = self.index.lock().take_erasable(first)?;
+        let result = writer.erase(segment, &extents);
+        self.index.lock().settle(segment, extents, result.is_ok());
+        Some((segment, result))
+    }
+
+    fn start_eraser(self: &Arc<Self>) {
+        let mut eraser = self.eraser.lock();
+        if !eraser.running && !eraser.closed && self.index.lock().erasing_bytes > 0 {
+            let drive = self.clone();
+            let spawned =
+                std::thread::Builder::new().name("disk-eraser".into()).spawn(move || drive.keep_erasing());
+            eraser.thread = spawned.inspect_err(|error| tracing::warn!(%error, "cannot start erasing")).ok();
+            eraser.running = eraser.thread.is_some();
+        }
+    }
+
+    fn keep_erasing(&self) {
+        let mut eraser = self.eraser.lock();
+        let mut due = Instant::now() + ERASE_DELAY;
+        while !eraser.closed && self.index.lock().erasing_bytes > 0 {
+            if !self.closing.wait_until(&mut eraser, due).timed_out() {
+                continue;
+            }
+            due = Instant::now() + ERASE_DELAY;
+            if self.device.condition() != Condition::Failed
+                && let Err(error) = MutexGuard::unlocked(&mut eraser, || self.erase_removed())
+            {
+                tracing::warn!(%error, "cannot erase removed records from a drive");
+            }
+        }
+        eraser.running = false;
+    }
+}

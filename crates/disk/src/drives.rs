@@ -1,0 +1,192 @@
+//! A host's drives as one store of records. A record is on one drive, and no drive waits for another.
+
+use std::io;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use parking_lot::MutexGuard;
+use tensorkeel_shaper::Shaper;
+
+use crate::buffer::Pool;
+use crate::device::Device;
+use crate::drive::Drive;
+use crate::folder::CacheFile;
+use crate::health::Condition;
+use crate::layout::PAGE;
+use crate::writer::Writer;
+use crate::{
+    Contents, Fault, Found, MAX_LABEL_BYTES, MAX_RECORD_BYTES, Options, Priority, Record, RecordId, Usage,
+    WriteError,
+};
+
+const MIN_FILE_BYTES: u64 = 64 << 10;
+/// How long a write waits for one busy drive before it looks at the others again.
+const BUSY_WAIT: Duration = Duration::from_millis(5);
+
+/// One host's cache files. Dropping it erases what was removed and completes the indexes, which blocks.
+pub struct Drives {
+    /// In the order of the folders. Those that could not be opened are `None`.
+    drives: Vec<Option<Arc<Drive>>>,
+}
+
+impl Drives {
+    /// Opens or creates the files, and returns the records that an earlier life left in them. That may include those
+    /// that were removed and not yet erased. Fails only if no drive can be used.
+    pub fn open(options: Options) -> io::Result<(Self, Vec<Found>)> {
+        let file_bytes =
+            options.capacity_bytes.checked_div(options.dirs.len() as u64).unwrap_or(0) / PAGE * PAGE;
+        if file_bytes < MIN_FILE_BYTES {
+            let problem = format!("a disk cache needs a folder, and {MIN_FILE_BYTES} bytes for each");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
+        }
+        let (shaper, pool) =
+            (Arc::new(Shaper::new(options.bytes_per_s.and_then(NonZeroU64::new))), Pool::default());
+        let open = |dir: &std::path::Path| {
+            let file = CacheFile::open(dir, options.owner, file_bytes)
+                .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
+            io::Result::Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone())))
+        };
+        let opened: Vec<_> = std::thread::scope(|scope| {
+            let threads: Vec<_> = options.dirs.iter().map(|dir| scope.spawn(|| open(dir))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("opening a drive does not panic")).collect()
+        });
+
+        let (mut this, mut all_found, mut failure) = (Self { drives: Vec::new() }, Vec::new(), None);
+        for result in opened {
+            match result {
+                Ok((drive, mut found)) => {
+                    let known = found.extract_if(.., |(id, _)| this.len_of(*id).is_some());
+                    drive.remove(&known.map(|(id, _)| id).collect::<Vec<_>>());
+                    all_found.append(&mut found);
+                    this.drives.push(Some(drive));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot use a drive for the cache");
+                    failure = Some(error);
+                    this.drives.push(None);
+                }
+            }
+        }
+        match failure {
+            Some(error) if this.all().next().is_none() => Err(error),
+            _ => Ok((this, all_found)),
+        }
+    }
+
+    /// Writes the records that are not there yet. Small ones share pages, so give many at once.
+    pub fn write(&self, records: &[Record]) -> Result<(), WriteError> {
+        let too_long = |record: &Record| {
+            record.label.len() > MAX_LABEL_BYTES
+                || record.parts.iter().map(|part| part.len()).sum::<usize>() > MAX_RECORD_BYTES
+        };
+        if records.iter().any(too_long) {
+            return Err(
+                io::Error::new(io::ErrorKind::InvalidInput, "a record or its label is too long").into()
+            );
+        }
+        let mut seen = HashSet::default();
+        let mut rest: Vec<_> = records.iter().filter(|record| seen.insert(record.id)).collect();
+        let mut untried: Vec<_> = self.all().collect();
+        let (mut full, mut failure) = (false, None);
+        loop {
+            rest.retain(|record| self.len_of(record.id).is_none());
+            if rest.is_empty() {
+                return Ok(());
+            }
+            let Some((drive, mut writer)) = choose(&mut untried) else { break };
+            // Another call may have written some of them while this one waited.
+            rest.retain(|record| self.len_of(record.id).is_none());
+            let result = drive.write(&mut writer, &mut rest);
+            full |= result.is_ok();
+            failure = result.err().or(failure);
+        }
+        Err(if full {
+            WriteError::Full
+        } else {
+            failure.unwrap_or_else(|| io::Error::other("every drive has failed recently")).into()
+        })
+    }
+
+    /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
+    pub fn read(&self, id: RecordId, priority: Priority) -> io::Result<Option<Contents>> {
+        self.all().find_map(|drive| drive.read(id, priority).transpose()).transpose()
+    }
+
+    /// The length of a record's contents. This is cheap.
+    pub fn len_of(&self, id: RecordId) -> Option<u32> {
+        let extents = self.all().find_map(|drive| drive.index.lock().get(id))?;
+        Some(extents.iter().map(|extent| extent.content_bytes()).sum())
+    }
+
+    /// Makes records absent at once. Their erasure starts within [`ERASE_DELAY`](crate::ERASE_DELAY) of the end of
+    /// their last read. This is cheap.
+    pub fn remove(&self, ids: &[RecordId]) {
+        self.all().for_each(|drive| drive.remove(ids));
+    }
+
+    /// Erases removed records now, except those that are being read.
+    pub fn erase_removed(&self) -> io::Result<()> {
+        let results: Vec<_> = self.all().map(|drive| drive.erase_removed()).collect();
+        results.into_iter().collect()
+    }
+
+    /// This is cheap.
+    pub fn usage(&self) -> Usage {
+        let mut usage =
+            Usage { failed_drives: (self.drives.len() - self.all().count()) as u32, ..Usage::default() };
+        for drive in self.all() {
+            let (device, index) = (&drive.device, drive.index.lock());
+            usage.capacity_bytes += drive.capacity_bytes;
+            usage.used_bytes += index.used_bytes;
+            usage.erasing_bytes += index.erasing_bytes;
+            usage.records += index.records() as u64;
+            usage.written_bytes += device.written_bytes.load(Relaxed);
+            usage.read_bytes += device.read_bytes.load(Relaxed);
+            usage.errors += device.errors.load(Relaxed);
+            usage.failed_drives += u32::from(device.condition() == Condition::Failed);
+            usage.slow_drives += u32::from(device.condition() == Condition::Slow);
+        }
+        usage
+    }
+
+    /// Gives a fault to the drive of one folder, or to all. `None` mends it, and its troubles are forgotten. This is cheap.
+    pub fn inject(&self, folder: Option<usize>, fault: Option<Fault>) {
+        let chosen =
+            self.drives.iter().enumerate().filter(|(at, _)| folder.is_none_or(|folder| folder == *at));
+        chosen.flat_map(|(_, drive)| drive).for_each(|drive| drive.device.inject(fault));
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Arc<Drive>> {
+        self.drives.iter().flatten()
+    }
+}
+
+impl Drop for Drives {
+    fn drop(&mut self) {
+        for error in self.all().filter_map(|drive| drive.close().err()) {
+            tracing::warn!(%error, "cannot close a drive of the cache cleanly");
+        }
+    }
+}
+
+/// Takes from `untried` the emptiest idle drive among those in the best condition, and waits if they are all busy.
+fn choose<'a>(untried: &mut Vec<&'a Arc<Drive>>) -> Option<(&'a Arc<Drive>, MutexGuard<'a, Writer>)> {
+    loop {
+        let rank = |(at, drive): (usize, &&Arc<Drive>)| {
+            (drive.device.condition(), drive.index.lock().used_bytes, at)
+        };
+        let mut ranked: Vec<_> = untried.iter().enumerate().map(rank).collect();
+        ranked.sort_unstable();
+        let &(best, _, emptiest) = ranked.first().filter(|(best, ..)| *best != Condition::Failed)?;
+        let mut equals = ranked.iter().take_while(|(condition, ..)| *condition == best);
+        let idle = equals.find_map(|&(.., at)| Some((at, untried[at].writer.try_lock()?)));
+        if let Some((at, writer)) =
+            idle.or_else(|| Some((emptiest, untried[emptiest].writer.try_lock_for(BUSY_WAIT)?)))
+        {
+            return Some((untried.swap_remove(at), writer));
+        }
+    }
+}

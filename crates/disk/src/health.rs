@@ -1,0 +1,71 @@
+//! Whether a drive should take writes, judged by its recent operations.
+
+use std::time::{Duration, Instant};
+
+/// An operation moves at most a few MiB, so no working drive takes this long.
+const SLOW: Duration = Duration::from_millis(500);
+const SLOW_FOR: Duration = Duration::from_secs(30);
+const FIRST_BACKOFF: Duration = Duration::from_secs(1);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(64);
+
+/// The better compares as less.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    Good,
+    Slow,
+    Failed,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    slow_until: Option<Instant>,
+    failed_until: Option<Instant>,
+    backoff: Duration,
+}
+
+impl Health {
+    pub(crate) fn condition(&self, now: Instant) -> Condition {
+        if Some(now) < self.failed_until {
+            Condition::Failed
+        } else if Some(now) < self.slow_until {
+            Condition::Slow
+        } else {
+            Condition::Good
+        }
+    }
+
+    pub(crate) fn succeeded(&mut self, began: Instant, now: Instant) {
+        if now - began >= SLOW {
+            self.slow_until = Some(now + SLOW_FOR);
+        }
+    }
+
+    /// The drive is left alone for twice as long each time that it fails soon after its return.
+    pub(crate) fn failed(&mut self, now: Instant) {
+        if Some(now) >= self.failed_until {
+            let again = self.failed_until.is_some_and(|until| now < until + LONGEST_BACKOFF);
+            self.backoff = if again { (2 * self.backoff).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };
+            self.failed_until = Some(now + self.backoff);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drive_that_keeps_failing_is_tried_ever_more_rarely() {
+        let (mut health, mut now) = (Health::default(), Instant::now());
+        for seconds in [1, 2, 4, 8, 16, 32, 64, 64] {
+            health.failed(now);
+            health.failed(now);
+            now += Duration::from_secs(seconds);
+            assert_eq!(health.condition(now - Duration::from_millis(1)), Condition::Failed);
+            assert_eq!(health.condition(now), Condition::Good);
+        }
+        now += LONGEST_BACKOFF;
+        health.failed(now);
+        assert_eq!(health.condition(now + FIRST_BACKOFF), Condition::Good);
+    }
+}

@@ -1,0 +1,196 @@
+//! The free space of one file, and where the next piece goes. There is no I/O here.
+//!
+//! One segment is filled at a time, the emptiest first. A large record starts on a free page, so that it can be
+//! discarded without touching a neighbour. Small ones follow each other. The gaps in pages that are partly used are
+//! filled only when no page is free, since each costs the write of a whole page. A record is cut into as many pieces as
+//! it takes, so nothing ever has to be moved.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::layout::{Extent, GRAIN, HEADER_BYTES, Layout, PAGE};
+
+/// A record of this size shares no page, while there are free ones.
+const LARGE_BYTES: u64 = 2 * PAGE;
+/// A smaller gap is not worth a header.
+const MIN_HOLE_BYTES: u64 = 128;
+
+pub(crate) struct Space {
+    layout: Layout,
+    segments: Vec<Segment>,
+    /// Each segment under its `room`.
+    by_room: BTreeSet<(Room, Reverse<u32>)>,
+    usable_bytes: u64,
+    /// Where the last small record ended.
+    tail: u64,
+}
+
+struct Segment {
+    /// Sorted and apart, as offsets from the segment's start.
+    holes: Vec<Range<u32>>,
+    /// What the holes add up to.
+    room: Room,
+    entry_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Room {
+    pages: u32,
+    /// How many bytes of bodies would fit.
+    usable_bytes: u32,
+}
+
+impl Space {
+    /// All but `taken` is free. They are sorted by offset.
+    pub(crate) fn new(layout: Layout, taken: &[Extent]) -> Self {
+        let mut space =
+            Self { layout, segments: Vec::new(), by_room: BTreeSet::new(), usable_bytes: 0, tail: 0 };
+        let mut taken = taken.iter().peekable();
+        for segment in 0..layout.segments() {
+            space.segments.push(Segment { holes: Vec::new(), room: Room::default(), entry_bytes: 0 });
+            let mut rest = layout.data_area(segment);
+            while let Some(extent) = taken.next_if(|extent| extent.offset < rest.end) {
+                space.add_hole(segment, rest.start..extent.offset);
+                space.segments[segment].entry_bytes += extent.entry_bytes();
+                rest.start = extent.space().end;
+            }
+            space.add_hole(segment, rest);
+            space.rank(segment);
+        }
+        space
+    }
+
+    /// Whether a body of this size is sure to fit, with the headers of all its pieces.
+    pub(crate) fn fits(&self, body_bytes: u64) -> bool {
+        body_bytes + body_bytes / 16 + 4 * MIN_HOLE_BYTES <= self.usable_bytes
+    }
+
+    pub(crate) fn emptiest(&self) -> usize {
+        self.by_room.last().expect("a file has a segment").1.0 as usize
+    }
+
+    /// Finds a place in `segment` for as much as possible of the `left` bytes of a body, or none if another segment
+    /// has a better one. Returns the offset, and how many of those bytes go there.
+    pub(crate) fn place(&mut self, segment: usize, body_bytes: u64, left: u64) -> Option<(u64, u64)> {
+        let needed = HEADER_BYTES + left;
+        let small = body_bytes < LARGE_BYTES;
+        let holds = |hole: &Range<u64>| hole.end - hole.start >= needed;
+        let after_tail = self.holes_from(segment, self.tail).next();
+        let hole =
+            after_tail.filter(|hole| small && hole.start == self.tail && holds(hole)).or_else(|| {
+                if self.segments[self.emptiest()].room.pages > 0 {
+                    return self.holes_from(segment, 0).map(pages_inside).find(|pages| !pages.is_empty());
+                }
+                let useful =
+                    || self.holes_from(segment, 0).filter(|hole| hole.end - hole.start >= MIN_HOLE_BYTES);
+                useful().take(16).find(holds).or_else(|| useful().next())
+            })?;
+        let bytes = needed.min(hole.end - hole.start);
+        if small {
+            self.tail = hole.start + bytes.next_multiple_of(GRAIN);
+        }
+        Some((hole.start, bytes - HEADER_BYTES))
+    }
+
+    /// Marks what `place` found as taken.
+    pub(crate) fn take(&mut self, extent: Extent) {
+        let segment = self.layout.segment_of(extent.offset);
+        let taken = self.relative(segment, extent.space());
+        let Segment { holes, entry_bytes, room } = &mut self.segments[segment];
+        let at = holes.partition_point(|hole| hole.end <= taken.start);
+        let hole = holes[at].clone();
+        assert!(hole.start <= taken.start && taken.end <= hole.end, "{extent:?} is not free");
+        let rests = [hole.start..taken.start, taken.end..hole.end];
+        let room = rests.iter().fold(room.without(&hole), |room, rest| room.with(rest));
+        holes.splice(at..=at, rests.into_iter().filter(|rest| !rest.is_empty()));
+        *entry_bytes += extent.entry_bytes();
+        self.set_room(segment, room);
+    }
+
+    /// Frees extents of one segment.
+    pub(crate) fn free(&mut self, segment: usize, extents: &[Extent]) {
+        for extent in extents {
+            self.add_hole(segment, extent.space());
+            self.segments[segment].entry_bytes -= extent.entry_bytes();
+        }
+        self.rank(segment);
+    }
+
+    /// How much of `range`, which is inside one segment, is free.
+    pub(crate) fn free_bytes_in(&self, range: Range<u64>) -> u64 {
+        let holes = self.holes_from(self.layout.segment_of(range.start), range.start);
+        holes.take_while(|hole| hole.start < range.end).map(|hole| overlap(&hole, &range)).sum()
+    }
+
+    /// How long a summary of the segment would be, without its prefix.
+    pub(crate) fn entry_bytes(&self, segment: usize) -> u64 {
+        self.segments[segment].entry_bytes
+    }
+
+    /// The segment's holes that end after `offset`.
+    fn holes_from(&self, segment: usize, offset: u64) -> impl Iterator<Item = Range<u64>> {
+        let (base, holes) = (self.layout.whole(segment).start, &self.segments[segment].holes);
+        let first = holes.partition_point(|hole| base + u64::from(hole.end) <= offset);
+        holes[first..].iter().map(move |hole| base + u64::from(hole.start)..base + u64::from(hole.end))
+    }
+
+    fn add_hole(&mut self, segment: usize, range: Range<u64>) {
+        if range.is_empty() {
+            return;
+        }
+        let mut new = self.relative(segment, range);
+        let holes = &mut self.segments[segment].holes;
+        let touching = holes.partition_point(|hole| hole.end < new.start)
+            ..holes.partition_point(|hole| hole.start <= new.end);
+        for hole in &holes[touching.clone()] {
+            assert!(hole.end == new.start || hole.start == new.end, "{new:?} is free already");
+            new = hole.start.min(new.start)..hole.end.max(new.end);
+        }
+        holes.splice(touching, [new]);
+    }
+
+    fn rank(&mut self, segment: usize) {
+        self.set_room(segment, self.segments[segment].holes.iter().fold(Room::default(), Room::with));
+    }
+
+    fn set_room(&mut self, segment: usize, room: Room) {
+        let old = std::mem::replace(&mut self.segments[segment].room, room);
+        self.by_room.remove(&(old, Reverse(segment as u32)));
+        self.by_room.insert((room, Reverse(segment as u32)));
+        self.usable_bytes = self.usable_bytes + u64::from(room.usable_bytes) - u64::from(old.usable_bytes);
+    }
+
+    fn relative(&self, segment: usize, range: Range<u64>) -> Range<u32> {
+        let base = self.layout.whole(segment).start;
+        (range.start - base) as u32..(range.end - base) as u32
+    }
+}
+
+impl Room {
+    fn of(hole: &Range<u32>) -> Self {
+        let (pages, bytes) = (pages_inside(hole.start.into()..hole.end.into()), hole.len() as u64);
+        Self {
+            pages: (pages.end.saturating_sub(pages.start) / PAGE) as u32,
+            usable_bytes: if bytes < MIN_HOLE_BYTES { 0 } else { (bytes - HEADER_BYTES) as u32 },
+        }
+    }
+
+    fn with(self, hole: &Range<u32>) -> Self {
+        let hole = Self::of(hole);
+        Self { pages: self.pages + hole.pages, usable_bytes: self.usable_bytes + hole.usable_bytes }
+    }
+
+    fn without(self, hole: &Range<u32>) -> Self {
+        let hole = Self::of(hole);
+        Self { pages: self.pages - hole.pages, usable_bytes: self.usable_bytes - hole.usable_bytes }
+    }
+}
+
+pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> u64 {
+    one.end.min(other.end).saturating_sub(one.start.max(other.start))
+}
+
+fn pages_inside(range: Range<u64>) -> Range<u64> {
+    range.start.next_multiple_of(PAGE)..range.end / PAGE * PAGE
+}

@@ -1,0 +1,96 @@
+//! Several drives, their faults, and the cap on their rate.
+
+use std::time::{Duration, Instant};
+
+use super::*;
+
+#[test]
+fn a_failing_drive_costs_only_its_own_records() {
+    let host = Host::new(2, 8 * MIB);
+    let (drives, _) = host.open();
+    let (old, new) = (items(0..10, 20 * KIB), items(10..20, 20 * KIB));
+    old.iter().for_each(|&item| write(&drives, &[item]).unwrap());
+
+    drives.inject(Some(0), Some(Fault::Errors));
+    assert_eq!(old.iter().filter(|item| drives.read(item.id(), Priority::Turn).is_err()).count(), 5);
+    assert_eq!((drives.usage().failed_drives, drives.usage().errors), (1, 5));
+    new.iter().for_each(|&item| write(&drives, &[item]).unwrap());
+    assert!(has_all(&drives, &new));
+
+    drives.inject(Some(0), None);
+    assert!(has_all(&drives, &old));
+}
+
+#[test]
+fn a_write_that_one_drive_refuses_goes_to_another() {
+    let host = Host::new(2, 8 * MIB);
+    let (drives, _) = host.open();
+    drives.inject(Some(0), Some(Fault::Full));
+    write(&drives, &[Item(0, MIB)]).unwrap();
+    assert!(has(&drives, Item(0, MIB)) && drives.usage().errors == 1);
+
+    drives.inject(None, Some(Fault::Full));
+    assert!(matches!(write(&drives, &[Item(1, MIB)]), Err(WriteError::Io(_))));
+    assert!(!has(&drives, Item(1, MIB)) && has(&drives, Item(0, MIB)));
+
+    drives.inject(None, None);
+    write(&drives, &items(1..6, MIB)).unwrap();
+}
+
+#[test]
+fn a_slow_drive_holds_up_no_other_write_and_then_takes_none() {
+    let host = Host::new(2, 8 * MIB);
+    let (drives, _) = host.open();
+    drives.inject(Some(0), Some(Fault::Slow(Duration::from_secs(2))));
+    let (done, first_done) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        for item in items(0..2, 20 * KIB) {
+            let (drives, done) = (&drives, done.clone());
+            scope.spawn(move || done.send((write(drives, &[item]).is_ok(), drives.usage().slow_drives)));
+        }
+    });
+    assert_eq!(first_done.try_iter().collect::<Vec<_>>(), [(true, 0), (true, 1)]);
+
+    let later = items(2..12, 20 * KIB);
+    later.iter().for_each(|&item| write(&drives, &[item]).unwrap());
+    drives.inject(Some(0), Some(Fault::Errors));
+    assert!(has_all(&drives, &later));
+}
+
+#[test]
+fn a_folder_that_cannot_be_used_costs_only_its_share() {
+    let host = Host::new(2, 2 * MIB);
+    fs::write(&host.options.dirs[0], "not a folder").unwrap();
+    let (drives, _) = host.open();
+    write(&drives, &[Item(0, 100)]).unwrap();
+    assert!(drives.usage().failed_drives == 1 && drives.usage().capacity_bytes < MIB as u64);
+}
+
+#[test]
+fn reads_and_writes_of_all_drives_share_one_cap() {
+    let mut host = Host::new(2, 8 * MIB);
+    host.options.bytes_per_s = Some(10_000_000);
+    let (drives, _) = host.open();
+    let (began, drives) = (Instant::now(), &drives);
+    std::thread::scope(|scope| {
+        for item in items(0..4, 500 * KIB) {
+            scope.spawn(move || assert!(write(drives, &[item]).is_ok() && has(drives, item)));
+        }
+    });
+    let moved_bytes = drives.usage().written_bytes + drives.usage().read_bytes;
+    assert!(moved_bytes as f64 <= 1e7 * began.elapsed().as_secs_f64() + 65_536.0);
+}
+
+#[test]
+fn a_turn_reads_before_the_background() {
+    let mut host = Host::new(1, 4 * MIB);
+    let (turn, background) = (Item(0, 600 * KIB), Item(1, 400 * KIB));
+    write(&host.open().0, &[turn, background]).unwrap();
+    host.options.bytes_per_s = Some(1_000_000);
+    let (drives, _) = host.open();
+    let read = |item: Item, priority| drives.read(item.id(), priority).map(|_| Instant::now()).unwrap();
+    std::thread::scope(|scope| {
+        let background_ended = scope.spawn(|| read(background, Priority::Background));
+        assert!(read(turn, Priority::Turn) < background_ended.join().unwrap());
+    });
+}

@@ -1,0 +1,85 @@
+//! What becomes of removed records.
+
+use std::time::{Duration, Instant};
+
+use tensorkeel_disk::ERASE_DELAY;
+
+use super::*;
+
+#[test]
+fn removed_records_leave_the_file_by_themselves_and_their_neighbours_stay() {
+    let host = Host::new(1, 5 * MIB);
+    let (drives, _) = host.open();
+    let all = [items(0..10, 300), items(10..20, 450 * KIB)].concat();
+    write(&drives, &all).unwrap();
+    let (gone, kept) = ([all[4], all[12], all[19]], [all[3], all[5], all[11], all[13], all[18]]);
+    assert!(gone.iter().all(|item| host.offset_of(&item.label()).is_some()));
+
+    remove(&drives, &gone);
+    assert!(!has(&drives, gone[0]) && drives.usage().erasing_bytes > 0);
+    let deadline = Instant::now() + 12 * ERASE_DELAY;
+    while drives.usage().erasing_bytes > 0 {
+        assert!(Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+
+    for item in gone {
+        assert_eq!(host.offset_of(&item.label()), None);
+        assert_eq!(host.offset_of(&item.contents()[item.1 - 16..]), None);
+    }
+    assert!(has_all(&drives, &kept));
+    kill(drives);
+    assert_eq!(host.open().1, &set(&all) - &set(&gone));
+}
+
+#[test]
+fn erasing_large_records_writes_only_summaries() {
+    let host = Host::new(1, 16 * MIB);
+    let (drives, _) = host.open();
+    let all = items(0..100, 101 * KIB);
+    write(&drives, &all).unwrap();
+    let before = drives.usage().written_bytes;
+    remove(&drives, all.iter().step_by(2));
+    drives.erase_removed().unwrap();
+    assert_eq!(drives.usage().written_bytes - before, 8 * KIB as u64);
+}
+
+#[test]
+fn space_is_not_reused_while_it_is_being_read() {
+    let mut host = Host::new(1, MIB);
+    let (old, new) = (Item(0, 600 * KIB), Item(1, 600 * KIB));
+    write(&host.open().0, &[old]).unwrap();
+    // The cap cuts the read into twenty, and each is slow.
+    host.options.bytes_per_s = Some(60_000_000);
+    let (drives, _) = host.open();
+    let before = drives.usage().read_bytes;
+    drives.inject(None, Some(Fault::Slow(Duration::from_millis(100))));
+
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| has(&drives, old));
+        while drives.usage().read_bytes == before {
+            std::thread::yield_now();
+        }
+        remove(&drives, &[old]);
+        drives.erase_removed().unwrap();
+        assert!(matches!(write(&drives, &[new]), Err(WriteError::Full)));
+        drives.inject(None, None);
+        assert!(reader.join().unwrap());
+    });
+
+    write(&drives, &[new]).unwrap();
+    assert!(has(&drives, new));
+}
+
+#[test]
+fn of_two_writes_of_one_id_the_later_survives_a_kill() {
+    let host = Host::new(1, MIB);
+    let (drives, _) = host.open();
+    write(&drives, &[Item(0, 1000)]).unwrap();
+    remove(&drives, &[Item(0, 1000)]);
+    write(&drives, &[Item(0, 2000)]).unwrap();
+    kill(drives);
+
+    assert_eq!(host.open().1, set(&[Item(0, 2000)]));
+    assert_eq!(host.offset_of(&Item(0, 1000).label()), None);
+}
