@@ -8,7 +8,7 @@ fn a_power_loss_at_any_step_leaves_whole_records_and_nothing_else() {
     let (filler, old) = (Item(99, 3880 * KIB), [items(0..6, 300), items(6..8, 20 * KIB)].concat());
     let gone = [old[2], old[6]];
     let calls = [vec![Item(10, 500), Item(11, 60 * KIB)], items(12..30, 300), vec![Item(30, 30 * KIB)]];
-    for steps in 0.. {
+    for steps in 0..100 {
         let host = Host::new(1, 4 * MIB + 256 * KIB);
         write(&host.open().0, &[&[filler], &old[..]].concat()).unwrap();
         let (drives, _) = host.open();
@@ -22,18 +22,19 @@ fn a_power_loss_at_any_step_leaves_whole_records_and_nothing_else() {
         drop(drives);
 
         let (drives, found) = host.open();
+        let scanned = drives.usage().read_bytes > 200 * KIB as u64;
         assert!(found.is_superset(&sure) && found.contains(&filler), "after {steps} steps: {found:?}");
         assert!(has_all(&drives, &found), "a torn record was found after {steps} steps");
         assert!(!erased || found.is_disjoint(&set(&gone)));
-        let clean = finished && drives.usage().read_bytes < 200 * KIB as u64;
         remove(&drives, &found);
         drop(drives);
         assert!(host.is_all_zeros(), "something is never erased after {steps} steps");
-        if clean {
+        if finished && !scanned {
             assert!(steps > 30);
-            break;
+            return;
         }
     }
+    panic!("the story never ends");
 }
 
 #[test]
