@@ -6,6 +6,7 @@
 pub mod claims;
 pub mod copies;
 pub mod directory;
+pub mod disk;
 pub mod fanout;
 mod lists;
 pub mod policy;

@@ -59,6 +59,14 @@ pub enum Safeguard {
     OneVersionForEachKey,
     /// A release ends only the holding that it names.
     ReleasesNameTickets,
+    /// A fragment that a restarted holder finds counts only once the directory has listed its chunk.
+    ConfirmFoundFragments,
+    /// A holder ends the references that the directory no longer lists.
+    SweepsEraseUnlisted,
+    /// But not on the word of a state that is older than the reference.
+    SweepsHeedStamps,
+    /// A fragment stays for as long as any session refers to it.
+    CountFragmentUses,
 }
 
 #[cfg(not(feature = "safeguard-switches"))]

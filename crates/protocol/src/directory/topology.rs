@@ -84,7 +84,7 @@ impl Topology {
             .is_some_and(|issued| issued.token.epoch >= config.token.epoch && issued.token != config.token)
     }
 
-    pub(super) fn learn_member(&mut self, member: Member) {
+    pub(crate) fn learn_member(&mut self, member: Member) {
         if !self.is_proved_dead(member.id) {
             self.members.insert(member.id.key, member);
         }

@@ -1,0 +1,38 @@
+//! The decisions of the disk tier, in which the hosts' drives keep each other's chunks.
+//!
+//! The node that appends a chunk writes it once, as a few *fragments* on different hosts. Their *holders* keep them
+//! for as long as the directory lists the chunk. A location is only a hint: whatever is read is checked against the
+//! chunk's id.
+//!
+//! | who | decides | with |
+//! |---|---|---|
+//! | anybody | which members a stripe means, and how a chunk is cut | [`members`], [`Layout`] |
+//! | a writer | which chunks are worth the wear, and when they leave | [`WriteBudget`], [`WriteQueue`] |
+//! | a holder | what it keeps, and what goes when it is full | [`References`] |
+//! | a holder | which lost fragments it makes again | [`Siblings`], [`to_rebuild`] |
+//! | a reader | whom to ask, and which fragments to read from whom | [`Search`], [`ReadPlan`] |
+
+mod budget;
+mod queue;
+mod reads;
+mod references;
+mod repair;
+mod search;
+mod stripe;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub use budget::WriteBudget;
+pub use queue::{Queued, WriteQueue};
+pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
+pub use references::{Listing, Reference, References, Released, Stored};
+pub use repair::{Siblings, to_rebuild};
+pub use search::{Goal, Holdings, Locations, Search};
+pub use stripe::{Fragment, FragmentId, Layout, members, stripe_of, writable};
+
+/// The least time between the ticks of a [`Search`] or a [`ReadPlan`].
+///
+/// They count ticks and not time, so that a node that was itself paused blames nobody for it.
+pub const TICK: Duration = Duration::from_millis(10);

@@ -1,0 +1,304 @@
+//! What a holder keeps: its fragments, and the sessions that refer to each.
+//!
+//! A fragment stays until nobody refers to it. A reference ends when the directory no longer lists the chunk for that
+//! session, as of a stamp that is not older than the reference, or when it is evicted. Nobody tells a holder of a
+//! free: it asks about all of its sessions in turn, so nothing leaks whatever it has missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{ChunkId, Namespace, SessionId, Stamp, Stripe};
+
+use super::{Fragment, FragmentId, Holdings};
+use crate::lists::make_room;
+use crate::{Safeguard, Time};
+
+/// One holder's fragments.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct References {
+    sessions: BTreeMap<SessionId, Referrer>,
+    fragments: BTreeMap<FragmentId, Held>,
+    /// The size of the fragments of each namespace.
+    namespaces: BTreeMap<Namespace, u64>,
+    /// How many fragments there are of each stripe.
+    stripes: BTreeMap<Stripe, u32>,
+    /// The sessions that were found on disk, and about which the directory has yet to answer.
+    unconfirmed: BTreeSet<SessionId>,
+    released: Released,
+}
+
+/// A session's use of a chunk.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reference {
+    /// Whose it is.
+    pub session: SessionId,
+    /// A moment at which the directory listed it.
+    pub stamp: Stamp,
+    /// How many of the session's blocks come before it.
+    pub position: u32,
+}
+
+/// A fragment on a holder's drives.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stored {
+    /// Which.
+    pub id: FragmentId,
+    /// Where the others are.
+    pub stripe: Stripe,
+    /// Its size.
+    pub bytes: u32,
+}
+
+/// What the directory says about a session that exists.
+#[derive(Debug, Clone, Copy)]
+pub struct Listing<'a> {
+    /// The chunks that it lists.
+    pub chunks: &'a BTreeSet<ChunkId>,
+    /// Changes when it is opened or appended to.
+    pub activity: u64,
+    /// It is never evicted.
+    pub is_pinned: bool,
+}
+
+/// What a holder should erase.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct Released {
+    /// Nobody refers to these any more.
+    pub fragments: Vec<FragmentId>,
+    /// These refer to nothing any more.
+    pub sessions: Vec<SessionId>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct Referrer {
+    /// In the order of their positions.
+    uses: Vec<Use>,
+    used: Time,
+    activity: Option<u64>,
+    is_pinned: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Use {
+    id: FragmentId,
+    position: u32,
+    stamp: Stamp,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Held {
+    stripe: Stripe,
+    bytes: u32,
+    uses: u32,
+    is_confirmed: bool,
+}
+
+impl References {
+    /// `stored` has been written for `reference`, or was there already. Returns whether the reference is new.
+    pub fn add(&mut self, now: Time, stored: Stored, reference: &Reference) -> bool {
+        let (held, is_new) = self.insert(stored, reference);
+        held.is_confirmed |= is_new;
+        self.sessions.get_mut(&reference.session).filter(|_| is_new).map(|it| it.used = now).is_some()
+    }
+
+    /// An earlier life has written `stored` for `reference`. It counts once the directory has confirmed it.
+    pub fn found(&mut self, stored: Stored, reference: &Reference) {
+        self.insert(stored, reference).0.is_confirmed |= !Safeguard::ConfirmFoundFragments.is_on();
+        self.unconfirmed.insert(reference.session.clone());
+    }
+
+    /// The fragments of `chunk` that are here, whether or not they count yet.
+    pub fn stored(&self, chunk: ChunkId) -> impl Iterator<Item = Stored> {
+        self.of_chunk(chunk).map(|(id, held)| held.stored(*id))
+    }
+
+    /// Whether `session` refers to anything.
+    pub fn knows(&self, session: &SessionId) -> bool {
+        self.sessions.contains_key(session)
+    }
+
+    /// What a reader is told.
+    pub fn holdings(&self, chunks: &[ChunkId]) -> Holdings {
+        let mut holdings = Holdings::default();
+        for (index, &chunk) in (0..).zip(chunks) {
+            for (id, held) in self.of_chunk(chunk) {
+                holdings.fragments.extend(held.is_confirmed.then_some((index, id.fragment)));
+                holdings.may_grow |= !held.is_confirmed;
+            }
+        }
+        holdings
+    }
+
+    /// Every session that refers to something, from the one that follows `after`.
+    pub fn sessions(&self, after: Option<&SessionId>) -> impl Iterator<Item = &SessionId> {
+        self.sessions.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(id, _)| id)
+    }
+
+    /// How many those are.
+    pub fn session_count(&self) -> usize {
+        self.sessions.len()
+    }
+
+    /// Those of them that were found on disk, and that have not been judged since.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &SessionId> {
+        self.unconfirmed.iter()
+    }
+
+    /// What `session` refers to, from its start.
+    pub fn of_session(&self, session: &SessionId) -> impl Iterator<Item = (Stored, Reference)> {
+        let uses = self.sessions.get(session).into_iter().flat_map(|referrer| &referrer.uses);
+        uses.filter_map(|&Use { id, position, stamp }| {
+            Some((
+                self.fragments.get(&id)?.stored(id),
+                Reference { session: session.clone(), stamp, position },
+            ))
+        })
+    }
+
+    /// How many fragments there are.
+    pub fn fragment_count(&self) -> usize {
+        self.fragments.len()
+    }
+
+    /// The stripes that they belong to.
+    pub fn stripes(&self) -> impl Iterator<Item = Stripe> {
+        self.stripes.keys().copied()
+    }
+
+    /// The size of the fragments of each namespace that has any.
+    pub fn namespaces(&self) -> impl Iterator<Item = (&Namespace, u64)> {
+        self.namespaces.iter().map(|(namespace, bytes)| (namespace, *bytes))
+    }
+
+    /// Takes the directory's word on `session`, from a state that may be old.
+    pub fn judge(&mut self, now: Time, session: &SessionId, as_of: Stamp, listing: Option<Listing>) {
+        let Some(referrer) = self.sessions.get_mut(session) else { return };
+        let is_too_old = |used: &Use| as_of < used.stamp && Safeguard::SweepsHeedStamps.is_on();
+        let is_listed = |used: &Use| listing.is_some_and(|it| it.chunks.contains(&used.id.chunk));
+        if let Some(Listing { activity, is_pinned, .. }) = listing {
+            if referrer.activity.replace(activity).is_some_and(|before| before != activity) {
+                referrer.used = now;
+            }
+            referrer.is_pinned = is_pinned;
+        }
+        if self.unconfirmed.contains(session) {
+            for used in referrer.uses.iter().filter(|used| is_listed(used)) {
+                self.fragments.entry(used.id).and_modify(|held| held.is_confirmed = true);
+            }
+            if !referrer.uses.iter().any(is_too_old) {
+                self.unconfirmed.remove(session);
+            }
+        }
+        if Safeguard::SweepsEraseUnlisted.is_on() {
+            self.end_uses(session, |used| !is_listed(used) && !is_too_old(used));
+        }
+    }
+
+    /// Releases about `bytes` from the tails of the least recently used sessions, `within` one namespace or all.
+    /// Returns how much that was.
+    pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
+        let evictable = self.sessions.iter().filter(|(id, referrer)| {
+            !referrer.is_pinned && within.is_none_or(|namespace| id.namespace == *namespace)
+        });
+        let mut order: Vec<_> = evictable.map(|(id, referrer)| (referrer.used, id.clone())).collect();
+        order.sort_unstable();
+        let mut released = 0;
+        for (_, session) in order {
+            while released < bytes
+                && let Some(last) = self.sessions.get_mut(&session).and_then(|referrer| referrer.uses.pop())
+            {
+                released += self.release(&session.namespace, last.id);
+            }
+            self.forget_if_empty(&session);
+            if released >= bytes {
+                break;
+            }
+        }
+        released
+    }
+
+    /// Other holders have taken over what `session` refers to of `fragments`.
+    pub fn handed_over(&mut self, session: &SessionId, fragments: &BTreeSet<FragmentId>) {
+        self.end_uses(session, |used| fragments.contains(&used.id));
+    }
+
+    /// These are rotten, or were lost with a drive.
+    pub fn remove(&mut self, lost: &BTreeSet<FragmentId>) {
+        let is_hit = |referrer: &Referrer| referrer.uses.iter().any(|used| lost.contains(&used.id));
+        let hit: Vec<_> =
+            self.sessions.iter().filter(|(_, it)| is_hit(it)).map(|(id, _)| id.clone()).collect();
+        hit.iter().for_each(|session| self.end_uses(session, |used| lost.contains(&used.id)));
+    }
+
+    /// What has been released since this was last called.
+    pub fn take_released(&mut self) -> Released {
+        std::mem::take(&mut self.released)
+    }
+
+    fn of_chunk(&self, chunk: ChunkId) -> impl Iterator<Item = (&FragmentId, &Held)> {
+        let first = FragmentId { chunk, fragment: Fragment::FIRST };
+        self.fragments.range(first..).take_while(move |(id, _)| id.chunk == chunk)
+    }
+
+    fn insert(&mut self, Stored { id, stripe, bytes }: Stored, reference: &Reference) -> (&mut Held, bool) {
+        let Reference { session, stamp, position } = reference;
+        let held = self.fragments.entry(id).or_insert_with(|| {
+            *self.namespaces.entry(session.namespace.clone()).or_default() += u64::from(bytes);
+            *self.stripes.entry(stripe).or_default() += 1;
+            Held { stripe, bytes, uses: 0, is_confirmed: false }
+        });
+        let uses = &mut self.sessions.entry(session.clone()).or_default().uses;
+        let before = uses.partition_point(|used| used.position < *position);
+        let mut same_place = uses[before..].iter_mut().take_while(|used| used.position == *position);
+        if let Some(used) = same_place.find(|used| used.id == id) {
+            used.stamp = used.stamp.max(*stamp);
+            return (held, false);
+        }
+        make_room(uses, 1);
+        uses.insert(before, Use { id, position: *position, stamp: *stamp });
+        held.uses += 1;
+        (held, true)
+    }
+
+    fn end_uses(&mut self, session: &SessionId, has_ended: impl Fn(&Use) -> bool) {
+        let Some(referrer) = self.sessions.get_mut(session) else { return };
+        let ended: Vec<_> = referrer.uses.extract_if(.., |used| has_ended(used)).collect();
+        ended.into_iter().for_each(|used| _ = self.release(&session.namespace, used.id));
+        self.forget_if_empty(session);
+    }
+
+    fn forget_if_empty(&mut self, session: &SessionId) {
+        if self.sessions.get(session).is_some_and(|referrer| referrer.uses.is_empty()) {
+            self.sessions.remove(session);
+            self.unconfirmed.remove(session);
+            self.released.sessions.push(session.clone());
+        }
+    }
+
+    /// Ends one use of a fragment, and returns how many bytes that frees.
+    fn release(&mut self, namespace: &Namespace, id: FragmentId) -> u64 {
+        let Some(held) = self.fragments.get_mut(&id) else { return 0 };
+        held.uses -= 1;
+        if held.uses > 0 && Safeguard::CountFragmentUses.is_on() {
+            return 0;
+        }
+        let bytes = u64::from(held.bytes);
+        self.stripes.entry(held.stripe).and_modify(|count| *count -= 1);
+        self.stripes.retain(|_, count| *count > 0);
+        self.fragments.remove(&id);
+        self.released.fragments.push(id);
+        // A chunk's id covers its namespace, so every session that refers to it has the same.
+        if let Some(total) = self.namespaces.get_mut(namespace) {
+            *total = total.saturating_sub(bytes);
+        }
+        self.namespaces.retain(|_, total| *total > 0);
+        bytes
+    }
+}
+
+impl Held {
+    fn stored(&self, id: FragmentId) -> Stored {
+        Stored { id, stripe: self.stripe, bytes: self.bytes }
+    }
+}

@@ -1,0 +1,180 @@
+//! Finds out who holds the fragments of some chunks of one stripe.
+//!
+//! The members for which the fragments were meant are asked first. The others are asked only if that is not enough.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tensorkeel_core::NodeId;
+
+use super::{Fragment, Layout};
+
+/// A member that has not answered after this many ticks is no longer counted on.
+const LATE_TICKS: u32 = 2;
+/// A question is repeated this often, since it or its answer may have been lost with a link.
+const REPEAT_TICKS: u32 = 10;
+/// A member is given up after this many ticks without a byte of any kind.
+const SILENT_TICKS: u32 = 45;
+/// Or after this many, if the cluster has replaced it already.
+const DEPOSED_TICKS: u32 = 10;
+/// No search takes longer.
+const MAX_TICKS: u32 = 250;
+
+/// One search. After each change, call [`Self::poll_question`] until it is empty, and then look whether it is over.
+#[derive(Debug, Clone)]
+pub struct Search {
+    goal: Goal,
+    layout: Layout,
+    members: Vec<Asked>,
+    /// How many of the members may be asked so far.
+    reach: usize,
+    found: Vec<Locations>,
+    ticks: u32,
+}
+
+/// When a search has found enough.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    /// Each chunk can be restored.
+    Readable,
+    /// Each chunk has all of its fragments.
+    Whole,
+}
+
+/// A holder's answer.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// What it has, each with the index of its chunk in the question.
+    pub fragments: Vec<(u32, Fragment)>,
+    /// It has restarted, and may find or confirm more in a moment.
+    pub may_grow: bool,
+}
+
+/// Who holds which fragments of one chunk.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Locations(pub SmallVec<[(NodeId, Fragment); 4]>);
+
+#[derive(Debug, Clone)]
+struct Asked {
+    node: NodeId,
+    standing: Standing,
+    silent_ticks: u32,
+    pulse: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Due,
+    Awaited,
+    Answered,
+    Gone,
+    /// It may hold anything.
+    Silent,
+}
+
+impl Search {
+    /// For this many chunks, among a stripe's [`super::members`]. `layout` is the usual one.
+    pub fn new(goal: Goal, layout: Layout, members: impl IntoIterator<Item = NodeId>, chunks: usize) -> Self {
+        let asked = |node| Asked { node, standing: Standing::Due, silent_ticks: 0, pulse: 0 };
+        let members: Vec<_> = members.into_iter().map(asked).collect();
+        let reach = layout.fragments().len().min(members.len());
+        Self { goal, layout, members, reach, found: vec![Locations::default(); chunks], ticks: 0 }
+    }
+
+    /// Somebody to ask about all of the chunks.
+    pub fn poll_question(&mut self) -> Option<NodeId> {
+        if (self.ticks >= LATE_TICKS || !self.is_waiting()) && !self.has_reached_goal() {
+            self.reach = self.members.len();
+        }
+        let member = self.members[..self.reach].iter_mut().find(|it| it.standing == Standing::Due)?;
+        member.standing = Standing::Awaited;
+        Some(member.node)
+    }
+
+    /// `node` has answered.
+    pub fn answered(&mut self, node: NodeId, holdings: Holdings) {
+        let Some(member) = self.members.iter_mut().find(|member| member.node == node) else { return };
+        member.silent_ticks = 0;
+        if !holdings.may_grow {
+            member.standing = Standing::Answered;
+        }
+        for (index, fragment) in holdings.fragments {
+            if let Some(Locations(known)) = self.found.get_mut(index as usize)
+                && !known.contains(&(node, fragment))
+            {
+                known.push((node, fragment));
+            }
+        }
+    }
+
+    /// The process of `node` no longer exists.
+    pub fn gone(&mut self, node: NodeId) {
+        self.members.iter_mut().filter(|it| it.node == node).for_each(|it| it.standing = Standing::Gone);
+    }
+
+    /// Call it every [`super::TICK`]. `pulse` changes whenever anything comes from a node.
+    pub fn tick(&mut self, pulse: impl Fn(NodeId) -> u32, is_deposed: impl Fn(NodeId) -> bool) {
+        self.ticks += 1;
+        for member in self.members.iter_mut().filter(|member| member.standing == Standing::Awaited) {
+            let before = std::mem::replace(&mut member.pulse, pulse(member.node));
+            member.silent_ticks = if before == member.pulse { member.silent_ticks + 1 } else { 0 };
+            if self.ticks >= MAX_TICKS
+                || member.silent_ticks >= SILENT_TICKS
+                || (member.silent_ticks > DEPOSED_TICKS && is_deposed(member.node))
+            {
+                member.standing = Standing::Silent;
+            } else if self.ticks.is_multiple_of(REPEAT_TICKS) {
+                member.standing = Standing::Due;
+            }
+        }
+    }
+
+    /// Whether there is nothing more to wait for. A further holder is worth a moment, to have a choice.
+    pub fn is_over(&self) -> bool {
+        !self.is_waiting() || (self.ticks > 0 && self.has_reached_goal())
+    }
+
+    /// Whether what was not found is certainly on no running node.
+    pub fn is_conclusive(&self) -> bool {
+        self.members.iter().all(|member| matches!(member.standing, Standing::Answered | Standing::Gone))
+    }
+
+    /// What has been found of each chunk.
+    pub fn into_found(self) -> Vec<Locations> {
+        self.found
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.members[..self.reach].iter().any(|it| matches!(it.standing, Standing::Due | Standing::Awaited))
+    }
+
+    fn has_reached_goal(&self) -> bool {
+        let wants_parity = self.goal == Goal::Whole && self.layout.on_hosts(self.members.len()).has_parity();
+        self.found.iter().all(|locations| locations.surplus() >= Some(wants_parity.into()))
+    }
+}
+
+impl Locations {
+    /// Whether the chunk can be restored.
+    pub fn is_readable(&self) -> bool {
+        self.surplus().is_some()
+    }
+
+    /// How many more fragments there are than it takes to restore the chunk, if there are as many.
+    pub fn surplus(&self) -> Option<usize> {
+        self.best_family().map(|(surplus, _)| surplus)
+    }
+
+    /// Only those of one layout, by which the chunk can be restored. Two writers may have cut it differently.
+    pub(super) fn usable(&self) -> impl Iterator<Item = (NodeId, Fragment)> {
+        let needed = self.best_family().map(|(_, needed)| needed);
+        self.0.iter().copied().filter(move |(_, fragment)| Some(fragment.needed()) == needed)
+    }
+
+    fn best_family(&self) -> Option<(usize, usize)> {
+        let surplus = |&(_, one): &(NodeId, Fragment)| {
+            let present = one.family().filter(|wanted| self.0.iter().any(|(_, it)| it == wanted));
+            Some((present.count().checked_sub(one.needed())?, one.needed()))
+        };
+        self.0.iter().filter_map(surplus).max()
+    }
+}

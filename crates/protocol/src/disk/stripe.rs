@@ -1,0 +1,164 @@
+//! Which members a stripe means, and the fragments into which a chunk is cut for them.
+
+use std::fmt;
+use std::num::NonZeroU32;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, Stripe};
+
+use crate::directory::Topology;
+
+/// No fragment is put, or sought, further along the ring than this many members.
+const HORIZON: usize = 16;
+const MAX_DATA_FRAGMENTS: u8 = 12;
+
+/// How a chunk is cut: into `data` equal fragments, and perhaps their XOR.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Layout {
+    data: u8,
+    parity: bool,
+}
+
+/// One of a chunk's fragments. It says into how many the chunk was cut, so those of two layouts are never mixed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct Fragment(u8);
+
+/// A fragment of one chunk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FragmentId {
+    /// Of which chunk.
+    pub chunk: ChunkId,
+    /// Which part of it.
+    pub fragment: Fragment,
+}
+
+/// The stripe that begins at `writer`.
+pub fn stripe_of(writer: NodeKey) -> Stripe {
+    Stripe(NonZeroU32::new((writer.0 >> u32::BITS) as u32).unwrap_or(NonZeroU32::MIN))
+}
+
+/// The members that may hold fragments of `stripe`, the likeliest first.
+///
+/// That is the order of the ring, except that no host or rack has a second turn before the others have had theirs.
+pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
+    let just_before = NodeKey((u64::from(stripe.0.get()) << u32::BITS) - 1);
+    let mut ranked = Vec::<(_, &Member)>::new();
+    for member in topology.successors(just_before).take(HORIZON) {
+        let on_host = ranked.iter().filter(|(_, other)| other.host == member.host).count();
+        let in_rack = ranked.iter().filter(|(_, other)| other.rack.is_some() && other.rack == member.rack);
+        ranked.push(((on_host, in_rack.count()), member));
+    }
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, member)| member).collect()
+}
+
+/// Those of them that may be given a fragment: one on each host, apart from the hosts of those that `have` one.
+pub fn writable(
+    topology: &Topology,
+    stripe: Stripe,
+    have: &[NodeId],
+    is_usable: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let mut hosts: Vec<_> = have.iter().filter_map(|id| topology.member(id.key)).map(|it| &it.host).collect();
+    let mut nodes = Vec::new();
+    for member in members(topology, stripe) {
+        // One that is only stopping keeps its disk, and takes what the others flush as they stop.
+        let is_leaving = member.draining && !member.stopping;
+        if !is_leaving && !hosts.contains(&&member.host) && is_usable(member.id) {
+            hosts.push(&member.host);
+            nodes.push(member.id);
+        }
+    }
+    nodes
+}
+
+impl Layout {
+    /// The same or a narrower one, whose fragments fit on this many hosts. Parity is given up last.
+    pub fn on_hosts(self, hosts: usize) -> Self {
+        let parity = self.parity && hosts > 1;
+        Self { data: hosts.saturating_sub(parity.into()).clamp(1, self.data.into()) as u8, parity }
+    }
+
+    /// Whether a chunk outlasts the loss of one fragment.
+    pub fn has_parity(self) -> bool {
+        self.parity
+    }
+
+    /// Its fragments, the parity last.
+    pub fn fragments(self) -> impl ExactSizeIterator<Item = Fragment> {
+        (0..self.data + u8::from(self.parity)).map(move |index| Fragment(self.data << 4 | index))
+    }
+
+    /// What a chunk of this size takes on all the drives together.
+    pub fn cost(self, bytes: u64) -> u64 {
+        bytes.div_ceil(self.data.into()) * self.fragments().len() as u64
+    }
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self { data: 3, parity: true }
+    }
+}
+
+/// As in `3+1` or `1+0`.
+impl FromStr for Layout {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (data, parity) = text.split_once('+').ok_or(())?;
+        match (data.parse(), parity) {
+            (Ok(data @ 1..=MAX_DATA_FRAGMENTS), "0" | "1") => Ok(Self { data, parity: parity == "1" }),
+            _ => Err(()),
+        }
+    }
+}
+
+impl Fragment {
+    /// The lowest in their order.
+    pub(super) const FIRST: Self = Self(1 << 4);
+
+    /// How many fragments it takes to restore the chunk.
+    pub fn needed(self) -> usize {
+        usize::from(self.0 >> 4)
+    }
+
+    /// Its place among them. That of the parity is [`Self::needed`].
+    pub fn index(self) -> usize {
+        usize::from(self.0 & 0xf)
+    }
+
+    /// Whether it is the XOR of the others.
+    pub fn is_parity(self) -> bool {
+        self.index() == self.needed()
+    }
+
+    /// It and the others that it goes with, the parity included.
+    pub fn family(self) -> impl Iterator<Item = Self> {
+        Layout { data: self.0 >> 4, parity: true }.fragments()
+    }
+}
+
+/// Zero is none, and so is free for other uses.
+impl TryFrom<u8> for Fragment {
+    type Error = &'static str;
+
+    fn try_from(byte: u8) -> Result<Self, Self::Error> {
+        let is_valid = (1..=MAX_DATA_FRAGMENTS).contains(&(byte >> 4)) && byte & 0xf <= byte >> 4;
+        is_valid.then_some(Self(byte)).ok_or("no layout has this fragment")
+    }
+}
+
+impl From<Fragment> for u8 {
+    fn from(fragment: Fragment) -> Self {
+        fragment.0
+    }
+}
+
+impl fmt::Debug for Fragment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.index(), self.needed())
+    }
+}

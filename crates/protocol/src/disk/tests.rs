@@ -1,0 +1,417 @@
+//! Stories of writers, holders and readers, without drives or links.
+
+use std::collections::BTreeSet;
+
+use tensorkeel_core::{
+    ChunkId, ChunkRef, Digest, Incarnation, Member, Name, Namespace, NodeId, NodeKey, SessionId, Stamp,
+};
+
+use super::*;
+use crate::Time;
+use crate::directory::Topology;
+
+const MIB: u32 = 1 << 20;
+
+fn node(number: u64) -> NodeId {
+    NodeId { key: NodeKey((number + 1) << 40), incarnation: Incarnation(1) }
+}
+
+/// Node `n` is on the `n`th of these hosts, in that rack.
+fn ring(places: &[(&str, Option<&str>)]) -> Topology {
+    let mut topology = Topology::default();
+    for (number, &(host, rack)) in (0..).zip(places) {
+        topology.learn_member(member(node(number), host, rack));
+    }
+    topology
+}
+
+fn member(id: NodeId, host: &str, rack: Option<&str>) -> Member {
+    let (host, rack) = (Name::new(host).unwrap(), rack.map(|rack| Name::new(rack).unwrap()));
+    Member { id, name: host.clone(), host, address: String::new(), draining: false, stopping: false, rack }
+}
+
+fn chunk(number: u32, bytes: u32) -> ChunkRef {
+    let id = ChunkId(Digest::from(u128::from(number)));
+    ChunkRef { stripe: Some(stripe_of(node(0).key)), ..ChunkRef::bare(id, 1, bytes) }
+}
+
+fn session(name: &str) -> SessionId {
+    SessionId { name: Name::new(name).unwrap(), namespace: Namespace::new("model").unwrap() }
+}
+
+fn stamp(index: u64) -> Stamp {
+    Stamp { generation: 1, index }
+}
+
+fn reference(name: &str, index: u64, position: u32) -> Reference {
+    Reference { session: session(name), stamp: stamp(index), position }
+}
+
+fn at(seconds: f64) -> Time {
+    Time(Duration::from_secs_f64(seconds))
+}
+
+fn fragment(index: usize) -> Fragment {
+    Layout::default().fragments().nth(index).unwrap()
+}
+
+/// Each of these nodes has the fragment of its number.
+fn on(nodes: &[u64]) -> Locations {
+    Locations(nodes.iter().map(|&number| (node(number), fragment(number as usize))).collect())
+}
+
+mod stripes {
+    use super::*;
+
+    #[test]
+    fn a_stripe_begins_at_its_writer_and_prefers_other_racks_and_never_repeats_a_host() {
+        let (x, y) = (Some("x"), Some("y"));
+        let topology = ring(&[("a", y), ("b", x), ("b", x), ("c", x), ("d", y)]);
+
+        let order = writable(&topology, stripe_of(node(1).key), &[], |_| true);
+
+        assert_eq!(order, [1, 4, 0, 3].map(node));
+        assert_eq!(
+            writable(&topology, stripe_of(node(1).key), &[node(2)], |it| it != node(4)),
+            [0, 3].map(node)
+        );
+    }
+
+    #[test]
+    fn fewer_hosts_get_fewer_fragments_and_keep_the_parity_longest() {
+        let layouts = [1, 2, 3, 4, 9].map(|hosts| Layout::default().on_hosts(hosts));
+        assert_eq!(layouts, ["1+0", "1+1", "2+1", "3+1", "3+1"].map(|text| text.parse().unwrap()));
+        assert!(["0+1", "3+2", "13+1", "3"].iter().all(|text| text.parse::<Layout>().is_err()));
+    }
+
+    #[test]
+    fn one_holder_rebuilds_what_a_restarted_member_has_lost() {
+        let (mut topology, mut siblings) =
+            (ring(&["a", "b", "c", "d"].map(|it| (it, None))), Siblings::default());
+        let (stripe, grace) = (stripe_of(node(0).key), Duration::from_secs(60));
+        let mut review =
+            |topology: &_| siblings.review(at(1.0), topology, [stripe], Layout::default(), grace);
+        assert_eq!(review(&topology), []);
+
+        topology.learn_member(member(NodeId { incarnation: Incarnation(2), ..node(0) }, "a", None));
+
+        assert_eq!([review(&topology), review(&topology)], [vec![stripe], vec![]]);
+        let rebuilds = |me, left: &[u64]| to_rebuild(node(me), &on(left)).map(|(lost, _)| lost);
+        assert_eq!([1, 2, 3].map(|me| rebuilds(me, &[1, 2, 3])), [Some(fragment(0)), None, None]);
+        assert_eq!([rebuilds(0, &[0, 1, 2, 3]), rebuilds(0, &[0, 1])], [None, None]);
+    }
+}
+
+mod writers {
+    use super::*;
+
+    #[test]
+    fn a_tight_budget_is_kept_and_goes_to_whole_sessions_and_to_the_large_ones_first() {
+        let mut budget = WriteBudget::new(at(0.0), 1000);
+        let (mut written, mut whole, mut broken) = (0, [0; 2], 0);
+        for second in 0..2000 {
+            let (now, is_large) = (at(second.into()), second % 4 == 0);
+            let appends = [if is_large { 6000 } else { 500 }, 200, 200, 200];
+            let mut follows_disk = None;
+            let admitted = appends.map(|bytes| *follows_disk.insert(budget.admit(now, bytes, follows_disk)));
+            written +=
+                appends.iter().zip(admitted).filter(|(_, is)| *is).map(|(bytes, _)| bytes).sum::<u64>();
+            whole[usize::from(is_large)] += u32::from(admitted == [true; 4]);
+            broken += u32::from(admitted.contains(&true) && admitted.contains(&false));
+        }
+        assert!((1_900_000..2_030_000).contains(&written), "{written}");
+        assert!(whole[1] > 10 * whole[0] && broken == 0, "{whole:?} {broken}");
+    }
+
+    #[test]
+    fn an_ample_budget_writes_everything() {
+        let mut budget = WriteBudget::new(at(0.0), 1000);
+        assert!((0..100).all(|second| budget.admit(at(second.into()), [1, 900][second as usize % 2], None)));
+    }
+
+    #[test]
+    fn a_queue_holds_an_eighth_of_memory_and_lists_the_rest() {
+        let mut queue = WriteQueue::new(16 * u64::from(MIB));
+        (0..16).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), Some(())));
+
+        assert!(queue.is_full());
+        let taken: Vec<_> = std::iter::from_fn(|| queue.take(at(0.0), false)).flatten().collect();
+        assert_eq!((taken.len(), taken.iter().filter(|it| it.bytes.is_some()).count()), (16, 2));
+    }
+
+    #[test]
+    fn small_chunks_wait_for_company_and_those_cut_off_meanwhile_are_never_written() {
+        let mut queue = WriteQueue::<()>::new(MIB.into());
+        let references = [("s", 1, 0), ("s", 2, 1), ("other", 2, 1), ("s", 4, 1)];
+        for (number, (name, index, position)) in (0..).zip(references) {
+            queue.push(at(0.0), chunk(number, 64), reference(name, index, position), None);
+        }
+        assert!(queue.take(at(0.5), false).is_none());
+
+        queue.cut(&session("s"), stamp(4), 1);
+
+        let written: Vec<_> = queue.take(at(1.0), false).unwrap().iter().map(|it| it.chunk).collect();
+        assert_eq!(written, [0, 2, 3].map(|number| chunk(number, 64)));
+    }
+}
+
+mod holders {
+    use super::*;
+
+    fn stored(number: u32) -> Stored {
+        let id = FragmentId { chunk: chunk(number, 0).id, fragment: fragment(0) };
+        Stored { id, stripe: stripe_of(node(0).key), bytes: 10 }
+    }
+
+    fn judge(references: &mut References, seconds: f64, name: &str, index: u64, listed: Option<&[u32]>) {
+        let chunks: BTreeSet<_> = listed.into_iter().flatten().map(|&number| chunk(number, 0).id).collect();
+        let listing =
+            listed.map(|_| Listing { chunks: &chunks, activity: index, is_pinned: name == "pinned" });
+        references.judge(at(seconds), &session(name), stamp(index), listing);
+    }
+
+    fn shown(references: &References) -> Vec<u32> {
+        let chunks: Vec<_> = (0..10).map(|number| chunk(number, 0).id).collect();
+        references.holdings(&chunks).fragments.into_iter().map(|(index, _)| index).collect()
+    }
+
+    #[test]
+    fn a_sweep_erases_what_is_no_longer_listed_unless_its_word_is_older() {
+        let mut references = References::default();
+        (0..3).for_each(|n| _ = references.add(at(0.0), stored(n), &reference("s", 5 + u64::from(n), n)));
+
+        judge(&mut references, 1.0, "s", 4, None);
+        assert_eq!(shown(&references), [0, 1, 2]);
+        judge(&mut references, 1.0, "s", 6, Some(&[0]));
+        assert_eq!(shown(&references), [0, 2]);
+        judge(&mut references, 1.0, "s", 7, None);
+
+        let fragments = [1, 0, 2].map(|number| stored(number).id).into();
+        assert_eq!(references.take_released(), Released { fragments, sessions: vec![session("s")] });
+        assert_eq!(references, References::default());
+    }
+
+    #[test]
+    fn a_fork_keeps_the_fragments_of_a_freed_parent() {
+        let mut references = References::default();
+        (0..2).for_each(|n| _ = references.add(at(0.0), stored(n), &reference("parent", 1, n)));
+        assert!(references.add(at(0.0), stored(0), &reference("child", 1, 0)));
+        assert!(!references.add(at(0.0), stored(0), &reference("child", 1, 0)));
+
+        judge(&mut references, 1.0, "parent", 2, None);
+        assert_eq!(shown(&references), [0]);
+        judge(&mut references, 1.0, "child", 2, None);
+        assert_eq!(references.fragment_count(), 0);
+    }
+
+    #[test]
+    fn what_a_restart_finds_counts_only_once_it_is_confirmed() {
+        let mut references = References::default();
+        references.found(stored(0), &reference("kept", 1, 0));
+        references.found(stored(1), &reference("freed", 1, 0));
+        assert_eq!(
+            references.holdings(&[stored(0).id.chunk]),
+            Holdings { fragments: vec![], may_grow: true }
+        );
+
+        judge(&mut references, 1.0, "kept", 2, Some(&[0]));
+        judge(&mut references, 1.0, "freed", 2, None);
+
+        assert_eq!((shown(&references), references.unconfirmed().count()), (vec![0], 0));
+    }
+
+    #[test]
+    fn the_least_recently_used_session_goes_from_its_tail_and_a_pinned_one_stays() {
+        let mut references = References::default();
+        for (name, first) in [("pinned", 0), ("used elsewhere", 2), ("idle", 4), ("new", 6)] {
+            for number in [first + 1, first] {
+                references.add(at(first.into()), stored(number), &reference(name, 1, number));
+            }
+            judge(&mut references, 7.0, name, 1, Some(&[first, first + 1]));
+        }
+        judge(&mut references, 8.0, "used elsewhere", 2, Some(&[2, 3]));
+
+        assert_eq!(references.evict(25, None), 30);
+        assert_eq!(shown(&references), [0, 1, 2, 3, 6]);
+        assert_eq!(references.evict(1000, Some(&Namespace::new("other").unwrap())), 0);
+        assert_eq!((references.evict(1000, None), shown(&references)), (30, vec![0, 1]));
+    }
+}
+
+mod searches {
+    use super::*;
+
+    fn search() -> Search {
+        Search::new(Goal::Readable, Layout::default(), (0..6).map(node), 1)
+    }
+
+    fn asked(search: &mut Search) -> Vec<NodeId> {
+        std::iter::from_fn(|| search.poll_question()).collect()
+    }
+
+    fn answer(search: &mut Search, from: u64, index: Option<usize>) {
+        let fragments = index.map(|index| (0, fragment(index))).into_iter().collect();
+        search.answered(node(from), Holdings { fragments, may_grow: false });
+    }
+
+    fn ticks_until_over(search: &mut Search, is_deposed: bool) -> usize {
+        let mut ticks = 0;
+        while {
+            asked(search);
+            !search.is_over()
+        } {
+            search.tick(|_| 0, |_| is_deposed);
+            ticks += 1;
+        }
+        ticks
+    }
+
+    #[test]
+    fn a_silent_member_costs_one_tick_if_the_others_have_enough() {
+        let mut search = search();
+        assert_eq!(asked(&mut search), [0, 1, 2, 3].map(node));
+        (1..4).for_each(|from| answer(&mut search, from, Some(from as usize)));
+        assert_eq!(ticks_until_over(&mut search, false), 1);
+        assert!(search.into_found()[0].is_readable());
+    }
+
+    #[test]
+    fn the_others_are_asked_only_when_the_first_have_too_little() {
+        let mut search = search();
+        asked(&mut search);
+        [(0, Some(0)), (1, None), (2, Some(2))].into_iter().for_each(|(n, it)| answer(&mut search, n, it));
+        search.gone(node(3));
+
+        assert_eq!(asked(&mut search), [4, 5].map(node));
+        [(4, Some(3)), (5, None)].into_iter().for_each(|(from, index)| answer(&mut search, from, index));
+        assert!(search.is_over() && search.is_conclusive() && search.into_found()[0].is_readable());
+    }
+
+    #[test]
+    fn silence_ends_in_a_miss_and_sooner_if_the_cluster_has_noticed() {
+        assert_eq!([false, true].map(|is_deposed| ticks_until_over(&mut search(), is_deposed)), [47, 13]);
+    }
+
+    #[test]
+    fn a_holder_that_has_yet_to_confirm_is_asked_again() {
+        let mut search = Search::new(Goal::Readable, Layout::default(), [node(0)], 1);
+        asked(&mut search);
+        search.answered(node(0), Holdings { fragments: vec![], may_grow: true });
+        (0..10).for_each(|_| search.tick(|_| 0, |_| false));
+        assert_eq!((search.is_over(), asked(&mut search)), (false, vec![node(0)]));
+    }
+}
+
+mod reads {
+    use super::*;
+
+    type Pulls = Vec<(PullId, NodeId, Vec<FragmentId>)>;
+
+    fn plan() -> ReadPlan<()> {
+        ReadPlan::new(node(9), ReadLimits::new(Some(100 << 20)))
+    }
+
+    /// The pulls that it asks for, and whatever else.
+    fn drain(plan: &mut ReadPlan<()>) -> (Pulls, Vec<ReadAction<()>>) {
+        let (mut pulls, mut others) = (Vec::new(), Vec::new());
+        while let Some(action) = plan.poll_action() {
+            match action {
+                ReadAction::Pull { id, holder, fragments, .. } => pulls.push((id, holder, fragments)),
+                other => others.push(other),
+            }
+        }
+        pulls.sort_by_key(|(_, holder, _)| *holder);
+        (pulls, others)
+    }
+
+    fn holders(pulls: &Pulls) -> Vec<NodeId> {
+        pulls.iter().map(|(_, holder, _)| *holder).collect()
+    }
+
+    fn deliver(plan: &mut ReadPlan<()>, pulls: &[(PullId, NodeId, Vec<FragmentId>)]) {
+        pulls.iter().for_each(|(id, _, fragments)| plan.pulled(*id, vec![Some(()); fragments.len()]));
+    }
+
+    fn restoring(indices: [usize; 3]) -> Vec<ReadAction<()>> {
+        vec![ReadAction::Restore(chunk(0, 0).id, indices.map(|index| (fragment(index), ())).into())]
+    }
+
+    #[test]
+    fn the_parity_stands_in_for_a_holder_that_lacks_is_dead_or_is_late() {
+        let troubles: [fn(&mut ReadPlan<()>, PullId); 3] = [
+            |plan, pull| plan.pulled(pull, vec![None]),
+            |plan, pull| plan.broke(pull, true),
+            |plan, _| (0..5).for_each(|_| plan.tick()),
+        ];
+        for trouble in troubles {
+            let mut plan = plan();
+            plan.want(vec![(chunk(0, MIB), on(&[0, 1, 2, 3]))], true);
+            let (pulls, _) = drain(&mut plan);
+            assert_eq!(holders(&pulls), [0, 1, 2].map(node));
+            deliver(&mut plan, &pulls[1..]);
+
+            trouble(&mut plan, pulls[0].0);
+
+            let (parity, _) = drain(&mut plan);
+            deliver(&mut plan, &parity);
+            assert_eq!((holders(&parity), drain(&mut plan).1), (vec![node(3)], restoring([1, 2, 3])));
+        }
+    }
+
+    #[test]
+    fn a_slow_holder_without_a_stand_in_is_a_miss_and_is_not_waited_for_again() {
+        let mut plan = plan();
+        plan.want(vec![(chunk(0, MIB), on(&[0, 1, 2]))], true);
+        let (pulls, _) = drain(&mut plan);
+        deliver(&mut plan, &pulls[1..]);
+
+        (0..250).for_each(|_| plan.tick());
+        plan.want(vec![(chunk(1, MIB), on(&[0, 1, 2]))], true);
+
+        let [first, second] = [0, 1].map(|number| ReadAction::Miss(chunk(number, 0).id));
+        assert_eq!(drain(&mut plan), (vec![], vec![ReadAction::Cancel(pulls[0].0), first, second]));
+    }
+
+    #[test]
+    fn a_wrong_chunk_is_tried_without_each_fragment_in_turn_and_then_missed() {
+        let mut plan = plan();
+        plan.want(vec![(chunk(0, MIB), on(&[0, 1, 2, 3]))], true);
+        for choice in [[0, 1, 2], [1, 2, 3], [0, 2, 3], [0, 1, 3], [0, 1, 2]] {
+            let (pulls, _) = drain(&mut plan);
+            deliver(&mut plan, &pulls);
+            assert_eq!(drain(&mut plan).1, restoring(choice));
+            plan.corrupt(chunk(0, 0).id);
+        }
+        assert_eq!(drain(&mut plan).1, [ReadAction::Miss(chunk(0, 0).id)]);
+        assert!(plan.is_idle());
+    }
+
+    #[test]
+    fn a_large_read_fills_the_window_from_every_holder_and_a_small_one_passes_it() {
+        let mut plan = plan();
+        let read =
+            |numbers: std::ops::Range<u32>| numbers.map(|n| (chunk(n, MIB), on(&[0, 1, 2, 3]))).collect();
+        let begun = |pulls: &Pulls| BTreeSet::from_iter(pulls.iter().flat_map(|it| &it.2).map(|id| id.chunk));
+        plan.want(read(0..100), true);
+        let (pulls, _) = drain(&mut plan);
+        assert_eq!((begun(&pulls).len(), BTreeSet::from_iter(holders(&pulls)).len()), (3, 4));
+
+        plan.want(read(100..102), true);
+        assert_eq!(begun(&drain(&mut plan).0), [chunk(100, 0).id].into());
+        (0..2).for_each(|number| plan.forget(chunk(number, 0).id));
+        assert_eq!(begun(&drain(&mut plan).0), [chunk(101, 0).id].into());
+    }
+
+    #[test]
+    fn a_turn_does_not_wait_for_a_background_pull() {
+        let mut plan = plan();
+        plan.want(vec![(chunk(0, MIB), on(&[0, 1, 2]))], false);
+        drain(&mut plan);
+
+        plan.want(vec![(chunk(0, MIB), on(&[0, 1, 2]))], true);
+
+        let (pulls, _) = drain(&mut plan);
+        deliver(&mut plan, &pulls);
+        assert_eq!(drain(&mut plan).1, restoring([0, 1, 2]));
+    }
+}
