@@ -10,7 +10,7 @@ sizes from the top, so pages stay aligned without padding.
 
 Rejected by reasoning, and not built:
 
-- *Slabs by size class* strand memory in one class when the mix changes, and have no natural place for 64 MiB.
+- *Slabs by size class* strand memory in one class when the mix changes, and have no natural place for 64 MiB. They were [built later, and lost](slabs-or-extents.md).
 - *Buddies* round a block of 2,000,000 bytes up by 5%, and one of 2.1 MiB by 90%.
 - *A bitmap* of 64-byte granules takes 590 MB for 300 GB, and its searches are not bounded.
 
