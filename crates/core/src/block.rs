@@ -38,7 +38,7 @@ impl BlockInfo {
 }
 
 /// An engine's opaque key for a block, usually a 32-byte prefix hash.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(SmallVec<[u8; 32]>);
 
 impl Key {
@@ -53,6 +53,13 @@ impl Key {
     /// The bytes.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl Clone for Key {
+    /// The derived one would copy a byte at a time, and a call can have thousands of keys.
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
     }
 }
 
