@@ -72,7 +72,9 @@ def main():
     parser.add_argument("--workload", default="turns", help="the peers can replay turns and coding")
     parser.add_argument("--loads", type=float, nargs="+", default=[0.5, 1, 1.5, 2, 3, 4, 6, 8])
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
-    parser.add_argument("--contenders", nargs="+", choices=CONTENDERS, default=list(CONTENDERS))
+    parser.add_argument(
+        "--contenders", nargs="+", choices=CONTENDERS, default=["mooncake", "redis", "baseline", "head"]
+    )
     parser.add_argument("--out", type=Path, help="the folder for results (default: target/bench/WORKLOAD)")
     args = parser.parse_args()
     args.out = args.out or ROOT / "target/bench" / args.workload

@@ -1,4 +1,8 @@
-"""The systems that are compared: how each is installed, and how it replays a trace."""
+#!/usr/bin/env python3
+"""The systems that are compared: how each is installed, and how it replays a trace.
+
+contenders.py NAME TRACE [FLAG ..]      installs one, replays the trace and prints the report
+"""
 
 import functools
 import json
@@ -13,12 +17,29 @@ ROOT = Path(__file__).resolve().parent.parent
 PEERS = ROOT / ".tools/peers"
 PEER_STREAMS = 4  # Mooncake is slower with one, and with eight
 RUN_TIMEOUT_S = 600
+KVCR_VERSION = "0.1.1"
 MOONCAKE_TUNING = {
     "MC_TCP_ENABLE_CONNECTION_POOL": "1",
     "MC_TCP_SLICE_SIZE": "1048576",
     "MC_TCP_LANES_PER_PEER": "16",
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
+# For traces with disks. With io_uring its default backend reads past the page cache.
+MOONCAKE_OFFLOAD_TUNING = {
+    "MOONCAKE_OFFLOAD_USE_URING": "true",
+    "MOONCAKE_OFFLOAD_HEARTBEAT_INTERVAL_SECONDS": "1",  # the least, and how often it offloads and promotes
+    "MOONCAKE_OFFLOAD_BUCKET_EVICTION_POLICY": "lru",
+    "GLOG_minloglevel": "1",  # otherwise it logs every read
+}
+MOONCAKE_OFFLOAD_FLAGS = [
+    "--default_kv_lease_ttl=2000",  # a block that was read cannot be evicted for this many milliseconds
+    "--offloading_queue_limit=500000",
+    "--offload_cap_ratio=0.8",
+    "--promotion_on_hit=true",
+    "--promotion_admission_threshold=1",
+    "--promotion_max_per_heartbeat=8192",
+    "--offload_on_evict=true",
+]
 # The peers cannot choose their congestion control, and BBR halves a stream's rate over loopback.
 CUBIC_LOOPBACK = """set -e; PATH=$PATH:/usr/sbin:/sbin
 ip link set lo up
@@ -88,9 +109,23 @@ def peer_libraries():
 
 
 def mooncake():
-    environment = peer_libraries() | MOONCAKE_TUNING
+    """Flags in the caller's MOONCAKE_MASTER_FLAGS come last, and so override ours."""
+    flags = " ".join([*MOONCAKE_OFFLOAD_FLAGS, os.environ.get("MOONCAKE_MASTER_FLAGS", "")])
+    environment = (
+        peer_libraries() | MOONCAKE_TUNING | MOONCAKE_OFFLOAD_TUNING | {"MOONCAKE_MASTER_FLAGS": flags}
+    )
     ask = "from importlib.metadata import version; print(version('mooncake-transfer-engine-non-cuda'))"
     return peer("mooncake", output_of(PEERS / "venv/bin/python", "-c", ask), environment)
+
+
+def kvcr():
+    output_of(ROOT / "bench/install-peers")
+    # Without their dependencies, which are gigabytes of CUDA that TCP does not need.
+    packages = [f"kvcr=={KVCR_VERSION}", "nixl==1.5.0", "nixl-cu12==1.5.0", "msgspec", "pyzmq"]
+    output_of(
+        PEERS / "venv/bin/pip", "install", "--quiet", "--disable-pip-version-check", "--no-deps", *packages
+    )
+    return peer("kvcr", KVCR_VERSION, {"UCX_TLS": "tcp,self"})
 
 
 def redis():
@@ -127,4 +162,13 @@ def baseline():
     return tensorkeel("baseline", commit[:7], source)
 
 
-CONTENDERS = {make.__name__: make for make in (mooncake, redis, baseline, head)}
+CONTENDERS = {make.__name__: make for make in (mooncake, kvcr, redis, baseline, head)}
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3 or sys.argv[1] not in CONTENDERS:
+        sys.exit(f"{__doc__}\nNAME is one of {', '.join(CONTENDERS)}.")
+    name, trace, *flags = sys.argv[1:]
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # so that the replay is stopped too
+    report = CONTENDERS[name]().replay(trace, Path(trace).with_suffix(f".{name}.log"), *flags)
+    print(json.dumps(report))
+    sys.exit("error" in report)
