@@ -44,22 +44,26 @@ def measure(client: tk.Client, block_bytes: int) -> None:
     best, staged = copy_from(pinned), copy_from(in_arena)
     print(f"blocks of {block_bytes >> 10} KiB: pinned {best:.1f} GB/s, unregistered {staged:.1f}", flush=True)
     start = time.perf_counter()
-    with Registration(client.arena()):
-        registering_s = time.perf_counter() - start
-        direct = copy_from(in_arena)
-    print(
-        f"  registered in {registering_s:.2f} s: {direct:.1f} GB/s, {direct / best:.1%} of pinned", flush=True
-    )
+    try:
+        with Registration(client.arena()):
+            registering_s = time.perf_counter() - start
+            direct = copy_from(in_arena)
+        print(f"  registered in {registering_s:.2f} s: {direct:.1f} GB/s, {direct / best:.1%} of pinned")
+    except OSError as error:
+        print(f"  not registered: {error}")
 
     # As vLLM lays it out: each layer has all of its pages together.
-    pages = Pages([torch.zeros_like(on_gpu).view(LAYERS, count, -1).transpose(0, 1)])
+    pages = Pages([[torch.zeros_like(on_gpu).view(LAYERS, count, -1).transpose(0, 1)]])
     order = torch.randperm(count).tolist()
     pages.expect_blocks_from(client.arena())
-    loading = rate(lambda: pages.load(blocks, order, pages.mark()))
-    read_back = pages.read(order, pages.mark())
+    loading = rate(lambda: pages.load(0, blocks, order, pages.mark()))
+    outward = rate(lambda: pinned.copy_(expected, non_blocking=True))
+    reading = rate(lambda: pages.read(0, order, pages.mark()))
+    read_back = pages.read(0, order, pages.mark())
     assert all(torch.equal(torch.from_numpy(row), want) for row, want in zip(read_back, pinned, strict=True))
     pages.close()
     print(f"  into {LAYERS} layers' pages: {loading:.1f} GB/s, {loading / best:.1%} of pinned", flush=True)
+    print(f"  out of them: {reading:.1f} GB/s, {reading / outward:.1%} of pinned", flush=True)
 
 
 if __name__ == "__main__":

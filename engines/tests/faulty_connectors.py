@@ -10,8 +10,8 @@ class Failing(TensorkeelConnector):
         pages = self._worker._pages
         load = pages.load
 
-        def load_garbage(blocks, ids, after):
-            load([torch.randn(len(block.data) // 4).view(torch.uint8) for block in blocks], ids, after)
+        def load_garbage(group, blocks, ids, after):
+            load(group, [torch.randn(len(block.data) // 4).view(torch.uint8) for block in blocks], ids, after)
             raise OSError("the load failed")
 
         pages.load = load_garbage

@@ -4,6 +4,7 @@ import pytest
 import torch
 from harness.models import TINY, TINY_RETRAINED
 from harness.process import PATIENCE_S
+from launches import Launches
 from support import altered, cluster_of, prompt
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.transformers import Sessions, load
@@ -63,6 +64,20 @@ def test_a_conversation_follows_its_turns_from_host_to_host(sessions, session):
 
         assert take_turn(sessions[turn % 2], history, session) == (expected, cached, True)
         history = expected + prompt(f"turn {turn}", 50)
+
+
+def test_the_copies_of_a_turn_do_not_grow_with_its_blocks(sessions):
+    counts = []
+    for length in (70, 650):
+        tokens = prompt(f"copies {length}", length)
+        turn = sessions[0].restore(f"chat {length}", tokens)
+        sessions[0].model(torch.tensor([tokens]), past_key_values=turn.cache)
+        with Launches() as launches:
+            assert turn.save(tokens)
+            assert sessions[0].restore(f"chat {length}", tokens).cached_tokens == length // 32 * 32
+        counts.append(launches.counts)
+
+    assert counts[0] == counts[1]
 
 
 def test_control_altered_blocks_give_other_tokens(cluster, sessions):

@@ -15,6 +15,7 @@ from tensorkeel.engines import identity
 from tensorkeel.engines.checkout import checkout, open_weights
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.pages import copy_blocks
 
 
 def load(
@@ -76,6 +77,17 @@ class Sessions:
         """
         return Turn(self, session, tokens)
 
+    def rows(self, blocks: int) -> torch.Tensor:
+        """Memory for so many blocks, on the model's first device."""
+        return torch.empty((blocks, sum(self.sizes)), dtype=torch.uint8, device=self.model.device)
+
+    def columns(self, rows: torch.Tensor) -> list[torch.Tensor]:
+        """Views of the keys and of the values of each layer in ``rows``: [heads, blocks, tokens, width]."""
+        return [
+            column.view(like.dtype).unflatten(1, (like.shape[1], self.block_tokens, -1)).transpose(0, 1)
+            for column, like in zip(rows.split(self.sizes, dim=1), self.samples, strict=True)
+        ]
+
 
 class Turn:
     """Pass ``cache`` to ``generate`` as ``past_key_values``, then call `save`."""
@@ -89,8 +101,14 @@ class Turn:
         self.cached_tokens = len(blocks) * sessions.block_tokens
         self.cache = DynamicCache(config=sessions.model.config)
         if blocks:
-            columns = zip(*(torch.from_dlpack(block).split(sessions.sizes) for block in blocks), strict=True)
-            tensors = list(map(_join, columns, sessions.samples))
+            rows = sessions.rows(len(blocks))
+            copy_blocks(blocks, rows)
+            if rows.is_cuda:
+                torch.cuda.current_stream(rows.device).synchronize()  # The blocks are let go of below.
+            tensors = [
+                column.flatten(1, 2).unsqueeze(0).to(like.device)
+                for column, like in zip(sessions.columns(rows), sessions.samples, strict=True)
+            ]
             for index, (keys, values) in enumerate(zip(tensors[::2], tensors[1::2], strict=True)):
                 self.cache.update(keys, values, index)
 
@@ -105,11 +123,12 @@ class Turn:
         if keys[: len(self._keys)] != self._keys or any(len(tensor) != 1 for tensor in tensors):
             raise ValueError("the cache must hold one sequence, which continues the prompt")
         first = self._context.stored
-        blocks = [
-            torch.cat([_as_bytes(tensor[:, :, at : at + size]) for tensor in tensors]).numpy()
-            for at in range(first * size, len(keys) * size, size)
-        ]
-        return not blocks or self._context.save(first, keys[first:], blocks)
+        if first >= len(keys):
+            return True
+        rows = self._sessions.rows(len(keys) - first)
+        for column, tensor in zip(self._sessions.columns(rows), tensors, strict=True):
+            column.copy_(tensor.detach()[0, :, first * size : len(keys) * size].unflatten(1, (-1, size)))
+        return self._context.save(first, keys[first:], list(rows.cpu().numpy()))
 
 
 def _keys(tokens: Sequence[int], block_tokens: int) -> list[bytes]:
@@ -118,11 +137,6 @@ def _keys(tokens: Sequence[int], block_tokens: int) -> list[bytes]:
         prefix.update(array("q", map(int, tokens[end - block_tokens : end])))
         keys.append(prefix.digest())
     return keys
-
-
-def _join(parts: Sequence[torch.Tensor], like: torch.Tensor) -> torch.Tensor:
-    _, heads, _, width = like.shape
-    return torch.cat([part.view(like.dtype).view(1, heads, -1, width) for part in parts], 2).to(like.device)
 
 
 def _as_bytes(tensor: torch.Tensor) -> torch.Tensor:

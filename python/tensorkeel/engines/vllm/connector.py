@@ -97,7 +97,7 @@ class TensorkeelConnector(KVConnectorBase_V1):
         namespace = layout.namespace(config, self._kv_cache_config, views, rank)
         logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config)
-        self._worker = Worker(layer, namespace, Pages(views), rank)
+        self._worker = Worker(layer, namespace, Pages([views]), rank)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         assert self._worker

@@ -47,7 +47,7 @@ class Worker:
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
-            context = Context(self._layer, self._namespace, self._pages.block_bytes, find.session)
+            context = Context(self._layer, self._namespace, self._pages.block_bytes[0], find.session)
             self._stays[find.ticket] = _Stay(context)
             self._finders.submit(self._find, self._stays[find.ticket], find).add_done_callback(_log_failure)
         for load in orders.loads:
@@ -74,7 +74,7 @@ class Worker:
         """What has happened since the last call."""
         reports = Reports(_drain(self._found), _drain(self._saved))
         arena = self._layer.arena
-        node = Node(arena.owner, arena.size // self._pages.block_bytes) if arena else Node(None, 0)
+        node = Node(arena.owner, arena.size // self._pages.block_bytes[0]) if arena else Node(None, 0)
         if node != self._node:
             reports.nodes[self._rank] = self._node = node
         return reports if reports != Reports() else None
@@ -96,7 +96,7 @@ class Worker:
         succeeded = False
         try:
             self._pages.expect_blocks_from(self._layer.arena)
-            self._pages.load(blocks, load.pages, after)
+            self._pages.load(0, blocks, load.pages, after)
             succeeded = True
         finally:
             self._loaded.put((load, succeeded))
@@ -104,13 +104,13 @@ class Worker:
     def _save(self, context: Context, save: Save, after: Any) -> None:
         confirmed = False
         try:
-            step = max(1, _SAVE_BATCH_BYTES // self._pages.block_bytes)
+            step = max(1, _SAVE_BATCH_BYTES // self._pages.block_bytes[0])
             confirmed = all(
                 context.accepts(save.first + at)
                 and context.save(
                     save.first + at,
                     save.keys[at : at + step],
-                    self._pages.read(save.pages[at : at + step], after),
+                    self._pages.read(0, save.pages[at : at + step], after),
                 )
                 for at in range(0, len(save.pages), step)
             )
