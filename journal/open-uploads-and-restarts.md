@@ -27,11 +27,16 @@ directories above the weights are fsynced once.
 
 Four hosts had 457 versions of six shards of 70 kB, all with one copy on the host that restarts. The times are until it has no unsettled shard, in unoptimised builds on a busy machine:
 
-| from the cluster being ready again | before | after |
+| from the start of the process, side by side | before | after |
 |---|---|---|
-| three restarts | 2.2, 2.2 and 1.7 s | 0.28, 0.32 and 0.22 s |
-| each `fsync` of a node takes 20 ms more | 12.2 s | 1.2 s |
-| one of the three other holders is paused | 942 shards are left after 30 s | 3.5 s |
+| three restarts | 4.1, 4.8 and 5.5 s | 1.5, 0.9 and 1.0 s |
+| each `fsync` of a node takes 20 ms more | 19.2 s | 1.8 s |
+| one of the three other holders is paused | 918 shards are left after 30 s | 2.1 s |
+
+On a calmer machine, and from the moment that the cluster was ready, three restarts took 1.7 to 2.2 s before and 0.2 to 0.3 s after.
+
+One cause showed only once the others were gone. Pings came faster after a change of members, and a silent holder made each round of them take 3 s, so the last row was 10.9 s. They now keep their own
+pace. In that run the plain restarts took 3.7 to 5.1 s, which we did not explain.
 
 With 914 versions on two hosts, etcd's requests fell from 6,456 to 3,699, and the other holder read nothing instead of 194 MB. What remains is reading the restarted disk once. Counting a copy
-without that would make the window vanish, but an old or damaged disk would then count too. A silent holder still costs 3 s, for the first round of pings.
+without that would make the window vanish, but an old or damaged disk would then count too. A silent holder still stops the work for 3 s in every 8, while it is pinged.

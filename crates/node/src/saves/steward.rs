@@ -113,10 +113,15 @@ impl Steward {
         touches.next().await;
         let (mut next_tick, mut pace) = (Instant::now(), SHORTEST_TICK);
         self.scrub.1 = Instant::now() + self.upkeep.scrub_interval;
+        let mut next_ping = Instant::now() + self.tick();
         loop {
+            // Pings do not speed up with the ticks, because a silent partner makes each round of them take seconds.
+            if next_ping <= Instant::now() {
+                self.ping_partners().await;
+                next_ping = Instant::now() + self.tick();
+            }
             if next_tick <= Instant::now() {
                 self.resting.clear();
-                self.ping_partners().await;
                 pace = self.tick().min(pace * 2);
                 next_tick = Instant::now() + pace;
             }
@@ -142,7 +147,7 @@ impl Steward {
                     pace = SHORTEST_TICK;
                     next_tick = next_tick.min(Instant::now() + pace);
                 }
-                () = sleep_until(next_tick.min(self.scrub.1)) => {}
+                () = sleep_until(next_tick.min(next_ping).min(self.scrub.1)) => {}
             }
         }
     }
