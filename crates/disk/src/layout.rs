@@ -42,6 +42,10 @@ impl Layout {
         Self { file_bytes, segment_bytes, seed }
     }
 
+    pub(crate) fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
     pub(crate) fn segments(&self) -> usize {
         self.file_bytes.div_ceil(self.segment_bytes) as usize
     }

@@ -82,7 +82,7 @@ pub enum Priority {
 /// Why some records were not written. Others of the same call may have been: [`Drives::len_of`] tells.
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
-    /// Remove some records and try again at once.
+    /// Remove some records and try again at once. A tenth of the capacity may still be free, in small gaps.
     #[error("the cache's drives are full")]
     Full,
     /// No drive works for now. Do without the disk.

@@ -2,8 +2,8 @@
 //!
 //! One segment is filled at a time, the emptiest first. A large record starts on a free page, so that it can be
 //! discarded without touching a neighbour. Small ones follow each other. The gaps in pages that are partly used are
-//! filled only when no page is free, since each costs the write of a whole page. A record is cut into as many pieces as
-//! it takes, so nothing ever has to be moved.
+//! filled only when no page is free and they make up a tenth of the file, since each costs the write of a whole page.
+//! A record is cut into as many pieces as it takes, so nothing ever has to be moved.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -21,6 +21,7 @@ pub(crate) struct Space {
     segments: Vec<Segment>,
     /// Each segment under its `room`.
     by_room: BTreeSet<(Room, Reverse<u32>)>,
+    free_pages: u64,
     usable_bytes: u64,
     /// Where the last small record ended.
     tail: u64,
@@ -44,8 +45,8 @@ struct Room {
 impl Space {
     /// All but `taken` is free. They are sorted by offset.
     pub(crate) fn new(layout: Layout, taken: &[Extent]) -> Self {
-        let mut space =
-            Self { layout, segments: Vec::new(), by_room: BTreeSet::new(), usable_bytes: 0, tail: 0 };
+        let (segments, by_room) = Default::default();
+        let mut space = Self { layout, segments, by_room, free_pages: 0, usable_bytes: 0, tail: 0 };
         let mut taken = taken.iter().peekable();
         for segment in 0..layout.segments() {
             space.segments.push(Segment { holes: Vec::new(), room: Room::default(), entry_bytes: 0 });
@@ -63,7 +64,9 @@ impl Space {
 
     /// Whether a body of this size is sure to fit, with the headers of all its pieces.
     pub(crate) fn fits(&self, body_bytes: u64) -> bool {
-        body_bytes + body_bytes / 16 + 4 * MIN_HOLE_BYTES <= self.usable_bytes
+        let in_pages = body_bytes < self.free_pages * (PAGE - HEADER_BYTES);
+        let in_gaps = body_bytes + body_bytes / 16 + 4 * MIN_HOLE_BYTES <= self.usable_bytes;
+        in_pages || in_gaps && self.usable_bytes >= self.layout.file_bytes() / 10
     }
 
     pub(crate) fn emptiest(&self) -> usize {
@@ -158,6 +161,7 @@ impl Space {
         let old = std::mem::replace(&mut self.segments[segment].room, room);
         self.by_room.remove(&(old, Reverse(segment as u32)));
         self.by_room.insert((room, Reverse(segment as u32)));
+        self.free_pages = self.free_pages + u64::from(room.pages) - u64::from(old.pages);
         self.usable_bytes = self.usable_bytes + u64::from(room.usable_bytes) - u64::from(old.usable_bytes);
     }
 

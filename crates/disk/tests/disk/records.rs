@@ -78,6 +78,14 @@ fn wear_stays_near_the_bytes_stored() {
 }
 
 #[test]
+fn the_last_bytes_of_a_disk_are_not_filled_at_many_times_the_wear() {
+    let host = Host::new(1, 8 * MIB);
+    let (drives, _) = host.open();
+    let stored = items(0..600, 15 * KIB).iter().take_while(|&&item| write(&drives, &[item]).is_ok()).count();
+    assert!(stored > 490 && drives.usage().written_bytes < 8 * MIB as u64, "{:?}", drives.usage());
+}
+
+#[test]
 fn small_records_of_separate_calls_share_pages_too() {
     let host = Host::new(1, 256 * KIB);
     let (drives, _) = host.open();
