@@ -6,6 +6,7 @@ mod directory;
 mod files;
 mod live;
 mod machines;
+mod packing;
 mod script;
 mod sockets;
 
@@ -23,6 +24,7 @@ pub fn run(target: &str, input: &[u8]) {
         "directory" => directory::run(input),
         "machines" => machines::run(input),
         "files" => files::run(input),
+        "packing" => packing::run(input),
         other => panic!("there is no target called {other}"),
     }
 }

@@ -1,0 +1,92 @@
+//! An exact code for bf16 numbers, which takes three quarters of their size. Any other bytes pass through it unharmed.
+//!
+//! Nearly all exponents of a real cache or model lie in a *window* of sixteen, so four of their eight bits say nothing.
+//! Those bits are dropped, and listed as *exceptions* for the few numbers that need them.
+//!
+//! Packed bytes are a row of *frames*, each of up to [`FRAME_BYTES`] raw bytes and with a window of its own. So the
+//! outputs of several calls may be joined. There is no checksum: callers verify the raw bytes.
+
+mod frame;
+mod group;
+
+/// The most raw bytes in a frame.
+pub const FRAME_BYTES: usize = 8 << 10;
+
+/// How many frames [`pays`] samples.
+const SAMPLED_FRAMES: usize = 8;
+/// Less than this would save less than a packet's header costs.
+const MIN_PAYING_BYTES: usize = 1 << 10;
+
+/// The bytes are not what [`pack`] writes, or hold more than was expected.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed packed bytes")]
+pub struct Malformed;
+
+/// Whether packing these parts is likely to be worth its time. It looks at a few KiB of them.
+pub fn pays<'a>(parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> bool {
+    let parts = parts.into_iter();
+    let stride = parts.clone().map(<[u8]>::len).sum::<usize>().div_ceil(SAMPLED_FRAMES).max(FRAME_BYTES);
+    let (mut offset, mut votes) = (0, 0);
+    for part in parts {
+        while offset < part.len() {
+            let frame = &part[offset / FRAME_BYTES * FRAME_BYTES..];
+            let frame = &frame[..frame.len().min(FRAME_BYTES)];
+            votes += if part.len() >= MIN_PAYING_BYTES && frame::window(frame).is_some() { 1 } else { -1 };
+            offset += stride;
+        }
+        offset -= part.len();
+    }
+    votes > 0
+}
+
+/// The most that [`pack`] appends for this many bytes.
+pub const fn max_packed_bytes(raw_bytes: usize) -> usize {
+    raw_bytes + raw_bytes.div_ceil(FRAME_BYTES) * frame::HEADER_BYTES
+}
+
+/// Appends frames that hold `raw` to `packed`. Numbers are little-endian, and the first starts at the first byte.
+pub fn pack(raw: &[u8], packed: &mut Vec<u8>) {
+    packed.reserve(max_packed_bytes(raw.len()));
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: The processor has the feature.
+        return unsafe { avx2::pack(raw, packed) };
+    }
+    frame::pack_all(raw, packed);
+}
+
+/// Takes as many frames from the front of `packed` as fit into `raw`, and returns how much of `raw` they fill.
+/// With room for [`FRAME_BYTES`], that is at least one. Any input is safe.
+pub fn unpack_some(packed: &mut &[u8], raw: &mut [u8]) -> Result<usize, Malformed> {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: The processor has the feature.
+        return unsafe { avx2::unpack_some(packed, raw) };
+    }
+    frame::unpack_some(packed, raw)
+}
+
+/// Unpacks all of `packed`, which must fill `raw` exactly. Any input is safe.
+pub fn unpack(mut packed: &[u8], raw: &mut [u8]) -> Result<(), Malformed> {
+    let filled = unpack_some(&mut packed, raw)?;
+    if filled == raw.len() && packed.is_empty() { Ok(()) } else { Err(Malformed) }
+}
+
+/// The same code, compiled for wider registers.
+#[cfg(target_arch = "x86_64")]
+mod avx2 {
+    use crate::{Malformed, frame};
+
+    #[target_feature(enable = "avx2")]
+    pub(crate) fn pack(raw: &[u8], packed: &mut Vec<u8>) {
+        frame::pack_all(raw, packed);
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub(crate) fn unpack_some(packed: &mut &[u8], raw: &mut [u8]) -> Result<usize, Malformed> {
+        frame::unpack_some(packed, raw)
+    }
+}
+
+#[cfg(test)]
+mod tests;
