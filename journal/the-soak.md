@@ -156,3 +156,6 @@ The pages stood for three things, and the soak now measures each:
 The last is looser than it was. Dropping it would have left nothing to notice a rising rate of writes, and a longer soak would only have failed on noise less often.
 `bench/test_soak.py` gives a real etcd a soak's records and rewrites, and plants a key every 30 s, 200 bytes a minute in one record, and a compaction that stops for the last five minutes. Each is found,
 and the same run without a leak passes. In that test the median of pages in use moved by nine between two thirds with nothing planted, so there it is not judged.
+
+One whole soak of 30 minutes then passed, on a very busy machine. The records went from 35,936 to 35,929 bytes, the pages from 144 to 148 KiB, and the history reached 144 s. In a soak of six
+minutes, one record was made to grow by 600 bytes a minute. It failed, on 39,006 against 40,230 bytes, and on its pages too.
