@@ -81,7 +81,11 @@ async fn serve(
     let updates = membership::catch_up(&catalog).await;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
-    let transport = listener.secured(security).start(&joined.member, joined.cluster, config.link_bytes_per_s);
+    let transport = listener.secured(security).packing(config.packing).start(
+        &joined.member,
+        joined.cluster,
+        config.link_bytes_per_s,
+    );
     let transport = transport.map_err(NodeError::doing("accept peers"))?;
     let (links, clock) = (transport.links.clone(), Clock::start());
     spawn_local(links.clone().complete_mesh());

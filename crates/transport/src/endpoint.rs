@@ -11,7 +11,8 @@ use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey};
 use tensorkeel_shaper::Shaper;
 
-use crate::Security;
+use crate::packing::PackingRule;
+use crate::{Packing, Security};
 
 /// This node's end of the network.
 pub(crate) struct Endpoint {
@@ -21,6 +22,7 @@ pub(crate) struct Endpoint {
     pub(crate) security: Option<Security>,
     pub(crate) outbound: Shaper,
     pub(crate) inbound: Shaper,
+    pub(crate) packing: PackingRule,
     pub(crate) sent_bytes: AtomicU64,
     pub(crate) partition: RwLock<Partition>,
     addresses: RwLock<HashMap<NodeKey, (Incarnation, Arc<str>)>>,
@@ -43,6 +45,7 @@ impl Endpoint {
         cluster: ClusterId,
         security: Option<Security>,
         link_bytes_per_s: Option<NonZeroU64>,
+        packing: Packing,
     ) -> Self {
         Self {
             id: member.id,
@@ -51,6 +54,7 @@ impl Endpoint {
             security,
             outbound: Shaper::new(link_bytes_per_s),
             inbound: Shaper::new(link_bytes_per_s),
+            packing: PackingRule::new(packing, link_bytes_per_s.map(NonZeroU64::get)),
             sent_bytes: AtomicU64::new(0),
             partition: RwLock::default(),
             addresses: RwLock::default(),

@@ -19,7 +19,7 @@ use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, Refusal};
 use crate::lobby::{Lobby, Seat};
 use crate::tls::Tls;
-use crate::{Links, Security, Streams, descriptors, socket};
+use crate::{Links, Packing, Security, Streams, descriptors, socket};
 
 /// Every peer may call at once. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 8192;
@@ -33,6 +33,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Listener {
     socket: std::net::TcpListener,
     security: Option<Security>,
+    packing: Packing,
 }
 
 /// A node's running transport. It stops with the `LocalSet` that it was started in.
@@ -53,12 +54,17 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: socket.into(), security: None })
+        Ok(Self { socket: socket.into(), security: None, packing: Packing::default() })
     }
 
     /// With `security`, the transport talks only to those who prove that they are members.
     pub fn secured(self, security: Option<Security>) -> Self {
         Self { security, ..self }
+    }
+
+    /// Sets when payloads are sent packed.
+    pub fn packing(self, packing: Packing) -> Self {
+        Self { packing, ..self }
     }
 
     /// The address that was bound.
@@ -80,6 +86,7 @@ impl Listener {
             cluster,
             self.security,
             link_bytes_per_s.and_then(NonZeroU64::new),
+            self.packing,
         ));
         let transport =
             Transport { links: Links::start(endpoint.clone()), streams: Streams::new(endpoint.clone()) };

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tensorkeel_core::Name;
+use tensorkeel_transport::Packing;
 
 pub use self::settings::{ConfigError, Settings};
 use crate::engines::Access;
@@ -56,6 +57,8 @@ pub struct Config {
     pub lease: Duration,
     /// The limit on traffic with peers, each way.
     pub link_bytes_per_s: Option<u64>,
+    /// When bf16 numbers are sent packed.
+    pub packing: Packing,
     /// When spare copies are fetched unasked.
     pub spare_copies: SpareCopies,
     /// How long a session of which nothing is left stays in the directory.

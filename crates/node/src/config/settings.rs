@@ -12,6 +12,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer};
 use tensorkeel_core::Name;
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
+use tensorkeel_transport::Packing;
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
 use crate::engines::Access;
@@ -122,6 +123,11 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub link_rate: Option<String>,
+
+    /// When to send bf16 numbers packed, which is exact and saves a quarter: never, auto or always. `auto` packs
+    /// unless the link is known to be faster than 50 Gbit/s [default: auto]
+    #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
+    pub packing: Option<String>,
     /// How long a holder of weights may be silent before its copies are made anew [default: 30s]
     #[arg(long, env = "TENSORKEEL_REPAIR_AFTER", value_name = "DURATION")]
     pub repair_after: Option<String>,
@@ -236,6 +242,7 @@ impl Settings {
             })
             .unwrap_or(Duration::from_millis(300)),
             link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", rate),
+            packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
             spare_copies: setting!(spare_copies, "never, when-idle or always", SpareCopies::parse)
                 .unwrap_or(SpareCopies::WhenIdle),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)

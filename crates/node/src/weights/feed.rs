@@ -19,7 +19,7 @@ use tensorkeel_protocol::saving::Safeguard;
 use tensorkeel_transport::{Canceller, Service, Stream, Streams};
 use tokio::sync::oneshot;
 
-use super::relay::{Part, Tag, URGENCY, Wish};
+use super::relay::{PACKED, Part, Tag, URGENCY, Wish};
 use super::shelf::Resident;
 use crate::saves::Disk;
 
@@ -159,44 +159,52 @@ impl Lane {
         stream.send(&wish, URGENCY)?;
         for (shard, part) in shards.into_iter().zip(wish.parts) {
             for (position, index) in part.chunks.into_iter().enumerate() {
-                self.await_chunk(&mut stream)?;
+                let is_packed = self.await_chunk(&mut stream)?;
                 if position == 0 {
                     read_hashes(&mut stream, shard)?;
                 }
-                self.read_chunk(&mut stream, shard, index)?;
+                self.read_chunk(&mut stream, shard, index, is_packed)?;
             }
         }
         Ok(())
     }
 
-    fn await_chunk(&self, stream: &mut Stream) -> io::Result<()> {
+    /// Returns whether it comes packed.
+    fn await_chunk(&self, stream: &mut Stream) -> io::Result<bool> {
         loop {
             let mut byte = [0];
             stream.read_exact(&mut byte, URGENCY)?;
-            let tag = Tag::of(byte[0]).ok_or_else(|| wrong("a tag"))?;
+            let tag = Tag::of(byte[0] & !PACKED).ok_or_else(|| wrong("a tag"))?;
             if matches!(tag, Tag::Awaited | Tag::Waiting) {
                 self.feed.intake.starved.store(true, Relaxed);
             }
             match tag {
-                Tag::Ready | Tag::Awaited => return Ok(()),
+                Tag::Ready | Tag::Awaited => return Ok(byte[0] & PACKED != 0),
                 Tag::Waiting => {}
                 Tag::Lacking => return Err(io::Error::new(ErrorKind::NotFound, "the sender lacks a shard")),
             }
         }
     }
 
-    fn read_chunk(&self, stream: &mut Stream, shard: &Resident, index: usize) -> io::Result<()> {
+    fn read_chunk(
+        &self,
+        stream: &mut Stream,
+        shard: &Resident,
+        index: usize,
+        is_packed: bool,
+    ) -> io::Result<()> {
         let len = shard.blob.chunk_len(index);
+        let read = if is_packed { Stream::read_packed } else { Stream::read_exact };
         match self.draft(shard, index)? {
             Some(mut chunk) => {
-                stream.read_exact(chunk.bytes_mut(), URGENCY)?;
+                read(stream, chunk.bytes_mut(), URGENCY)?;
                 let hashes = shard.hashes.get().expect("they precede the first chunk");
                 if Safeguard::VerifyRelayed.is_on() && !hashes.verify(index, chunk.bytes_mut()) {
                     return Err(wrong("a chunk"));
                 }
                 shard.seal(chunk);
             }
-            None => stream.read_exact(&mut vec![0; len], URGENCY)?,
+            None => read(stream, &mut vec![0; len], URGENCY)?,
         }
         self.feed.intake.bytes.fetch_add(len as u64, Relaxed);
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! The receiver sends a [`Wish`]. For each chunk in turn, the sender writes any number of [`Tag::Waiting`]s, then a
 //! tag that announces the chunk, then the shard's chunk hashes if this is the part's first chunk, and then the chunk.
+//! The tag's byte has the bit [`PACKED`] if the chunk is.
 //! The receiver trusts none of it.
 
 use std::io;
@@ -17,6 +18,9 @@ use crate::saves::Disk;
 
 /// Weights yield to turns on every link.
 pub(super) const URGENCY: Urgency = Urgency::Background;
+
+/// Added to a [`Tag`] that announces a packed chunk.
+pub(super) const PACKED: u8 = 0x80;
 
 /// Serves feeds, on the transport's threads.
 pub(super) struct Relay {
@@ -115,6 +119,10 @@ fn send_from_memory(stream: &mut Stream, topic: Topic, resident: &Resident, part
 }
 
 fn send_chunk(stream: &mut Stream, tag: Tag, hashes: Option<&ChunkHashes>, chunk: &[u8]) -> io::Result<()> {
-    stream
-        .write_all_vectored([&[tag as u8][..], hashes.map_or(&[][..], ChunkHashes::as_bytes), chunk], URGENCY)
+    let hashes = hashes.map_or(&[][..], ChunkHashes::as_bytes);
+    if stream.should_pack([chunk]) {
+        stream.write_packed(&[&[tag as u8 | PACKED], hashes].concat(), [chunk], URGENCY)
+    } else {
+        stream.write_all_vectored([&[tag as u8][..], hashes, chunk], URGENCY)
+    }
 }

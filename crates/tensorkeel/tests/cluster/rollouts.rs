@@ -94,6 +94,24 @@ async fn assert_holds(weights: &Weights, files: &[(String, Bytes)]) -> Result<()
 }
 
 #[tokio::test]
+async fn bf16_weights_cross_a_slow_link_packed() -> Result<()> {
+    let fleet = Fleet::start(4, Some(100_000_000)).await?;
+    let mut files = files(&[4 * MIB + 1, MIB]);
+    // Any sign and mantissa, and four exponents.
+    let numbers =
+        files[0].1.iter().enumerate().map(|(at, byte)| if at % 2 == 1 { byte & 0x81 | 0x3c } else { *byte });
+    files[0].1 = numbers.collect();
+    let (_, others) = fleet.publish("1", &files).await?;
+    let before = fleet.sent_bytes(&[0, 1, 2, 3]).await?;
+
+    fleet.load(others[0], "1", &files).await?;
+
+    let sent = fleet.sent_bytes(&[0, 1, 2, 3]).await? - before;
+    assert!((3 * MIB + MIB / 2..4 * MIB + MIB / 2).contains(&sent), "{sent}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn engines_and_versions_on_a_node_share_one_copy_of_each_shard() -> Result<()> {
     let fleet = Fleet::start(3, None).await?;
     let mut old = files(&[0, 1, 256 << 10, 3 * MIB + 1, MIB]);

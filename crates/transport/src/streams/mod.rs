@@ -3,6 +3,7 @@
 //! A stream carries one exchange after another. The caller keeps it in a pool between them. The callee
 //! gives it a thread while it is busy, and otherwise leaves it with the control thread's reactor.
 
+mod packed;
 mod sealed;
 mod server;
 mod stream;
@@ -21,6 +22,7 @@ use tensorkeel_core::{NodeId, NodeKey};
 use tokio::sync::Semaphore;
 use tracing::{debug, warn};
 
+pub use self::packed::PACKED_PIECE_BYTES;
 use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};

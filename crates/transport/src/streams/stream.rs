@@ -1,6 +1,6 @@
 //! One blocking connection, subject to the link's rate and to the injected partition.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
@@ -44,6 +44,8 @@ pub struct Stream {
     wire: Arc<Wire>,
     timeout: Duration,
     express: bool,
+    /// Whether the link is one to pack for.
+    packs: OnceCell<bool>,
     stage: Stage,
     /// Outlasts the greeting only if payloads are encrypted.
     sealed: Option<RefCell<Sealed>>,
@@ -87,6 +89,7 @@ impl Stream {
             wire,
             timeout: Duration::ZERO,
             express: false,
+            packs: OnceCell::new(),
             stage,
             sealed,
             lent: Vec::new(),
@@ -166,6 +169,12 @@ impl Stream {
     /// Lets this stream's background traffic go before that of others. Turns still go first.
     pub fn set_express(&mut self, express: bool) {
         self.express = express;
+    }
+
+    /// Whether a payload of these parts should go through [`Self::write_packed`], given the link and a sample of them.
+    pub fn should_pack<'a>(&self, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> bool {
+        *self.packs.get_or_init(|| self.endpoint.packing.packs_on(&self.wire.socket))
+            && tensorkeel_packing::pays(parts)
     }
 
     /// A way to interrupt this stream.

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tensorkeel_core::engine::Partition;
 use tensorkeel_transport::Urgency::Turn;
-use tensorkeel_transport::{Service, Stream};
+use tensorkeel_transport::{PACKED_PIECE_BYTES, Service, Stream};
 
 use super::*;
 
@@ -53,6 +53,53 @@ fn a_released_stream_is_used_again_whatever_its_old_canceller_does() {
         canceller.cancel();
         assert_eq!(call(&a, b.id(), |stream| exchange(stream, 1)).await.unwrap(), server);
         assert!(b.links.sent_bytes() > 5_000_000);
+    });
+}
+
+#[test]
+fn a_packed_payload_arrives_whole_in_three_quarters_of_the_bytes() {
+    on_every_network(async |network| {
+        let (a, b) = network.pair();
+        let numbers =
+            |len| Vec::from_iter((0..len).map(|at: usize| if at % 2 == 1 { 0x3c } else { (at / 2) as u8 }));
+        b.streams.serve(Service::Chunks, move |_, stream| {
+            let bytes = numbers(stream.receive(Turn)?);
+            // Loopback is faster than the code.
+            stream.write_packed(&[u8::from(stream.should_pack([&bytes[..]]))], bytes.chunks(100_000), Turn)
+        });
+        let lens = [0, 1, PACKED_PIECE_BYTES, 3 * PACKED_PIECE_BYTES + 77];
+        let read = call(&a, b.id(), move |stream| {
+            lens.into_iter().try_for_each(|len| {
+                let (mut prefix, mut bytes) = ([9], vec![0; len]);
+                stream.send(&len, Turn)?;
+                stream.read_exact(&mut prefix, Turn)?;
+                bytes
+                    .chunks_mut(2 * PACKED_PIECE_BYTES)
+                    .try_for_each(|part| stream.read_packed(part, Turn))?;
+                assert!(prefix == [0] && bytes == numbers(len));
+                Ok(())
+            })
+        });
+        read.await.unwrap();
+        assert!(b.links.sent_bytes() < 800_000);
+    });
+}
+
+#[test]
+fn a_packed_piece_of_a_false_length_is_an_error() {
+    on_control_thread(async {
+        let (a, b) = OPEN.pair();
+        b.streams.serve(Service::Chunks, |_, stream| {
+            let length: u32 = stream.receive(Turn)?;
+            stream.write_all_vectored([&length.to_le_bytes()[..], &[1; 100]], Turn)
+        });
+        for length in [0, 100, u32::MAX] {
+            let read = call(&a, b.id(), move |stream| {
+                stream.send(&length, Turn)?;
+                stream.read_packed(&mut [0; 1000], Turn)
+            });
+            assert_eq!(read.await.unwrap_err().kind(), ErrorKind::InvalidData);
+        }
     });
 }
 

@@ -1,0 +1,62 @@
+//! Packed payloads on a stream. They go in pieces: a length, and then the frames for [`PACKED_PIECE_BYTES`] raw bytes,
+//! or for all that are left. Whoever uses the stream tells the reader which payloads are packed.
+
+use std::io;
+
+use tensorkeel_packing::{max_packed_bytes, pack, unpack};
+
+use super::Stream;
+use crate::Urgency;
+use crate::handshake::invalid_data;
+
+/// The raw bytes in a piece. Both of its forms fit in a core's cache.
+pub const PACKED_PIECE_BYTES: usize = 256 << 10;
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+impl Stream {
+    /// Writes `prefix` as it is, and then `parts` as one packed payload.
+    pub fn write_packed<'a>(
+        &mut self,
+        mut prefix: &[u8],
+        parts: impl IntoIterator<Item = &'a [u8]>,
+        urgency: Urgency,
+    ) -> io::Result<()> {
+        let (mut piece, mut room) =
+            (Vec::with_capacity(max_packed_bytes(PACKED_PIECE_BYTES)), PACKED_PIECE_BYTES);
+        let mut write = |piece: &[u8]| {
+            let length = (piece.len() as u32).to_le_bytes();
+            let length = if piece.is_empty() { &[][..] } else { &length };
+            self.write_all_vectored([std::mem::take(&mut prefix), length, piece], urgency)
+        };
+        for mut part in parts {
+            while !part.is_empty() {
+                let (now, later) = part.split_at(part.len().min(room));
+                pack(now, &mut piece);
+                (part, room) = (later, room - now.len());
+                if room == 0 {
+                    write(&piece)?;
+                    piece.clear();
+                    room = PACKED_PIECE_BYTES;
+                }
+            }
+        }
+        write(&piece)
+    }
+
+    /// Fills `raw` from a packed payload: with all that is left of it, or with a multiple of [`PACKED_PIECE_BYTES`].
+    pub fn read_packed(&mut self, raw: &mut [u8], urgency: Urgency) -> io::Result<()> {
+        for raw in raw.chunks_mut(PACKED_PIECE_BYTES) {
+            let mut length = [0; LENGTH_BYTES];
+            self.read_exact(&mut length, urgency)?;
+            let length = u32::from_le_bytes(length) as usize;
+            // At worst every byte was a part of its own.
+            if length > raw.len() * max_packed_bytes(1) {
+                return Err(invalid_data("a packed piece is too long"));
+            }
+            let mut piece = vec![0; length];
+            self.read_exact(&mut piece, urgency)?;
+            unpack(&piece, raw).map_err(invalid_data)?;
+        }
+        Ok(())
+    }
+}
