@@ -143,11 +143,13 @@ impl Device {
         self.write(range.start, &zeros)
     }
 
-    /// Whether the file system knows that nothing is written in the range.
-    pub(crate) fn is_blank(&self, range: Range<u64>) -> bool {
-        match seek(&self.file.file, SeekFrom::Data(range.start)) {
-            Ok(data) => data >= range.end,
-            Err(error) => error == Errno::NXIO,
+    /// The end of the range from `offset` on in which the file system knows that nothing is written. It takes time
+    /// in proportion to that range.
+    pub(crate) fn blank_until(&self, offset: u64) -> u64 {
+        match seek(&self.file.file, SeekFrom::Data(offset)) {
+            Ok(data) => data,
+            Err(Errno::NXIO) => u64::MAX,
+            Err(_) => offset,
         }
     }
 

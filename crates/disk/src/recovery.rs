@@ -55,14 +55,18 @@ pub(crate) fn recover(device: &Device) -> Recovered {
 }
 
 fn survey_all(device: &Device) -> Survey {
-    let (segments, next) = (device.layout().segments(), AtomicUsize::new(0));
+    let layout = device.layout();
+    let (segments, next) = (layout.segments(), AtomicUsize::new(0));
     let work = || {
         let mut survey = Survey::default();
         while let segment = next.fetch_add(1, Relaxed)
             && segment < segments
         {
-            if survey.add(device, segment).is_err() {
-                let area = device.layout().data_area(segment);
+            let first_written = layout.segment_of(device.blank_until(layout.whole(segment).start));
+            if first_written > segment {
+                next.fetch_max(first_written.min(segments), Relaxed);
+            } else if survey.add(device, segment).is_err() {
+                let area = layout.data_area(segment);
                 survey.debris.push(debris(area.start, (area.end - area.start) as usize));
             }
         }
@@ -84,9 +88,6 @@ impl Survey {
     /// Adds nothing if it fails.
     fn add(&mut self, device: &Device, segment: usize) -> io::Result<()> {
         let layout = device.layout();
-        if device.is_blank(layout.whole(segment)) {
-            return Ok(());
-        }
         if let Some(entries) = device.read_summary(segment)? {
             self.entries.extend(entries);
             return Ok(());

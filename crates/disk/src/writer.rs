@@ -193,8 +193,9 @@ impl Writer {
         } else {
             None
         };
-        if !device.is_blank(layout.summary_area(segment)) {
-            device.discard(layout.summary_area(segment))?;
+        let area = layout.summary_area(segment);
+        if self.space.entry_bytes(segment) > 0 && device.blank_until(area.start) < area.end {
+            device.discard(area)?;
         }
         Ok(Unlisted { segment, entries })
     }
