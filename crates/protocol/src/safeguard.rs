@@ -23,6 +23,18 @@ pub enum Safeguard {
     StageOnce,
     /// A shard starts afresh only if a backup is dead as well as its owner.
     RestartOnlyWhenLost,
+    /// A replica is sealed before its checkpoint is taken.
+    SealBeforeCheckpoint,
+    /// A checkpoint counts only for the configuration that it names.
+    CheckpointNamesToken,
+    /// A backup's checkpoint is not taken for its owner's.
+    CheckpointNamesMember,
+    /// A configuration that is only staged gets a checkpoint too.
+    CheckpointWhatIsStaged,
+    /// A node that has taken its checkpoints accepts no new replica.
+    StageNothingAfterStop,
+    /// A shard starts afresh only after its members have been asked for checkpoints.
+    AskBeforeRestart,
     /// A refusal says nothing about other copies of a request.
     DoubtAfterRefusal,
     /// An entry is visible only once a backup has it.

@@ -46,6 +46,14 @@ interleavings! {
     CrashAfterSeal,
     /// A shard is lost with its group, and begins again.
     NewGeneration,
+    /// A shard whose whole group has stopped goes on in the same generation.
+    Recovered,
+    /// It does so although its owner's disk is lost.
+    RecoveredWithoutOwnersDisk,
+    /// A shard begins again while a node has a checkpoint of an earlier configuration.
+    OldCheckpointPassedOver,
+    /// A swap lands after the process that sent it has saved its checkpoints.
+    SwapLandsAfterStop,
     /// A shard's whole group is cut off, with its nodes' engines.
     WholeGroupCutOff,
     /// Packets pass in one direction only.

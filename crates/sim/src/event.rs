@@ -5,6 +5,7 @@ use std::time::Duration;
 use tensorkeel_core::NodeId;
 
 use crate::host::{Effect, Input, Packet};
+use crate::shutdown::Stage;
 use crate::{Barrier, Clock};
 
 #[derive(Debug)]
@@ -25,6 +26,8 @@ pub(crate) enum Event {
         call: Effect,
         is_late: bool,
     },
+    /// A process that has been told to stop comes to its next step.
+    Shutdown(NodeId, Stage),
     Mend(Mend),
 }
 

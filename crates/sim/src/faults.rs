@@ -77,6 +77,7 @@ impl Sim {
         if self.nodes[node].process.is_none() && !self.store_is_down {
             self.note(format_args!("{node} is forgotten"));
             self.store.forget(NodeKey(node as u64));
+            self.survival.forgotten(self.now, NodeKey(node as u64));
             self.wake_watches();
         }
     }

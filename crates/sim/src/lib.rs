@@ -1,7 +1,7 @@
 //! Runs the production state machines in virtual time, under faults, and checks the promises throughout.
 //!
 //! One seed gives one trace. Payloads are tokens, the metadata store is a model, and a small driver stands in for
-//! the node's tasks: it carries out the steps that `tensorkeel_protocol` decides. Memory, sockets and disks are left
+//! the node's tasks: it carries out the steps that `tensorkeel_protocol` decides. Memory, sockets and files are left
 //! to the tests on real processes.
 
 mod check;
@@ -19,6 +19,7 @@ mod network;
 mod process;
 mod scenario;
 mod settle;
+mod shutdown;
 mod sim;
 mod store;
 mod store_calls;
@@ -34,5 +35,6 @@ pub use keys::key_beside;
 pub use leases::{failover_time, needless_takeovers};
 pub use network::{Barrier, Weather};
 pub use scenario::{Summary, campaign, run_seed, run_seed_with};
+pub use shutdown::Disk;
 pub use sim::{LEASE, Sim, session};
 pub use trap::{Blow, Step, Trap, Victim};

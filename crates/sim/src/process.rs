@@ -44,7 +44,9 @@ impl Sim {
             initial_hosts: self.nodes.len() as u32,
             generation: 1,
         };
-        let host = Host::new(settings, INQUIRIES);
+        let mut host = Host::new(settings, INQUIRIES);
+        host.directory.load(Time::default(), self.nodes[node].files.last().cloned().unwrap_or_default());
+        self.survival.started(self.now, me);
         self.nodes[node].is_dark = false;
         self.nodes[node].process = Some(Process {
             host,

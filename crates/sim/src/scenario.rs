@@ -17,8 +17,8 @@ use tensorkeel_protocol::directory::HEDGE;
 use crate::event::{Event, Mend};
 use crate::store::index_of;
 use crate::{
-    Barrier, Blow, Call, Clock, Coverage, Crash, Flaw, LEASE, Promise, Sim, Step, Trap, Victim, Violation,
-    Weather, key_beside, session,
+    Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
+    Violation, Weather, key_beside, session,
 };
 
 /// Bursts of calls in one run.
@@ -61,6 +61,8 @@ enum Fault {
     Split,
     Drain,
     Trap,
+    StopAll,
+    CutAllPower,
 }
 
 struct Scenario {
@@ -172,7 +174,7 @@ impl Scenario {
             Crash, Forget, Pause, Partition, ResetLink, StopStore, Compact, Adopt, Adopt, Split, Drain, Trap,
             Trap,
         ];
-        let (kinds, fault_rate) = match rng.random_range(0..100) {
+        let (mut kinds, fault_rate) = match rng.random_range(0..100) {
             0..3 => (vec![StopStore], 0.1),
             // Some mistakes show only when one handover follows hard upon another.
             3..25 => (vec![Adopt, Adopt, Pause, Partition], 0.8),
@@ -182,6 +184,10 @@ impl Scenario {
             ),
         };
         let clocks_go_wrong = seed % 5 == 4 && kinds != [StopStore];
+        // The largest clusters would do little but start.
+        if seed % 11 < 2 && nodes < 100 && kinds != [StopStore] {
+            kinds.extend([StopAll, StopAll, CutAllPower]);
+        }
         Self {
             sim,
             rng,
@@ -384,6 +390,7 @@ impl Scenario {
                 self.sim.split(node, &session);
             }
             Fault::Drain => self.sim.drain(if self.rng.random() { node } else { self.homes[0] }, span),
+            Fault::StopAll | Fault::CutAllPower => self.restart_all(kind == Fault::StopAll),
             Fault::Trap => self.sim.set_trap(*Trap::all().choose(&mut self.rng).expect("there are some")),
         }
     }
@@ -404,6 +411,42 @@ impl Scenario {
             self.sim.schedule(Duration::from_secs(2).mul_f64(rng.random()), Event::Mend(Mend::Restart(node)));
         }
         self.sim.set_clock(node, rng.random_range(-12..=12));
+    }
+
+    /// Ends every process, or nearly, and starts each again in its own time with some disk.
+    fn restart_all(&mut self, gracefully: bool) {
+        let spread = self.span(Duration::from_secs(1), 3);
+        if self.rng.random_bool(0.2) {
+            self.sim.stop_store(spread * 2);
+        }
+        for node in 0..self.sim.nodes.len() {
+            match self.rng.random_range(0..20) {
+                0 => {}
+                1.. if gracefully => self.sim.stop(node, spread.mul_f64(self.rng.random())),
+                _ => self.sim.crash(node, Crash::PowerLoss),
+            }
+        }
+        // Calls, handovers and kills meet the nodes at each step of their stop.
+        for _ in 0..8 {
+            self.make_call();
+            let node = self.rng.random_range(0..self.sim.nodes.len());
+            match self.rng.random_range(0..20) {
+                0 => self.sim.crash(node, Crash::Kill),
+                1..8 => self.sim.adopt(node, self.sessions.choose(&mut self.rng).expect("there are some")),
+                _ => {}
+            }
+            self.sim.run_for((spread + LEASE).mul_f64(self.rng.random::<f64>() / 3.0));
+        }
+        self.sim.run_for(spread + LEASE * 3);
+        let latest = self.span(Duration::from_secs(12), 4);
+        for node in 0..self.sim.nodes.len() {
+            match self.rng.random_range(0..10) {
+                0 => self.sim.change_disk(node, Disk::Empty),
+                1 => self.sim.change_disk(node, Disk::Old),
+                _ => {}
+            }
+            self.sim.schedule(latest.mul_f64(self.rng.random()), Event::Mend(Mend::Restart(node)));
+        }
     }
 
     /// Up to `most`, and the more often short the higher `skew`.

@@ -83,9 +83,7 @@ impl Sim {
 
     /// How long `session` may lie idle, as its owner has it.
     fn lifetime(&self, session: &SessionId) -> Option<Duration> {
-        let config = self.config_of(session);
-        let owner = self.hosts().find(|host| host.id == config.owner)?;
-        match owner.directory.state_of(&config)?.sessions().find(|(id, _)| *id == session)?.1.retention {
+        match self.listed(session)?.retention {
             Retention::WhileUsed(lifetime) => Some(lifetime),
             Retention::Evictable | Retention::Pinned => None,
         }

@@ -8,9 +8,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tensorkeel_core::{ChunkId, ChunkRef, Digest, Name, Namespace, NodeId, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
+use tensorkeel_protocol::directory::Checkpoint;
+use tensorkeel_protocol::state::Session;
 use twox_hash::XxHash3_64;
 
-use crate::check::Checks;
+use crate::check::{Checks, Survival};
 use crate::clocks::WallClock;
 use crate::coverage::Lookout;
 use crate::event::Event;
@@ -34,6 +36,7 @@ pub struct Sim {
     pub(crate) store: Store,
     pub(crate) store_is_down: bool,
     pub(crate) checks: Checks,
+    pub(crate) survival: Survival,
     pub(crate) lookout: Lookout,
     /// Each with the node that it waits for, if it is not for any.
     pub(crate) traps: Vec<(Trap, Option<usize>)>,
@@ -56,6 +59,8 @@ pub(crate) struct Node {
     /// The machine is off, so nothing refuses connections.
     pub(crate) is_dark: bool,
     pub(crate) clock: WallClock,
+    /// Each file of checkpoints that it has ever had. It has the last now, since none is removed when used.
+    pub(crate) files: Vec<Vec<Checkpoint>>,
 }
 
 /// The session with this number.
@@ -108,12 +113,14 @@ impl Sim {
                     failure_domain,
                     is_dark: false,
                     clock: WallClock::default(),
+                    files: Vec::new(),
                 })
                 .collect(),
             network: Network::default(),
             store: Store::with_racks(racks),
             store_is_down: false,
             checks: Checks::default(),
+            survival: Survival::default(),
             lookout: Lookout::default(),
             traps: Vec::new(),
             flaw: None,
@@ -191,6 +198,13 @@ impl Sim {
     /// How many entries of the shard of `session` the process of `node` has applied.
     pub fn applied(&self, node: usize, session: &SessionId) -> Option<u64> {
         Some(self.nodes[node].process.as_ref()?.host.directory.state_of(&self.config_of(session))?.index())
+    }
+
+    /// The record of `session`, as the running owner of its shard has it.
+    pub fn listed(&self, session: &SessionId) -> Option<&Session> {
+        let config = self.config_of(session);
+        let owner = self.hosts().find(|host| host.id == config.owner)?;
+        Some(owner.directory.state_of(&config)?.sessions().find(|(id, _)| *id == session)?.1)
     }
 
     /// The virtual time.
@@ -271,6 +285,7 @@ impl Sim {
             }
             Event::Watch(id) => self.deliver_changes(id),
             Event::Store { from, call, is_late } => self.serve(from, call, is_late),
+            Event::Shutdown(id, stage) => self.go_on_stopping(id, stage),
             Event::Mend(mend) => self.mend(mend),
         }
     }

@@ -56,6 +56,15 @@ impl Store {
         }
     }
 
+    pub(crate) fn set_stopping(&mut self, id: NodeId) {
+        if let Some(member) =
+            self.members.get_mut(&id.key).filter(|member| member.id == id && !member.draining)
+        {
+            member.stopping = true;
+            self.changes.push(Arc::new(Update { members: vec![member.clone()], ..Update::default() }));
+        }
+    }
+
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
         self.members.values()
     }

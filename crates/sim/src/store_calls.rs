@@ -41,7 +41,7 @@ impl Sim {
         }
     }
 
-    fn reaches_store(&self, node: NodeId) -> bool {
+    pub(crate) fn reaches_store(&self, node: NodeId) -> bool {
         !self.store_is_down && !self.network.hides_store_from(index_of(node))
     }
 
@@ -70,6 +70,8 @@ impl Sim {
         for swap in issued {
             self.note(format_args!("issued {:?}", swap.new));
             self.checks.issued(&swap);
+            self.checks.keep(self.survival.issued(self.now, self.lease, &swap));
+            self.note_recovery(&swap);
             self.lookout.coverage.count_if(is_late, Interleaving::SwapLandsLate);
             self.wake_watches();
         }

@@ -10,7 +10,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tensorkeel_core::{ConfigId, NodeId, ShardConfig, ShardId, Slot, Swap, Token};
 
+use super::Topology;
 use super::message::{Message, Outbox, ReplicaId};
+use super::recovery::Recovery;
 use crate::state::ShardState;
 use crate::{Safeguard, Time};
 
@@ -19,7 +21,9 @@ use crate::{Safeguard, Time};
 pub(super) enum Plan {
     /// It has never had one. It ends at this slot, and begins in this generation.
     Found(Slot, u32),
-    /// Its owner is proved dead, and so is a backup that may have had the last entries. Its contents are lost.
+    /// Its members have stopped or died, and may have left checkpoints.
+    Recover,
+    /// What becomes of a recovery that finds no cut, if the owner and a backup are proved dead. The contents are lost.
     Restart,
     /// Its owner has lost its lease.
     TakeOver,
@@ -45,6 +49,7 @@ enum Phase {
     Sealing {
         sealed: BTreeSet<NodeId>,
         longest: Option<ShardState>,
+        recovery: Recovery,
     },
     Cut(ShardState),
     Staging {
@@ -59,22 +64,27 @@ enum Phase {
 impl Handover {
     pub(super) fn new(now: Time, me: NodeId, shard: ShardId, old: Option<ShardConfig>, plan: Plan) -> Self {
         let phase = match (plan, &old) {
-            (Plan::Restart, Some(old)) => Phase::Cut(ShardState::empty(old.token.generation + 1)),
-            (_, Some(_)) => Phase::Sealing { sealed: BTreeSet::new(), longest: None },
+            (_, Some(_)) => {
+                Phase::Sealing { sealed: BTreeSet::new(), longest: None, recovery: Recovery::default() }
+            }
             (Plan::Found(_, generation), None) => Phase::Cut(ShardState::empty(generation)),
             (_, None) => unreachable!("only a founding has no old configuration"),
         };
         Self { me, shard, old, plan, phase, since: now }
     }
 
-    /// For how long it has tried in vain to seal the old group.
+    /// For how long it has tried in vain to seal the old group, if that may go on for ever.
     pub(super) fn sealing_for(&self, now: Time) -> Option<Duration> {
-        matches!(self.phase, Phase::Sealing { .. }).then(|| now.since(self.since))
+        matches!(&self.phase, Phase::Sealing { recovery, .. } if !recovery.has_deadline())
+            .then(|| now.since(self.since))
     }
 
     /// Asks for the seals that are still missing.
-    pub(super) fn ask_for_seals(&self, owner_gone: bool, out: &mut Outbox) {
-        let (Phase::Sealing { sealed, .. }, Some(old)) = (&self.phase, &self.old) else { return };
+    pub(super) fn ask_for_seals(&self, owner_gone: bool, topology: &Topology, out: &mut Outbox) {
+        let (Phase::Sealing { sealed, recovery, .. }, Some(old)) = (&self.phase, &self.old) else { return };
+        if self.plan == Plan::Recover {
+            return recovery.ask(old, topology, out);
+        }
         let seal = Message::Seal { replica: old.into(), owner_gone };
         if self.plan != Plan::TakeOver {
             out.send(old.owner, seal.clone());
@@ -87,19 +97,46 @@ impl Handover {
         out.send(*others.next().unwrap_or(&self.me), seal);
     }
 
-    pub(super) fn sealed(&mut self, from: NodeId, replica: ReplicaId, state: ShardState, out: &mut Outbox) {
-        let (Phase::Sealing { sealed, longest }, Some(old)) = (&mut self.phase, &self.old) else { return };
-        if replica != old.into() || !sealed.insert(from) {
+    /// `from` has answered a seal, with the final state of a member if it has one.
+    pub(super) fn sealed(
+        &mut self,
+        from: NodeId,
+        replica: ReplicaId,
+        seal: Option<(NodeId, ShardState)>,
+        topology: &Topology,
+        out: &mut Outbox,
+    ) {
+        let (Phase::Sealing { sealed, longest, recovery }, Some(old)) = (&mut self.phase, &self.old) else {
+            return;
+        };
+        if replica != old.into() {
             return;
         }
+        if self.plan == Plan::Recover {
+            recovery.answered(from.key);
+        }
+        let Some((member, state)) = seal.filter(|(member, _)| sealed.insert(*member)) else { return };
         let is_longer = |other: &ShardState| other.index() > state.index() && Safeguard::LongestCut.is_on();
         let state = longest.take().filter(is_longer).unwrap_or(state);
         let has_backups = old.backups.iter().all(|backup| sealed.contains(backup));
-        if from == old.owner || has_backups || !Safeguard::SealEveryBackup.is_on() {
+        if member == old.owner || has_backups || !Safeguard::SealEveryBackup.is_on() {
             self.phase = Phase::Cut(state);
         } else {
             *longest = Some(state);
-            self.ask_for_seals(false, out);
+            if self.plan != Plan::Recover {
+                self.ask_for_seals(false, topology, out);
+            }
+        }
+    }
+
+    /// Turns a recovery into a restart once it is in vain.
+    pub(super) fn give_up_if_lost(&mut self, now: Time, timeout: Duration, topology: &Topology) {
+        if let (Plan::Recover, Phase::Sealing { recovery, .. }, Some(old)) =
+            (self.plan, &mut self.phase, &self.old)
+            && recovery.is_in_vain(now, timeout, old, topology)
+        {
+            (self.plan, self.phase) =
+                (Plan::Restart, Phase::Cut(ShardState::empty(old.token.generation + 1)));
         }
     }
 

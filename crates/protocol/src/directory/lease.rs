@@ -137,8 +137,13 @@ impl Leases {
         contacts.fold(false, |news, contact| !std::mem::replace(&mut contact.gone, true) | news)
     }
 
+    /// `now` on the clock that stands still while this process does.
+    pub(super) fn awake(&self, now: Time) -> Time {
+        Time(now.0.saturating_sub(self.excused))
+    }
+
     fn contact(&self, now: Time) -> Contact {
-        Contact { heard: Time(now.0.saturating_sub(self.excused)), gone: false }
+        Contact { heard: self.awake(now), gone: false }
     }
 
     fn silence(&self, now: Time, contact: &Contact) -> Duration {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Swap, Token};
 
+use super::Checkpoint;
 use crate::state::{Command, Entry, Notice, Reply, RequestId, ShardState};
 
 /// One configuration of one shard.
@@ -94,6 +95,13 @@ pub enum Message {
     Stage(ShardConfig, Box<ShardState>),
     /// It is kept.
     Staged(ReplicaId),
+
+    /// The answer to a seal from a node that has stopped, or is no longer the member: what it has instead.
+    Saved(ReplicaId, Option<Box<Checkpoint>>),
+    /// From an owner that stops: save this in place of your own.
+    Keep(Box<Checkpoint>),
+    /// It will be.
+    Kept(ReplicaId),
 }
 
 /// What a directory needs its driver to do.

@@ -3,12 +3,14 @@
 //! [`Directory`] only routes. Each rule lives in the module named after it, and `journal/fencing.md` says why
 //! they hold together.
 
+mod checkpoint;
 mod group;
 mod handover;
 mod lease;
 mod log;
 mod message;
 mod needs;
+mod recovery;
 mod replica;
 mod replicas;
 mod requester;
@@ -17,12 +19,15 @@ mod topology;
 
 use std::time::Duration;
 
+pub use checkpoint::Checkpoint;
+use checkpoint::Checkpoints;
 use group::Group;
 use handover::Plan;
 use lease::Leases;
 use message::Outbox;
 pub use message::{Action, Message, ReplicaId};
 use needs::Situation;
+pub use recovery::RECOVERY_TERMS;
 use replica::Role;
 use replicas::Replicas;
 pub use requester::Doubt;
@@ -45,6 +50,7 @@ pub struct Directory {
     topology: Topology,
     leases: Leases,
     replicas: Replicas,
+    checkpoints: Checkpoints,
     succession: Succession,
     requester: Requester,
     out: Outbox,
@@ -103,6 +109,7 @@ macro_rules! situation {
             topology: &$directory.topology,
             leases: &$directory.leases,
             replicas: &$directory.replicas,
+            checkpoints: &$directory.checkpoints,
             group: Group::choose($now, $directory.settings.me, &$directory.topology, &$directory.leases),
         }
     };
@@ -116,11 +123,34 @@ impl Directory {
             topology: Topology::default(),
             leases: Leases::new(settings.lease),
             replicas: Replicas::new(&settings),
+            checkpoints: Checkpoints::default(),
             succession: Succession::new(settings.me),
             requester: Requester::new(settings.lease),
             out: Outbox::new(settings.me),
             next_tick: now,
         }
+    }
+
+    /// Takes what an earlier life saved of [`Directory::checkpoints`], however long ago. Call it before any input.
+    pub fn load(&mut self, now: Time, checkpoints: impl IntoIterator<Item = Checkpoint>) {
+        checkpoints.into_iter().for_each(|checkpoint| self.checkpoints.keep(now, checkpoint));
+    }
+
+    /// Seals every replica for good, because the process is about to end. Then save [`Directory::checkpoints`].
+    pub fn stop(&mut self, now: Time) {
+        for checkpoint in self.replicas.stop(now, &self.topology) {
+            self.checkpoints.share(now, checkpoint, &mut self.out);
+        }
+    }
+
+    /// Whether waiting after [`Directory::stop`] would make no checkpoint here or on a backup more useful.
+    pub fn has_shared_checkpoints(&self) -> bool {
+        self.checkpoints.are_shared(&self.topology)
+    }
+
+    /// The checkpoints that may still be needed, those of earlier lives included.
+    pub fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.checkpoints.iter()
     }
 
     /// Sends `command` to the shard of `slot`. An [`Action::Answer`] follows once it has committed.
@@ -246,6 +276,7 @@ impl Directory {
         };
         self.topology.is_complete()
             && self.topology.shards().all(has_its_group)
+            && self.checkpoints.issued(&self.topology).next().is_none()
             && self.succession.is_idle(situation)
     }
 
@@ -257,10 +288,11 @@ impl Directory {
     /// Whether this node could own the shard of `config` with as many backups as that has without the draining.
     pub fn could_keep(&self, now: Time, config: &ShardConfig) -> bool {
         let stays = |node: &NodeId| self.topology.member(node.key).is_some_and(|member| !member.draining);
-        let group = Group::choose(now, self.settings.me, &self.topology, &self.leases);
+        let situation = situation!(self, now);
         stays(&self.settings.me)
-            && group.decided
-            && group.backups.len() + 1 >= config.members().filter(stays).count()
+            && !situation.is_stopping()
+            && situation.group.decided
+            && situation.group.backups.len() + 1 >= config.members().filter(stays).count()
     }
 
     /// For how long the shard of `slot` has left a request of this node unanswered.
@@ -347,6 +379,13 @@ impl Directory {
                 self.out.send(from, Message::Renewed);
             }
             Message::Renewed => self.leases.renewed(now, from),
+            Message::Seal { replica, .. }
+                if self.checkpoints.get(replica).is_some() || self.replicas.get(replica).is_none() =>
+            {
+                self.compare_notes(now, from, replica);
+                let checkpoint = self.checkpoints.get(replica).cloned().map(Box::new);
+                self.out.send(from, Message::Saved(replica, checkpoint));
+            }
             Message::Replicate { replica, .. }
             | Message::CatchUp(replica, _)
             | Message::Replicated(replica, _)
@@ -357,8 +396,24 @@ impl Directory {
                 self.replicas.handle(now, from, replica, message, &mut self.leases, &mut self.out);
             }
             Message::Sealed(replica, state) => {
-                self.succession.sealed(situation!(self, now), from, replica, *state, &mut self.out);
+                self.succession.sealed(
+                    situation!(self, now),
+                    from,
+                    replica,
+                    Some((from, *state)),
+                    &mut self.out,
+                );
             }
+            Message::Saved(replica, checkpoint) => {
+                let seal = checkpoint.map(|checkpoint| (checkpoint.member, checkpoint.state));
+                self.succession.sealed(situation!(self, now), from, replica, seal, &mut self.out);
+            }
+            Message::Keep(checkpoint) => {
+                self.out.send(from, Message::Kept((&checkpoint.config).into()));
+                self.checkpoints.keep(now, *checkpoint);
+                self.checkpoints.drop_obsolete(&self.topology);
+            }
+            Message::Kept(replica) => self.checkpoints.confirmed(from, replica),
             Message::Stage(config, state) if !self.topology.is_obsolete(&config) => {
                 self.leases.grant(now, from);
                 self.replicas.stage(config, *state, &mut self.out);
@@ -386,6 +441,7 @@ impl Directory {
         for config in configs {
             if self.topology.learn_config(config) {
                 self.replicas.drop_obsolete(&self.topology);
+                self.checkpoints.drop_obsolete(&self.topology);
                 self.succession.issued(config, &mut self.out);
                 self.requester.issued(now, config, &mut self.out);
                 self.out.act(Action::Recheck(config.clone()));

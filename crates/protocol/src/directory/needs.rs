@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot};
+use tensorkeel_core::{Member, NodeId, ShardConfig, ShardId, Slot};
 
+use super::checkpoint::Checkpoints;
 use super::group::Group;
 use super::handover::Plan;
 use super::lease::{Health, Leases};
+use super::recovery::has_lost_its_group;
 use super::replica::{Replica, Role};
 use super::replicas::Replicas;
 use super::{Settings, Topology};
-use crate::{Safeguard, Time};
+use crate::Time;
 
 /// Terms after which a sealed member stops waiting for the successor that sealed it.
 const ABANDONED_TERMS: u32 = 2;
@@ -22,6 +24,10 @@ const STEADY_TERMS: u32 = 4;
 const SOLITUDE_TERMS: u32 = 10;
 /// Terms after which the founding of a shard passes to the next member.
 const FOUNDING_TERMS: u32 = 50;
+/// Terms for which an owner with a checkpoint waits for its backups to start, so that it need not begin alone.
+const REUNION_TERMS: u32 = 4;
+/// Terms that its backups leave it to start in, besides two for each seat, so that shards stay where they were.
+const OWNERS_START_TERMS: u32 = 8;
 const SHARDS_PER_HOST: u64 = 4;
 
 /// Everything that the judgement rests on.
@@ -31,13 +37,14 @@ pub(super) struct Situation<'a> {
     pub(super) topology: &'a Topology,
     pub(super) leases: &'a Leases,
     pub(super) replicas: &'a Replicas,
+    pub(super) checkpoints: &'a Checkpoints,
     pub(super) group: Group,
 }
 
 /// The needs that follow from the topology alone. Finding them takes a pass over all shards, so they are kept.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Vacancies {
-    /// Shards that can never be sealed, and that this node should restart.
+    /// Shards that can never be sealed, and that this node should recover or restart.
     lost: Vec<ShardId>,
     /// Since when enough members have joined, while slots have no shard.
     founding_since: Option<Time>,
@@ -51,11 +58,7 @@ impl Vacancies {
             config.members().any(|node| node.key == me)
                 || is_first && config.members().all(|node| topology.member(node.key).is_none())
         };
-        let is_lost = |config: &&ShardConfig| {
-            let is_dead = |node: &NodeId| topology.is_proved_dead(*node);
-            let lacks_backup = config.backups.is_empty() || config.backups.iter().any(is_dead);
-            is_dead(&config.owner) && (lacks_backup || !Safeguard::RestartOnlyWhenLost.is_on())
-        };
+        let is_lost = |config: &&ShardConfig| has_lost_its_group(config, topology);
         self.lost = topology.shards().filter(is_mine).filter(is_lost).map(|config| config.shard).collect();
         let founding = topology.members().len() >= settings.initial_hosts as usize && !topology.is_complete();
         self.founding_since = founding.then(|| self.founding_since.unwrap_or(now));
@@ -68,7 +71,14 @@ impl Situation<'_> {
         let need = |replica: &Replica| Some((replica.config.shard, self.need_of(replica)?));
         let mut needs: BTreeMap<_, _> = self.replicas.issued(self.topology).filter_map(need).collect();
         if self.group.decided {
-            needs.extend(vacancies.lost.iter().map(|shard| (*shard, Plan::Restart)));
+            needs.extend(vacancies.lost.iter().map(|shard| (*shard, Plan::Recover)));
+            for (since, checkpoint) in self.checkpoints.issued(self.topology) {
+                if self.now.since(*since) >= self.wait_before_recovering(&checkpoint.config) {
+                    needs.insert(checkpoint.config.shard, Plan::Recover);
+                } else if needs.get(&checkpoint.config.shard) == Some(&Plan::Recover) {
+                    needs.remove(&checkpoint.config.shard);
+                }
+            }
             needs.extend(vacancies.founding_since.into_iter().flat_map(|since| self.shards_to_found(since)));
         }
         needs
@@ -76,6 +86,21 @@ impl Situation<'_> {
 
     pub(super) fn answers(&self, peer: NodeId) -> bool {
         matches!(self.leases.health(self.now, peer), Health::Alive(_))
+    }
+
+    /// Whether this node is about to end, perhaps with all the others. It would only gather their shards.
+    pub(super) fn is_stopping(&self) -> bool {
+        let is_undecided = |me: &Member| me.id == self.settings.me && me.stopping && !me.draining;
+        self.replicas.stopped || self.topology.member(self.settings.me.key).is_some_and(is_undecided)
+    }
+
+    fn wait_before_recovering(&self, config: &ShardConfig) -> Duration {
+        let seat = config.members().take_while(|node| node.key != self.settings.me.key).count() as u32;
+        match seat {
+            0 if config.backups.iter().all(|backup| self.topology.is_proved_dead(*backup)) => Duration::ZERO,
+            0 => self.terms(REUNION_TERMS),
+            _ => self.terms(OWNERS_START_TERMS + 2 * seat),
+        }
     }
 
     fn need_of(&self, replica: &Replica) -> Option<Plan> {

@@ -98,7 +98,7 @@ impl Replica {
     }
 
     /// Seals and reads in one step, so that nothing can be accepted in between.
-    pub(super) fn seal(&mut self, now: Time) -> Message {
+    pub(super) fn seal(&mut self, now: Time) -> ShardState {
         match &self.role {
             Role::Sealed { .. } => {}
             _ if !Safeguard::SealBeforeSwap.is_on() => {}
@@ -109,7 +109,7 @@ impl Replica {
                 self.role = Role::Sealed { since: now };
             }
         }
-        Message::Sealed(self.id(), Box::new(self.state.clone()))
+        self.state.clone()
     }
 
     pub(super) fn tick(&mut self, now: Time, leases: &Leases, out: &mut Outbox) {

@@ -8,7 +8,7 @@ use tensorkeel_core::{NodeId, ShardConfig};
 use super::lease::Leases;
 use super::message::{Message, Outbox, ReplicaId};
 use super::replica::{Replica, Role};
-use super::{Settings, Topology};
+use super::{Checkpoint, Settings, Topology};
 use crate::state::{Entry, ShardState};
 use crate::{Safeguard, Time};
 
@@ -21,6 +21,8 @@ pub(super) struct Replicas {
     replicas: BTreeMap<ReplicaId, Replica>,
     /// The logs that wait for their first backup, and until when.
     hedges: BTreeMap<ReplicaId, Time>,
+    /// All are sealed for good, and one that came now would be in no checkpoint.
+    pub(super) stopped: bool,
     /// Requests logged, in any configuration.
     pub(super) requests: u64,
 }
@@ -33,6 +35,7 @@ impl Replicas {
             hedge,
             replicas: BTreeMap::new(),
             hedges: BTreeMap::new(),
+            stopped: false,
             requests: 0,
         }
     }
@@ -55,6 +58,9 @@ impl Replicas {
     }
 
     pub(super) fn stage(&mut self, config: ShardConfig, mut state: ShardState, out: &mut Outbox) {
+        if self.stopped && Safeguard::StageNothingAfterStop.is_on() {
+            return;
+        }
         let id = ReplicaId::from(&config);
         out.send(config.owner, Message::Staged(id));
         if !Safeguard::StageByConfiguration.is_on() {
@@ -68,6 +74,24 @@ impl Replicas {
         }
         // A late duplicate must not rewind or unseal the replica.
         self.replicas.entry(id).or_insert_with(|| Replica::stage(self.me, config, state, self.hedge));
+    }
+
+    /// Seals every replica. That includes the staged ones, whose swap may yet land.
+    pub(super) fn stop(&mut self, now: Time, topology: &Topology) -> Vec<Checkpoint> {
+        self.stopped = true;
+        let is_saved = |replica: &&mut Replica| {
+            Safeguard::CheckpointWhatIsStaged.is_on()
+                || topology.shard(replica.config.shard) == Some(&replica.config)
+        };
+        let checkpoint = |replica: &mut Replica| Checkpoint {
+            config: replica.config.clone(),
+            member: if Safeguard::CheckpointNamesMember.is_on() { self.me } else { replica.config.owner },
+            state: match Safeguard::SealBeforeCheckpoint.is_on() {
+                true => replica.seal(now),
+                false => replica.state.clone(),
+            },
+        };
+        self.replicas.values_mut().filter(is_saved).map(checkpoint).collect()
     }
 
     /// Logs a request if its token is that of a replica which this node owns. Returns whether it did.
@@ -116,7 +140,7 @@ impl Replicas {
                     && !owner_gone
                     && leases.lapsed_for(now, replica.config.owner).is_none();
                 if !honours_lease {
-                    out.send(from, replica.seal(now));
+                    out.send(from, Message::Sealed(id, Box::new(replica.seal(now))));
                 }
             }
             _ => {}

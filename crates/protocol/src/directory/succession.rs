@@ -10,6 +10,7 @@ use tensorkeel_core::{ConfigId, Digest, NodeId, ShardConfig, ShardId};
 use super::handover::{Handover, Plan};
 use super::message::{Action, Message, Outbox, ReplicaId};
 use super::needs::{Situation, Vacancies};
+use super::recovery::RECOVERY_TERMS;
 use crate::state::ShardState;
 use crate::{Safeguard, Time};
 
@@ -121,11 +122,11 @@ impl Succession {
         situation: &Situation,
         from: NodeId,
         replica: ReplicaId,
-        state: ShardState,
+        seal: Option<(NodeId, ShardState)>,
         out: &mut Outbox,
     ) {
         if let Some(handover) = self.handovers.get_mut(&replica.shard) {
-            handover.sealed(from, replica, state, out);
+            handover.sealed(from, replica, seal, situation.topology, out);
             self.stage_cuts(situation, out);
         }
     }
@@ -141,6 +142,9 @@ impl Succession {
     }
 
     fn startable(&mut self, situation: &Situation) -> BTreeMap<ShardId, Plan> {
+        if situation.is_stopping() {
+            return BTreeMap::new();
+        }
         if std::mem::take(&mut self.topology_changed) {
             self.vacancies.review(situation.now, situation.settings, situation.topology);
         }
@@ -154,7 +158,9 @@ impl Succession {
     }
 
     fn stage_cuts(&mut self, situation: &Situation, out: &mut Outbox) {
+        let timeout = situation.settings.lease * RECOVERY_TERMS;
         for handover in self.handovers.values_mut() {
+            handover.give_up_if_lost(situation.leases.awake(situation.now), timeout, situation.topology);
             if handover.needs_members(|node| situation.answers(node)) {
                 self.last_id = ConfigId(self.last_id.0.wrapping_add(1));
                 handover.stage(situation.now, self.last_id, &situation.group.backups, out);
@@ -182,5 +188,5 @@ fn first_config_id(me: NodeId) -> ConfigId {
 
 fn ask_for_seals(handover: &Handover, situation: &Situation, out: &mut Outbox) {
     let owner_gone = handover.old.as_ref().is_some_and(|old| situation.leases.owner_is_gone(old.owner));
-    handover.ask_for_seals(owner_gone, out);
+    handover.ask_for_seals(owner_gone, situation.topology, out);
 }

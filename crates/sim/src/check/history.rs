@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
-use tensorkeel_core::{NodeId, SessionId};
+use tensorkeel_core::{NodeId, SessionId, ShardConfig};
+use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, Verdict};
 
 use super::linearize::{Request, linearize};
@@ -26,14 +27,42 @@ impl History {
     pub(super) fn asked(&mut self, from: NodeId, id: RequestId, session: &SessionId, op: &SessionOp) {
         let record = self.sessions.entry(session.clone()).or_default();
         record.clock = record.clock.next_multiple_of(2);
-        record
-            .requests
-            .insert((from, id), Request { from, op: op.clone(), asked: record.clock, answer: None });
+        record.requests.insert(
+            (from, id),
+            Request {
+                from,
+                op: op.clone(),
+                asked: record.clock,
+                answer: None,
+                last_token: None,
+                fenced: None,
+            },
+        );
         self.open.insert((from, id), session.clone());
     }
 
     pub(super) fn withdrawn(&mut self, from: NodeId, id: RequestId) {
         self.close(from, id).1.requests.remove(&(from, id));
+    }
+
+    /// `from` has died, knowing `topology`.
+    pub(super) fn crashed(&mut self, from: NodeId, topology: &Topology) {
+        for (key, session) in self.open.range((from, RequestId(0))..=(from, RequestId(u64::MAX))) {
+            let request = self.sessions.get_mut(session).and_then(|record| record.requests.get_mut(key));
+            request.expect("it was asked").last_token =
+                topology.shard_at(session.slot()).map(|config| config.token);
+        }
+    }
+
+    /// `old` has been replaced.
+    pub(super) fn superseded(&mut self, old: &ShardConfig) {
+        for (key, session) in self.open.iter().filter(|(_, session)| old.covers(session.slot())) {
+            let record = self.sessions.get_mut(session).expect("it was asked");
+            let request = record.requests.get_mut(key).expect("it was asked");
+            if request.last_token.is_some_and(|last| last.epoch <= old.token.epoch) {
+                request.fenced.get_or_insert(record.clock);
+            }
+        }
     }
 
     pub(super) fn answered(&mut self, from: NodeId, id: RequestId, reply: &Reply) -> Result<(), Violation> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use tensorkeel_core::NodeId;
+use tensorkeel_core::{NodeId, Token};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use twox_hash::XxHash3_64;
 
@@ -22,6 +22,10 @@ pub(super) struct Request {
     pub(super) asked: u32,
     /// At an odd moment.
     pub(super) answer: Option<(u32, Reply)>,
+    /// It was sent with no later token, because its sender died without having heard of one.
+    pub(super) last_token: Option<Token>,
+    /// That token had been superseded by then, so it comes before whatever is asked later, or never.
+    pub(super) fenced: Option<u32>,
 }
 
 /// One moment's worth of a request. The answer to a retry is a verdict from one moment and a list from a later one.
@@ -67,6 +71,7 @@ pub(super) fn linearize<'a>(requests: impl Iterator<Item = &'a Request>, generat
                 }
             }
             Some((_, reply)) if reply.as_of.generation < generation => {}
+            None if request.last_token.is_some_and(|last| last.generation < generation) => {}
             // It was never answered, or only after this generation had been lost.
             _ if is_write => moves.push(Move { request, answered: NEVER, kind: Kind::Write(None) }),
             _ => {}
@@ -78,6 +83,10 @@ pub(super) fn linearize<'a>(requests: impl Iterator<Item = &'a Request>, generat
 }
 
 impl Move<'_> {
+    fn is_fenced_before(&self, moment: u32) -> bool {
+        self.request.fenced.is_some_and(|fenced| fenced < moment)
+    }
+
     fn hint(&self) -> u64 {
         let answer = self.request.answer.as_ref().filter(|_| self.answered != NEVER);
         answer.map_or(u64::MAX, |(_, reply)| reply.as_of.index)
@@ -93,23 +102,51 @@ impl Search<'_> {
         }
         self.furthest = self.furthest.max(horizon);
         let mut candidates: Vec<_> = open().take_while(|i| self.moves[*i].request.asked < horizon).collect();
+        let latest = self.latest_asked();
+        candidates.retain(|i| !self.moves[*i].is_fenced_before(latest));
         candidates.sort_by_key(|i| self.moves[*i].hint());
         let successors: Vec<_> =
             candidates.into_iter().filter_map(|i| Some((i, self.after(i, state)?))).collect();
-        // What fits now and changes nothing loses nothing by coming first.
-        let idle = successors.iter().position(|(i, next)| next == state && !self.has_effect(*i));
+        // What fits now, changes nothing and shuts nothing out loses nothing by coming first.
+        let shuts_out = |i: usize| {
+            let mut others = open().filter(|other| !self.moves[*other].is_fenced_before(latest));
+            others.any(|other| self.moves[other].is_fenced_before(self.moves[i].request.asked))
+        };
+        let idle =
+            successors.iter().position(|(i, next)| next == state && !self.has_effect(*i) && !shuts_out(*i));
         let tried = idle.map_or(&successors[..], |idle| &successors[idle..=idle]);
-        tried.iter().any(|(i, next)| {
-            self.done[*i] = true;
-            let explained = self.is_new(next) && self.explains_the_rest(next);
-            self.done[*i] = false;
-            explained
-        })
+        let (unanswered, answered): (Vec<_>, Vec<_>) =
+            tried.iter().partition(|(i, _)| self.moves[*i].answered == NEVER);
+        if answered
+            .iter()
+            .any(|(i, next)| self.with(*i, |search| search.is_new(next) && search.explains_the_rest(next)))
+        {
+            return true;
+        }
+        // All are noted before any is followed, or each would be reached again through every set of the others.
+        let new: Vec<_> =
+            unanswered.into_iter().filter(|(i, next)| self.with(*i, |search| search.is_new(next))).collect();
+        new.iter().any(|(i, next)| self.with(*i, |search| search.explains_the_rest(next)))
     }
 
-    /// Unanswered requests stay available for ever, so having spent more of them on the way here is no gain.
+    fn with(&mut self, done: usize, question: impl FnOnce(&mut Self) -> bool) -> bool {
+        self.done[done] = true;
+        let answer = question(self);
+        self.done[done] = false;
+        answer
+    }
+
+    /// When the latest of the answered requests that have been explained was asked.
+    fn latest_asked(&self) -> u32 {
+        let last = (0..self.moves.len()).rfind(|i| self.done[*i] && self.moves[*i].answered != NEVER);
+        last.map_or(0, |i| self.moves[i].request.asked)
+    }
+
+    /// Unanswered requests stay available until they are fenced, so having spent more of them on the way here is no gain.
     fn is_new(&mut self, state: &Reference) -> bool {
-        let done = (0..self.moves.len()).filter(|i| self.done[*i]);
+        let latest = self.latest_asked();
+        let done =
+            (0..self.moves.len()).filter(|i| self.done[*i] && !self.moves[*i].is_fenced_before(latest));
         let (spent, answered): (Vec<_>, Vec<_>) = done.partition(|i| self.moves[*i].answered == NEVER);
         let mut hasher = XxHash3_64::new();
         (answered, state).hash(&mut hasher);

@@ -6,6 +6,7 @@ mod kept;
 mod keys;
 mod linearize;
 mod reference;
+mod survival;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -13,6 +14,7 @@ use std::fmt;
 use fencing::Fencing;
 use history::History;
 pub(crate) use keys::check_records;
+pub(crate) use survival::Survival;
 use tensorkeel_core::{ChunkId, NodeId, SessionId, Swap};
 use tensorkeel_protocol::state::KeyId;
 
@@ -48,6 +50,8 @@ pub enum Promise {
     Linearizable,
     /// A generation changes only when no seal can be had any more.
     Generation,
+    /// A shard that was stopped keeps its contents, if its owner's disk or those of all its backups come back.
+    Survives,
     /// The last copy of a listed block is never called a spare.
     Kept,
     /// The first version that is put keeps its key for as long as anybody holds it.
@@ -104,6 +108,7 @@ impl Checks {
 
     pub(crate) fn issued(&mut self, swap: &Swap) {
         let Some(old) = &swap.old else { return };
+        self.history.superseded(old);
         let is_dead = |node| self.dead.contains(node);
         let is_lost = is_dead(&old.owner) && (old.backups.is_empty() || old.backups.iter().any(is_dead));
         let goes_on = swap.new[0].token.generation == old.token.generation;
@@ -116,6 +121,7 @@ impl Checks {
 
     pub(crate) fn crashed(&mut self, host: &Host) {
         self.dead.insert(host.id);
+        self.history.crashed(host.id, host.directory.topology());
         self.excused.extend(host.sessions.held());
     }
 
@@ -145,7 +151,7 @@ impl Checks {
         self.history.check()
     }
 
-    fn keep(&mut self, result: Result<(), Violation>) {
+    pub(crate) fn keep(&mut self, result: Result<(), Violation>) {
         self.first = self.first.take().or(result.err());
     }
 }

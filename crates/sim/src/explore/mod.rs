@@ -34,6 +34,8 @@ enum Deed {
     Adopt(usize),
     Split(usize),
     Crash(usize),
+    /// This node takes its checkpoints.
+    Stop(usize),
 }
 
 /// A way to break a promise.
@@ -48,7 +50,7 @@ pub struct Counterexample {
 impl Model {
     /// Every model, the smallest first.
     pub fn all() -> Vec<Self> {
-        use Deed::{Adopt, Crash, Split, Suspect};
+        use Deed::{Adopt, Crash, Split, Stop, Suspect};
         let call = Deed::Call;
         let append = |node| call(node, Call::Append { dropping: 0, chunks: vec![chunk(1)] });
         let replace = |node| call(node, Call::Append { dropping: 1, chunks: vec![chunk(2)] });
@@ -56,6 +58,7 @@ impl Model {
         let (move_to, free) = (|node| call(node, Call::Move), |node| call(node, Call::Free));
         vec![
             model("takeover", 2, 2, vec![Suspect(1), append(2)]),
+            model("stop", 2, 0, vec![Stop(0), Stop(2), Suspect(1), append(2)]),
             model("split", 2, 1, vec![Split(1), append(2), replace(2)]),
             model("move", 0, 1, vec![move_to(1), append(2), free(0)]),
             model("there-and-back", 0, 1, vec![move_to(1), move_to(2)]),

@@ -146,6 +146,7 @@ impl Search {
             Deed::Suspect(node) => Event::Inputs(*node, vec![Input::Gone(self.ids[0])]),
             Deed::Adopt(node) => Event::Inputs(*node, vec![Input::Adopt(SHARD), Input::Tick]),
             Deed::Split(node) => Event::Inputs(*node, vec![Input::Split(SHARD), Input::Tick]),
+            Deed::Stop(node) => Event::Inputs(*node, vec![Input::Stop]),
             Deed::Crash(node) => Event::Crash(*node),
         }
     }

@@ -52,6 +52,8 @@ pub(crate) enum Input {
     Unpin,
     /// Ask about every copy and look for dead holders of keys, as a node's sweeps do in time.
     Audit,
+    /// The process is about to end, and takes its checkpoints.
+    Stop,
 }
 
 /// What a watch delivers.
@@ -169,6 +171,7 @@ impl Host {
             Input::Split(shard) => directory.split(shard),
             Input::EvictSpares => sessions.evict_spares(&mut out),
             Input::Unpin => sessions.unpin(),
+            Input::Stop => directory.stop(now),
             Input::Audit => {
                 sessions.recheck(|_| true);
                 self.puts.purge();

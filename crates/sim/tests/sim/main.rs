@@ -7,4 +7,5 @@ mod keys;
 mod models;
 mod safeguards;
 mod sessions;
+mod shutdowns;
 mod story;

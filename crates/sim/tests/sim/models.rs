@@ -9,7 +9,7 @@ fn broken_promise(model: &str) -> Option<Promise> {
 
 #[test]
 fn no_state_of_the_small_models_breaks_a_promise() {
-    for name in ["takeover", "split", "move", "there-and-back", "rivals", "takeover-move-free"] {
+    for name in ["takeover", "stop", "split", "move", "there-and-back", "rivals", "takeover-move-free"] {
         Model::named(name)
             .unwrap()
             .explore()
@@ -23,6 +23,7 @@ fn the_search_finds_what_a_missing_safeguard_allows() {
         (Safeguard::SealBeforeSwap, "takeover", Promise::Fenced),
         (Safeguard::SealEveryBackup, "takeover", Promise::Fenced),
         (Safeguard::CommitBeforeReply, "takeover", Promise::Fenced),
+        (Safeguard::SealBeforeCheckpoint, "stop", Promise::Fenced),
         (Safeguard::FreezeHoldsAppends, "move", Promise::Linearizable),
         (Safeguard::NoticesCarryStamps, "there-and-back", Promise::Kept),
     ] {

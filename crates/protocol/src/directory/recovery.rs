@@ -1,0 +1,73 @@
+//! The search for a shard's checkpoints, and when it is given up. Giving up too soon costs misses and nothing else.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tensorkeel_core::{Member, NodeKey, ShardConfig};
+
+use super::Topology;
+use super::message::{Message, Outbox};
+use crate::{Safeguard, Time};
+
+/// Terms for which a member that may have a checkpoint is waited for, before its shard begins again empty.
+pub const RECOVERY_TERMS: u32 = 20;
+
+/// One search for one shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(super) struct Recovery {
+    /// The nodes that have said what they have, in whichever life.
+    answered: BTreeSet<NodeKey>,
+    /// Since when the shard could begin again. The wait counts from here, because the owner may only just be back.
+    lost_since: Option<Time>,
+}
+
+impl Recovery {
+    /// Asks the others' present lives. An owner that may still be serving is left alone.
+    pub(super) fn ask(&self, old: &ShardConfig, topology: &Topology, out: &mut Outbox) {
+        let seal = Message::Seal { replica: old.into(), owner_gone: topology.is_proved_dead(old.owner) };
+        for member in self.unanswered(old, topology).filter(|member| member.id != old.owner) {
+            out.send(member.id, seal.clone());
+        }
+    }
+
+    pub(super) fn answered(&mut self, node: NodeKey) {
+        self.answered.insert(node);
+    }
+
+    /// Whether the shard should begin again: its group is lost, and all have answered or `timeout` has passed.
+    ///
+    /// Members' records are no guide to who may have a checkpoint. A stop needs no etcd, and a watch may lag.
+    pub(super) fn is_in_vain(
+        &mut self,
+        now: Time,
+        timeout: Duration,
+        old: &ShardConfig,
+        topology: &Topology,
+    ) -> bool {
+        has_lost_its_group(old, topology)
+            && (now.since(*self.lost_since.get_or_insert(now)) >= timeout
+                || self.unanswered(old, topology).next().is_none()
+                || !Safeguard::AskBeforeRestart.is_on())
+    }
+
+    /// Whether it is sure to end, with a cut or without.
+    pub(super) fn has_deadline(&self) -> bool {
+        self.lost_since.is_some()
+    }
+
+    fn unanswered<'a>(
+        &'a self,
+        old: &'a ShardConfig,
+        topology: &'a Topology,
+    ) -> impl Iterator<Item = &'a Member> {
+        let silent = old.members().filter(|node| !self.answered.contains(&node.key));
+        silent.filter_map(|node| topology.member(node.key))
+    }
+}
+
+/// Whether no running process can ever give a cut of `config`, or commit under it.
+pub(super) fn has_lost_its_group(config: &ShardConfig, topology: &Topology) -> bool {
+    let lacks_backup =
+        config.backups.is_empty() || config.backups.iter().any(|backup| topology.is_proved_dead(*backup));
+    topology.is_proved_dead(config.owner) && (lacks_backup || !Safeguard::RestartOnlyWhenLost.is_on())
+}
