@@ -106,11 +106,11 @@ impl Catalog {
         Ok(self.change_member(name, change).await?.is_some())
     }
 
-    /// Marks the process `me` as being emptied until it ends, unless it is draining anyway.
-    pub async fn set_stopping(&self, me: &Member) -> Result<()> {
+    /// Marks the process `me` as about to end, and perhaps as `draining` until then, unless it is draining anyway.
+    pub async fn set_stopping(&self, me: &Member, draining: bool) -> Result<()> {
         let change = |member: Option<&Member>, _| match member? {
             member if member.id != me.id || member.draining => Some(member.clone()),
-            member => Some(Member { draining: true, stopping: true, ..member.clone() }),
+            member => Some(Member { draining, stopping: true, ..member.clone() }),
         };
         self.change_member(&me.name, change).await.map(drop)
     }

@@ -20,7 +20,7 @@ pub struct Member {
     pub address: String,
     /// The node is being emptied, and is given nothing new.
     pub draining: bool,
-    /// It drains only because its process is about to end. It keeps its disk, and its next life does not drain.
+    /// Its process is about to end, and drains only for that, if at all. It keeps its disk, and its next life does not drain.
     pub stopping: bool,
     /// The hosts that may fail together with its own. Only the metadata store's record has it, and no message or backup.
     #[serde(skip)]

@@ -16,7 +16,7 @@ use tokio::task::spawn_local;
 
 use crate::admin::Admin;
 use crate::clock::Clock;
-use crate::directory::Directory;
+use crate::directory::{CheckpointFile, Checkpoints, Directory};
 use crate::engines::Engines;
 use crate::fetch::Fetcher;
 use crate::http::Http;
@@ -26,10 +26,10 @@ use crate::router::Router;
 use crate::saves::{Disk, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::sharing::Sharing;
-use crate::steering::{Steered, Steering};
+use crate::steering::{Shutdown, Steered, Steering};
 use crate::turns::Turns;
 use crate::weights::Weights;
-use crate::{Config, NodeError, membership, scrubber};
+use crate::{CacheDisk, Config, NodeError, membership, scrubber};
 
 /// Runs a node on this thread until it must stop.
 pub fn run(config: Config) -> Result<(), NodeError> {
@@ -78,6 +78,9 @@ async fn serve(
     let me = joined.member.id;
     tracing::info!(name = %config.name, id = ?me, address = joined.member.address, "joined");
     spawn_local(catalog.clone().keep_watermark(config.data_dir.clone()));
+    let limit_bytes = config.cache_disk.as_ref().map_or(0, CacheDisk::checkpoint_bytes);
+    let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key, limit_bytes);
+    let found = checkpoint_file.read();
     let updates = membership::catch_up(&catalog).await;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
@@ -97,6 +100,8 @@ async fn serve(
         generation: joined.cluster.generation(),
     };
     let directory = Directory::start(settings, clock, links.clone(), catalog.clone());
+    let checkpoints = Checkpoints::start(directory.clone(), checkpoint_file, found);
+    let shutdown = Shutdown::start(links.clone(), directory.clone(), catalog.clone());
     let known = directory.clone();
     let members = move || known.machine().topology().members().cloned().collect();
     let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), members);
@@ -173,17 +178,25 @@ async fn serve(
         }),
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;
+    let stop = async {
+        shutdown.begin();
+        if config.cache_disk.is_none() {
+            return steering.drain.stop(&catalog).await;
+        }
+        shutdown.while_others_stay(steering.drain.stop(&catalog)).await;
+        checkpoints.save().await;
+    };
     tokio::select! {
         error = membership::follow(updates, &links, &directory, &saves, &weights, &steering.rules) => Err(error),
-        () = stop_when_told(terminate, &steering, &catalog) => Ok(()),
+        () = stop_when_told(terminate, stop) => Ok(()),
     }
 }
 
-async fn stop_when_told(mut terminate: Signal, steering: &Steering, catalog: &Catalog) {
+async fn stop_when_told(mut terminate: Signal, stop: impl Future<Output = ()>) {
     terminate.recv().await;
     // A second signal cuts the handover short.
     tokio::select! {
-        () = steering.drain.stop(catalog) => {}
+        () = stop => {}
         _ = terminate.recv() => {}
     }
 }

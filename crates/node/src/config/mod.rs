@@ -82,6 +82,13 @@ pub struct CacheDisk {
     pub write_budget_bytes_per_s: Option<u64>,
 }
 
+impl CacheDisk {
+    /// The most that the saved directory may take, from a stop until the next start.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        (self.capacity_bytes / 8).min(1 << 30)
+    }
+}
+
 /// The pace at which a node looks after saved weights. [`Settings`] describes each field.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Upkeep {

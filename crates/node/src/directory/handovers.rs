@@ -24,6 +24,12 @@ impl Directory {
         for config in swaps.iter().flat_map(|swap| &swap.new).filter(|config| records.contains(config)) {
             tracing::info!(shard = %config.shard, token = ?config.token, backups = ?config.backups, "issued");
         }
+        for Swap { old, new } in swaps.iter().filter(|swap| records.contains(&swap.new[0])) {
+            if let Some(old) = old.as_ref().filter(|old| old.token.generation < new[0].token.generation) {
+                let group: Vec<_> = old.members().collect();
+                tracing::warn!(shard = %old.shard, ?group, "a shard was lost with its group, and begins empty");
+            }
+        }
         self.drive(|machine, now| machine.swap_finished(now, &records));
         self.note_new_shards(&swaps, &records);
     }

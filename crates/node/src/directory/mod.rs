@@ -1,8 +1,10 @@
 //! Drives the directory's state machine with real links, a real clock and etcd.
 //!
 //! Only the machine decides what is committed, and who owns a shard. `patience` says how long a caller waits for
-//! that, and `handovers` takes the machine's business to etcd.
+//! that, `handovers` takes the machine's business to etcd, and `checkpoints` takes it to the disk.
 
+mod checkpoint_file;
+mod checkpoints;
 mod handovers;
 mod patience;
 
@@ -20,6 +22,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+pub(crate) use self::checkpoint_file::CheckpointFile;
+pub(crate) use self::checkpoints::Checkpoints;
 use self::patience::Refusals;
 use crate::clock::Clock;
 use crate::history::History;

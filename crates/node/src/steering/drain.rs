@@ -144,7 +144,7 @@ impl Drain {
             self.directory.machine().topology().member(self.me.key).filter(|me| me.id == self.me).cloned();
         let announce = async {
             if let Some(me) = me
-                && let Err(error) = catalog.set_stopping(&me).await
+                && let Err(error) = catalog.set_stopping(&me, true).await
             {
                 tracing::warn!(%error, "cannot announce the stop, so shards will be taken over instead");
             }

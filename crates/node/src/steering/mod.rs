@@ -11,6 +11,7 @@ mod orphans;
 mod policies;
 mod relief;
 mod rules;
+mod shutdown;
 mod survey;
 
 use std::cell::{Cell, RefCell};
@@ -31,6 +32,7 @@ pub(crate) use self::policies::Policies;
 use self::policies::WEIGHTS;
 pub(crate) use self::relief::Relief;
 pub(crate) use self::rules::Rulebook;
+pub(crate) use self::shutdown::Shutdown;
 use self::survey::Survey;
 use crate::clock::Clock;
 use crate::directory::Directory;

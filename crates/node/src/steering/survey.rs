@@ -62,9 +62,9 @@ impl Survey {
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })
     }
 
-    /// The other nodes that are not draining, in a random order.
+    /// The other nodes that are neither draining nor stopping, in a random order.
     pub(crate) fn heirs(&self) -> Vec<NodeId> {
-        let stays = |member: &&Member| !member.draining && member.id.key != self.me.key;
+        let stays = |member: &&Member| !member.draining && !member.stopping && member.id.key != self.me.key;
         let mut heirs: Vec<_> =
             self.directory.machine().topology().members().filter(stays).map(|member| member.id).collect();
         heirs.shuffle(&mut rand::rng());

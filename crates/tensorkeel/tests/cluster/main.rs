@@ -24,6 +24,7 @@ mod security;
 mod session_keys;
 mod sessions;
 mod sharing;
+mod shutdowns;
 mod spares;
 mod web;
 mod writer;

@@ -102,6 +102,8 @@ pub enum Channel {
     Probe,
     /// How much room a node has for others' sessions.
     Survey,
+    /// Whether a node stays while others stop.
+    Shutdown,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

@@ -1,0 +1,186 @@
+//! The one file in which a node's checkpoints outlast it.
+//!
+//! It is a magic line, a digest, a header and the checkpoints. Nothing here decides whether a checkpoint is current:
+//! the state machine does that by its token. A file that is damaged or not this node's is as good as none.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{ClusterId, Digest, NodeKey, PROTOCOL_VERSION, frame};
+use tensorkeel_protocol::directory::Checkpoint;
+
+const MAGIC: &[u8] = b"tensorkeel directory\n";
+
+/// Where one node of one cluster keeps its checkpoints. Every method blocks.
+#[derive(Debug, Clone)]
+pub(crate) struct CheckpointFile {
+    path: PathBuf,
+    header: Header,
+    limit_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Header {
+    /// States are encoded as they travel between nodes.
+    protocol: u64,
+    cluster: ClusterId,
+    node: NodeKey,
+}
+
+impl CheckpointFile {
+    pub(crate) fn new(data_dir: &Path, cluster: ClusterId, node: NodeKey, limit_bytes: u64) -> Self {
+        let header = Header { protocol: PROTOCOL_VERSION.into(), cluster, node };
+        Self { path: data_dir.join("directory"), header, limit_bytes }
+    }
+
+    /// What the last [`Self::write`] that ended has left.
+    pub(crate) fn read(&self) -> Vec<Checkpoint> {
+        match fs::read(&self.path).and_then(|file| self.decode(&file).map_err(io::Error::other)) {
+            Ok(checkpoints) => checkpoints,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) => {
+                tracing::warn!(path = %self.path.display(), %error, "ignored the saved directory");
+                Vec::new()
+            }
+        }
+    }
+
+    /// Replaces the file, atomically and durably. Returns how many of `checkpoints` were within the limit.
+    pub(crate) fn write(&self, mut checkpoints: Vec<Checkpoint>) -> io::Result<usize> {
+        // If every node has room for those that it owned, no shard is lost.
+        checkpoints.sort_by_key(|checkpoint| checkpoint.config.owner.key != self.header.node);
+        let (mut body, mut count) = (Vec::new(), 0);
+        frame::encode(&self.header, &mut body);
+        for checkpoint in &checkpoints {
+            let before = body.len();
+            frame::encode(checkpoint, &mut body);
+            if (MAGIC.len() + size_of::<Digest>() + body.len()) as u64 > self.limit_bytes {
+                body.truncate(before);
+            } else {
+                count += 1;
+            }
+        }
+        remove_if_present(&self.draft())?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(self.draft())?;
+        [MAGIC, &Digest::of(&body).0, &body].iter().try_for_each(|part| file.write_all(part))?;
+        file.sync_all()?;
+        fs::rename(self.draft(), &self.path)?;
+        File::open(self.path.parent().expect("it is in the data directory"))?.sync_all()?;
+        Ok(count)
+    }
+
+    /// Removes the file, and what a kill during a write may have left.
+    pub(crate) fn remove(&self) -> io::Result<()> {
+        remove_if_present(&self.draft()).and(remove_if_present(&self.path))
+    }
+
+    fn decode(&self, file: &[u8]) -> Result<Vec<Checkpoint>, &'static str> {
+        const DAMAGED: &str = "it is damaged";
+        let (digest, mut body) =
+            file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(DAMAGED)?;
+        if Digest::of(body).0 != *digest {
+            return Err(DAMAGED);
+        }
+        let mut frames = std::iter::from_fn(|| {
+            let next = frame::peek(body, body.len()).ok()??;
+            body = &body[frame::HEADER_BYTES + next.len()..];
+            Some(next)
+        });
+        if frames.next().and_then(|header| frame::decode(header).ok()) != Some(self.header) {
+            return Err("it is from another node, cluster or release");
+        }
+        frames.map(|checkpoint| frame::decode(checkpoint).map_err(|_| DAMAGED)).collect()
+    }
+
+    fn draft(&self) -> PathBuf {
+        self.path.with_extension("new")
+    }
+}
+
+fn remove_if_present(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use tensorkeel_core::{ConfigId, Incarnation, NodeId, ShardConfig, ShardId, Slot, Token};
+    use tensorkeel_protocol::state::ShardState;
+
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(7 << 32 | 1);
+    const ME: NodeKey = NodeKey(1);
+
+    fn owned_by(key: NodeKey) -> Checkpoint {
+        let owner = NodeId { key, incarnation: Incarnation(1) };
+        let token = Token { generation: 1, epoch: 1, config: ConfigId(1) };
+        let config =
+            ShardConfig { shard: ShardId(Slot(0)), last: Slot(9), token, owner, backups: Default::default() };
+        Checkpoint { config, member: owner, state: ShardState::empty(1) }
+    }
+
+    #[test]
+    fn a_file_is_private_and_any_flipped_bit_or_lost_end_makes_it_none() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (file, saved) = (CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX), vec![owned_by(ME); 2]);
+        file.write(saved.clone())?;
+        assert_eq!((file.read(), fs::metadata(&file.path)?.permissions().mode() & 0o777), (saved, 0o600));
+
+        let bytes = fs::read(&file.path)?;
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(file.decode(&flipped).is_err() && file.decode(&bytes[..bit / 8]).is_err());
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn the_file_of_another_node_or_cluster_or_from_before_a_restore_is_none() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX).write(vec![owned_by(ME)])?;
+
+        for (cluster, node) in
+            [(CLUSTER, NodeKey(2)), (ClusterId::first(8), ME), (CLUSTER.in_generation(2), ME)]
+        {
+            assert_eq!(CheckpointFile::new(dir.path(), cluster, node, u64::MAX).read(), []);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn what_a_killed_write_has_left_is_never_read_and_is_in_nobodys_way() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX);
+        file.write(vec![owned_by(ME)])?;
+        fs::write(file.draft(), MAGIC)?;
+        assert_eq!(file.read().len(), 1);
+
+        file.write(vec![owned_by(ME); 2])?;
+        assert_eq!(file.read().len(), 2);
+
+        fs::write(file.draft(), MAGIC)?;
+        file.remove()?;
+        assert_eq!(fs::read_dir(dir.path())?.count(), 0);
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_stays_within_its_limit_by_leaving_out_the_shards_of_other_owners() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let mut file = CheckpointFile::new(dir.path(), CLUSTER, ME, u64::MAX);
+        file.write(vec![owned_by(ME)])?;
+        file.limit_bytes = fs::metadata(&file.path)?.len();
+
+        assert_eq!(file.write(vec![owned_by(NodeKey(2)), owned_by(ME)])?, 1);
+
+        assert_eq!((file.read(), fs::metadata(&file.path)?.len()), (vec![owned_by(ME)], file.limit_bytes));
+        Ok(())
+    }
+}

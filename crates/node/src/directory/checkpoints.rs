@@ -1,0 +1,74 @@
+//! Carries the state machine's checkpoints from one life of a node to the next.
+
+use std::cell::Cell;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tensorkeel_protocol::directory::{self as machine, Checkpoint};
+use tokio::sync::Mutex;
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::{Instant, sleep};
+
+use super::{CheckpointFile, Directory};
+
+/// How long a stopping node waits to exchange checkpoints with its groups. Without that, its own still counts.
+const SHARING_TIMEOUT: Duration = Duration::from_millis(500);
+const SHARING_POLL: Duration = Duration::from_millis(5);
+const REMOVAL_POLL: Duration = Duration::from_millis(250);
+
+/// This node's saved part of the directory.
+pub(crate) struct Checkpoints {
+    directory: Rc<Directory>,
+    /// Locked, so that the removal of the last life's file cannot hit this one's.
+    file: Mutex<CheckpointFile>,
+    is_saving: Cell<bool>,
+}
+
+impl Checkpoints {
+    /// Gives `directory`, which has had no input yet, what was `found` in `file`. The file goes once that is used up.
+    pub(crate) fn start(directory: Rc<Directory>, file: CheckpointFile, found: Vec<Checkpoint>) -> Rc<Self> {
+        directory.drive(|machine, now| machine.load(now, found));
+        let this = Rc::new(Self { directory, file: Mutex::new(file), is_saving: Cell::new(false) });
+        spawn_local(this.clone().remove_when_used());
+        this
+    }
+
+    /// Seals every replica on this node, and saves them. The process must end afterwards.
+    pub(crate) async fn save(&self) {
+        self.is_saving.set(true);
+        self.directory.drive(machine::Directory::stop);
+        let deadline = Instant::now() + SHARING_TIMEOUT;
+        while !self.directory.machine().has_shared_checkpoints() && Instant::now() < deadline {
+            sleep(SHARING_POLL).await;
+        }
+        let checkpoints: Vec<_> = self.directory.machine().checkpoints().cloned().collect();
+        let (shards, shared) = (checkpoints.len(), self.directory.machine().has_shared_checkpoints());
+        match self.with_file(|file| file.write(checkpoints)).await {
+            Ok(saved) if saved == shards => tracing::info!(shards, shared, "saved the directory"),
+            Ok(saved) => tracing::warn!(shards, saved, "`cache_disk` is too small for the directory"),
+            Err(error) => tracing::warn!(%error, "cannot save the directory"),
+        }
+    }
+
+    /// A used checkpoint does no harm, but it names sessions that may be freed from now on.
+    async fn remove_when_used(self: Rc<Self>) {
+        while self.directory.machine().checkpoints().next().is_some() {
+            sleep(REMOVAL_POLL).await;
+        }
+        if !self.is_saving.get()
+            && let Err(error) = self.with_file(CheckpointFile::remove).await
+        {
+            tracing::warn!(%error, "cannot remove the saved directory");
+        }
+    }
+
+    async fn with_file<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&CheckpointFile) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let locked = self.file.lock().await;
+        let file = locked.clone();
+        spawn_blocking(move || work(&file)).await?
+    }
+}
