@@ -117,6 +117,22 @@ def test_a_context_finds_what_another_host_saved_and_leaves_no_gap(
         assert Context(there, namespace, 8 * KIB, session).find(keys) == []
 
 
+def test_a_context_that_only_reads_fences_nobody_off(shared_cluster: tk.LocalCluster, namespace: str) -> None:
+    keys, buffers = fresh(2)
+    with (
+        closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as here,
+        closing(Layer(shared_cluster.socket(1), PATIENCE_S)) as there,
+    ):
+        writer = Context(here, namespace, 4 * KIB, "chat")
+        reader = Context(there, namespace, 4 * KIB, "chat", writes=False)
+        assert reader.find(keys) == writer.find(keys) == []
+
+        for at in range(2):
+            assert writer.save(at, [keys[at]], [buffers[at]])
+            assert [block.data for block in reader.find(keys)] == buffers[: at + 1]
+        assert not reader.save(0, keys, buffers)
+
+
 def test_a_context_without_a_session_names_the_key_that_each_put_follows(
     shared_cluster: tk.LocalCluster, namespace: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

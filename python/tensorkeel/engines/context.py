@@ -11,13 +11,16 @@ class Context:
     """Finds the prefix that exists, then saves what follows it, in order. For one thread at a time.
 
     Each key must cover all tokens up to the end of its block, so that equal keys mean an equal prefix.
+    Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
     """
 
-    def __init__(self, layer: Layer, namespace: str, block_bytes: int, session: str | None) -> None:
+    def __init__(
+        self, layer: Layer, namespace: str, block_bytes: int, session: str | None, *, writes: bool = True
+    ) -> None:
         self.stored = 0
         """How many blocks from the start need not be saved."""
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
-        self._name = session
+        self._name, self._writes = session, writes
         self._session: tk.Session | None = None
         self._keys: list[bytes] = []
 
@@ -38,7 +41,7 @@ class Context:
     def accepts(self, position: int) -> bool:
         """Whether saving from this block on is worth a try. Blocks after a gap could never be found."""
         usable = self._layer.arena is not None and (self._name is None or self._session is not None)
-        return usable and position <= self.stored
+        return self._writes and usable and position <= self.stored
 
     def save(self, position: int, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> bool:
         """Stores the blocks from ``position`` on. Whatever followed there in the session is dropped."""
@@ -57,6 +60,11 @@ class Context:
         return True
 
     def _resume(self, cache: tk.Cache, name: str, keys: Sequence[bytes]) -> list[tk.Block]:
+        if not self._writes:
+            try:
+                return self._matching(cache.read(name, timeout=self._layer.timeout), keys)
+            except tk.Miss:
+                return []
         self._session = cache.open(name, timeout=self._layer.timeout)
         if not keys or not len(self._session):
             return []
