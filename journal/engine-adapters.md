@@ -46,7 +46,7 @@ what it is built for: this says nothing about LMCache on a GPU. A first attempt,
 
 A path or a model's name is no identity, since retraining in place keeps both. Sampling the files would miss a fine-tune of a few layers. So folders are hashed whole, once, and the
 hash is remembered by inode, size and time of change. A published version needs no hashing, because its name never means other contents. transformers hands over the model itself, so there
-the parameters are hashed. Where weights change under a running engine, the adapter cannot learn the new identity and leaves the shared cache.
+the parameters are hashed. SGLang's LoRA adapters of the command line are hashed too: without that, an adapter that was retrained in place had 640 stale tokens. Where weights change under a running engine, the adapter cannot learn the new identity and leaves the shared cache.
 
 LMCache's keys carry no dtype, and its own benchmark passes an empty layout to lookups, so the layout could not go into the namespace. Each object has a head that states it instead, at
 the price of a second round trip.
@@ -55,6 +55,30 @@ the price of a second round trip.
 
 The arena is registered read-only with the CUDA driver, through the mapping that blocks already lie in, so that no write access is needed. This is **not measured**: no GPU could be
 had. `engines/dma_copy.py` is the measurement, and has itself never run. The first thing to learn from it is whether the driver accepts a read-only registration of a `memfd`.
+
+## A few large copies
+
+`Pages` made one copy from Python for each block, which on a GPU is one launch each. Now blocks that are neighbours in the node's memory go to a staging buffer in one copy,
+and one `index_copy_` takes 32 MiB to its pages. For 256 blocks of 128 KiB that is at most ten operations instead of 256. Reading is one gather and one copy.
+
+On the CPU, where launches cost nothing, the extra pass is a loss. GB/s on one thread, 32 layers, medians of six, on a busy machine:
+
+| block | load, before | load, now | read, before | read, now |
+|---|---|---|---|---|
+| 128 KiB | 2.2 | 1.7 | 1.0 | 1.0 |
+| 512 KiB | 4.1 | 2.4 | 1.1 | 0.9 |
+| 2 MiB | 4.9 | 2.6 | 1.1 | 1.0 |
+
+One path was kept all the same, since the CPU's tests are all that the GPU's path has. The gain on a GPU is **not measured**: again none could be had.
+
+## Telling the node what a key follows
+
+vLLM and transformers know a request's whole prefix. The other two tell less than their interfaces suggest, as a record of their calls showed.
+
+- SGLang's `prefix_keys` are complete for a write. For a lookup they lack the last node of its own tree: of 20 pages that it held, it named the first 10. The hashes cannot
+  be worked out without the tokens, so such a lookup has a gap.
+- LMCache's stores name no parent, so the adapter learns the order from lookups. A first test expected one chain over two turns and found two: LMCache leaves out of a lookup
+  what vLLM still holds.
 
 ## What went wrong in the tests
 

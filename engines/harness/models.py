@@ -12,6 +12,8 @@ TINY, TINY_RETRAINED = MODELS / "tiny-1", MODELS / "tiny-2"
 """A random Llama of four layers, and the same with other weights. In float32, rounding decides no token."""
 MLA = MODELS / "mla"
 """A random DeepSeek-V3, whose cache is the same on every rank."""
+WINDOWED, LINEAR, MAMBA = MODELS / "windowed", MODELS / "linear", MODELS / "mamba"
+"""Random hybrids: Gemma 3, Qwen3.5 and Falcon-H1."""
 
 _SMALL = {
     **{"hidden_size": 128, "intermediate_size": 256, "num_hidden_layers": 4},
@@ -29,6 +31,29 @@ _RANDOM = {
             **{"qk_rope_head_dim": 64, "qk_nope_head_dim": 128, "first_k_dense_replace": 4},
             **{"n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128},
             **{"n_group": 1, "topk_group": 1},
+        },
+    ),
+    WINDOWED: (
+        "gemma3_text",
+        {
+            **{"head_dim": 64, "query_pre_attn_scalar": 64, "tie_word_embeddings": False},
+            **{"sliding_window": 128, "num_hidden_layers": 6},
+            "layer_types": ["sliding_attention", "sliding_attention", "full_attention"] * 2,
+        },
+    ),
+    LINEAR: (
+        "qwen3_5_text",
+        {
+            **{"head_dim": 64, "layer_types": ["linear_attention", "full_attention"] * 2},
+            **{"linear_key_head_dim": 128, "linear_value_head_dim": 128},
+            **{"linear_num_key_heads": 2, "linear_num_value_heads": 4, "dtype": "bfloat16"},
+        },
+    ),
+    MAMBA: (
+        "falcon_h1",
+        {
+            **{"head_dim": 64, "mamba_n_heads": 8, "mamba_d_head": 32, "mamba_d_state": 16},
+            **{"mamba_n_groups": 1, "mamba_chunk_size": 32, "mamba_d_ssm": 256, "dtype": "bfloat16"},
         },
     ),
 }
@@ -51,6 +76,10 @@ def make() -> None:
         torch.manual_seed(seed)
         config = AutoConfig.for_model(family, vocab_size=len(tokenizer), **_SMALL | settings)
         models[folder] = AutoModelForCausalLM.from_config(config)
+        # As they are made, recurrent layers forget within a few tokens, and a wrong state would go unnoticed.
+        for name, parameter in models[folder].named_parameters():
+            if name.endswith("A_log"):
+                parameter.data.fill_(-5)
 
     shutil.rmtree(MODELS, ignore_errors=True)
     for folder, model in models.items():

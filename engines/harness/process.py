@@ -69,8 +69,11 @@ class Server:
         with self.open(path, body) as response:
             return json.load(response)
 
+    def has_ended(self) -> bool:
+        return self._process.poll() is not None
+
     def is_ready(self) -> bool:
-        assert self._process.poll() is None, f"the server ended:\n{self.log[-6000:]}"
+        assert not self.has_ended(), f"the server ended:\n{self.log[-6000:]}"
         try:
             self.open(self.health_path).close()
         except OSError:
@@ -78,6 +81,8 @@ class Server:
         return True
 
     def stop(self) -> None:
+        if self._process.stdin.closed:
+            return
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, signal.SIGKILL)
         self._process.communicate()
@@ -95,7 +100,7 @@ def running(*servers: Server) -> Iterator[Sequence[Any]]:
         try:
             yield servers
         except Exception:
-            print(*(server.log[-4000:] for server in servers), sep="\n-----\n")
+            print(*(server.log[-4000:] for server in servers if server._log.exists()), sep="\n-----\n")
             raise
 
 

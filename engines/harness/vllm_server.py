@@ -13,6 +13,8 @@ import tensorkeel as tk
 from harness.process import PATIENCE_S, Server, free_port, until
 
 BLOCK_TOKENS = 32
+MAMBA_FLAGS = ["--enable-prefix-caching", "--max-num-batched-tokens", 32, "--max-num-seqs", 4]
+"""What Mamba's kernels for the CPU need."""
 
 
 class Answer(NamedTuple):
@@ -22,9 +24,11 @@ class Answer(NamedTuple):
     first_token_s: float
 
 
-def connector(name: str = "TensorkeelConnector", module: str | None = None, **options: object) -> list[str]:
+def connector(
+    name: str = "TensorkeelConnector", module: str | None = None, role: str = "kv_both", **options: object
+) -> list[str]:
     """The flag for a connector. A busy machine must not turn a hit into a miss, hence the timeout."""
-    config = {"kv_connector": name, "kv_role": "kv_both", "kv_connector_module_path": module}
+    config = {"kv_connector": name, "kv_role": role, "kv_connector_module_path": module}
     config["kv_connector_extra_config"] = {"timeout": PATIENCE_S / 3, **options}
     return ["--kv-transfer-config", json.dumps(config)]
 

@@ -1,10 +1,17 @@
-"""Connectors whose loads go wrong half way, as a failing device's would."""
+"""Connectors that fail, stall or can be looked into."""
+
+import hashlib
+import sys
+import time
+from pathlib import Path
 
 import torch
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 
 
 class Failing(TensorkeelConnector):
+    """Its loads go wrong half way, as a failing device's would."""
+
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         pages = self._worker._pages
@@ -20,5 +27,56 @@ class Failing(TensorkeelConnector):
 class FailingSilently(Failing):
     """The control: it runs on what the failed load left, and saves the result."""
 
-    def get_block_ids_with_load_errors(self):
-        return set()
+    def get_transfer_results(self, finished_req_ids):
+        results = super().get_transfer_results(finished_req_ids)
+        results.failed_recving.clear()
+        return results
+
+
+class Gated(TensorkeelConnector):
+    """Saves only as many blocks of a request as the file ``gate`` says, and the rest when it says more."""
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+        save, gate = self._worker._save, Path(self._kv_transfer_config.kv_connector_extra_config["gate"])
+
+        def save_when_let(context, order, after):
+            while order.first >= int(gate.read_text() or 0):
+                time.sleep(0.01)
+            save(context, order, after)
+
+        self._worker._save = save_when_let
+
+
+class Inspected(TensorkeelConnector):
+    """Shares although prefix caching is off, and logs a digest of each page that a rank computes or loads."""
+
+    def _may_share(self):
+        return True
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+        self._caches = kv_caches
+
+    def wait_for_save(self):
+        for save in self._get_connector_metadata().saves:
+            self._log("computed", save.pages)
+        super().wait_for_save()
+
+    def start_load_kv(self, forward_context, **options):
+        for load in self._get_connector_metadata().loads:
+            if load.pages:
+                self._loading = load.pages
+        super().start_load_kv(forward_context, **options)
+
+    def get_transfer_results(self, finished_req_ids):
+        results = super().get_transfer_results(finished_req_ids)
+        if results.finished_recving:
+            self._log("loaded", self._loading)
+        return results
+
+    def _log(self, what, pages):
+        rank = self._vllm_config.parallel_config.rank
+        for page in pages:
+            data = torch.stack([cache[page] for cache in self._caches.values()]).view(torch.uint8)
+            sys.stderr.write(f"rank {rank} {what} {hashlib.sha256(data.numpy()).hexdigest()}\n")

@@ -3,20 +3,21 @@
 from types import SimpleNamespace
 
 import pytest
-from harness.models import TINY
+from harness.models import MAMBA, TINY
 from harness.process import running
-from harness.vllm_server import Vllm, connector
+from harness.vllm_server import MAMBA_FLAGS, Vllm, connector
 from support import cluster_of, prompt
 
 
-@pytest.fixture(scope="module")
-def site():
+@pytest.fixture(scope="module", params=[(TINY, []), (MAMBA, MAMBA_FLAGS)], ids=["dense", "hybrid"])
+def site(request):
+    model, flags = request.param
     with (
         cluster_of(2) as cluster,
         running(
-            Vllm(TINY, cluster.socket(0), connector()),
-            Vllm(TINY, cluster.socket(1), connector("Failing", "faulty_connectors")),
-            Vllm(TINY, cluster.socket(1), connector("FailingSilently", "faulty_connectors")),
+            Vllm(model, cluster.socket(0), [*flags, *connector()]),
+            Vllm(model, cluster.socket(1), [*flags, *connector("Failing", "faulty_connectors")]),
+            Vllm(model, cluster.socket(1), [*flags, *connector("FailingSilently", "faulty_connectors")]),
         ) as (sound, failing, silent),
     ):
         yield SimpleNamespace(sound=sound, failing=failing, silent=silent)

@@ -4,15 +4,20 @@ from collections.abc import Iterable
 from typing import Any
 
 import torch
-from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorRole
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorRole,
+    KVConnectorTransferResults,
+    SupportsHMA,
+)
 from vllm.logger import init_logger
-from vllm.v1.core.kv_cache_utils import resolve_kv_cache_block_sizes
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import Pages
 from tensorkeel.engines.vllm import layout
 from tensorkeel.engines.vllm.events import Announcer
+from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.messages import Orders, Reports
 from tensorkeel.engines.vllm.scheduler import Scheduler
 from tensorkeel.engines.vllm.worker import Worker
@@ -21,7 +26,7 @@ from tensorkeel.engines.vllm.worker import Worker
 logger = init_logger("vllm.tensorkeel")
 
 
-class TensorkeelConnector(KVConnectorBase_V1):
+class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     """Shares the KV cache through the layer. Its options are ``socket``, ``timeout`` and ``weights``."""
 
     _cache_hit_source = CacheHitSource.HOST
@@ -29,38 +34,43 @@ class TensorkeelConnector(KVConnectorBase_V1):
 
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        layout.check_supported(kv_cache_config)
+        self._groups = Groups.of(vllm_config, kv_cache_config) if self._may_share() else None
         # vLLM's default would fail a request over a cache. Its scheduler reads this after making us.
         self._kv_transfer_config.kv_load_failure_policy = "recompute"
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
-        self._failed_pages: set[int] = set()
 
     @property
     def requires_kv_delivery(self) -> bool:
         return False
+
+    def _may_share(self) -> bool:
+        # vLLM turns this off by itself for models and kernels whose cached blocks would give other tokens.
+        return bool(self._vllm_config.cache_config.enable_prefix_caching)
 
     # In the scheduler.
 
     def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
         super().bind_kv_cache_manager(kv_cache_manager)
         config = self._vllm_config
-        block_tokens, _ = resolve_kv_cache_block_sizes(self._kv_cache_config, config)
+        groups = self._groups or Groups(config.cache_config.block_size)
         if config.kv_events_config and config.kv_events_config.enable_kv_cache_events:
-            self._announcer = Announcer(block_tokens)
-        workers = config.parallel_config.world_size
-        self._scheduler = Scheduler(kv_cache_manager, block_tokens, workers, self._announcer)
-        # vLLM turns it off by itself for models and kernels whose cached blocks would give other tokens.
-        if not config.cache_config.enable_prefix_caching:
+            self._announcer = Announcer(groups.block_tokens)
+        workers, saves = config.parallel_config.world_size, self._kv_transfer_config.is_kv_producer
+        self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, self._announcer)
+        if not self._groups:
             logger.warning("tensorkeel: prefix caching is off, so this engine does not use the shared cache")
             self._scheduler.retire()
+
+    def on_new_request(self, request: Any) -> None:
+        self._scheduler.queued(request)
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
         tokens = self._scheduler.loadable_tokens(request, num_computed_tokens)
         return tokens, bool(tokens)
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
-        self._scheduler.allocated(request, blocks.get_block_ids()[0], num_external_tokens)
+        self._scheduler.allocated(request, blocks.get_block_ids(), num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Orders:
         return self._scheduler.orders(scheduler_output.num_scheduled_tokens)
@@ -69,9 +79,15 @@ class TensorkeelConnector(KVConnectorBase_V1):
         if reports := connector_output.kv_connector_worker_meta:
             self._scheduler.hear(reports)
 
-    def request_finished(self, request: Any, block_ids: list[int]) -> tuple[bool, None]:
-        self._scheduler.finished(request)
+    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, bool] | None]:
+        """After a prefill for another engine, the answer tells that one whether to wait for the blocks."""
+        coming = self._scheduler.finished(request)
+        asked = (request.kv_transfer_params or {}).get("do_remote_decode")
+        if asked or self._kv_transfer_config.kv_role == "kv_producer":
+            return False, {"do_remote_prefill": coming, "do_remote_decode": False}
         return False, None
+
+    request_finished_all_groups = request_finished
 
     def has_pending_block_frees(self) -> bool:
         return self._scheduler.holds_pages
@@ -91,17 +107,22 @@ class TensorkeelConnector(KVConnectorBase_V1):
     # In a worker.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        config = self._vllm_config
+        if not self._groups:
+            return
+        config, transfer = self._vllm_config, self._kv_transfer_config
         rank = config.parallel_config.rank % config.parallel_config.world_size
         views = layout.page_views(self._kv_cache_config, kv_caches)
         namespace = layout.namespace(config, self._kv_cache_config, views, rank)
+        pages = Pages(views)
+        check_block_bytes(pages.block_bytes)
         logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
-        layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config)
-        self._worker = Worker(layer, namespace, Pages([views]), rank)
+        layer = Layer.from_options(transfer.kv_connector_extra_config)
+        writes = transfer.is_kv_producer and rank % self._kv_cache_config.kv_tp_replicas == 0
+        self._worker = Worker(layer, namespace, self._groups, pages, rank, writes)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
-        assert self._worker
-        self._worker.start(self._get_connector_metadata())
+        if self._worker:
+            self._worker.start(self._get_connector_metadata())
 
     def wait_for_layer_load(self, layer_name: str) -> None:
         """A request runs only after all of its load."""
@@ -110,22 +131,18 @@ class TensorkeelConnector(KVConnectorBase_V1):
         """Blocks are saved whole, after the step."""
 
     def wait_for_save(self) -> None:
-        assert self._worker
-        self._worker.finish(self._get_connector_metadata())
+        if self._worker:
+            self._worker.finish(self._get_connector_metadata())
 
-    def get_finished(self, finished_req_ids: set[str]) -> tuple[None, set[str]]:
-        assert self._worker
-        ended = self._worker.ended_loads()
-        self._failed_pages.update(page for load, succeeded in ended if not succeeded for page in load.pages)
-        return None, {load.request_id for load, _ in ended}
-
-    def get_block_ids_with_load_errors(self) -> set[int]:
-        failed, self._failed_pages = self._failed_pages, set()
-        return failed
+    def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
+        ended = self._worker.ended_loads() if self._worker else []
+        return KVConnectorTransferResults(
+            finished_recving={load.request_id for load, _ in ended},
+            failed_recving={load.request_id for load, succeeded in ended if not succeeded},
+        )
 
     def build_connector_worker_meta(self) -> Reports | None:
-        assert self._worker
-        return self._worker.reports()
+        return self._worker.reports() if self._worker else None
 
     def shutdown(self) -> None:
         if self._worker:

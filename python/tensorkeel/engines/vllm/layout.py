@@ -4,24 +4,16 @@ from typing import Any
 
 import torch
 import vllm
-from vllm.v1.kv_cache_interface import FullAttentionSpec, UniformTypeKVCacheSpecs, group_kernel_blocks
+from vllm.v1.kv_cache_interface import MambaSpec, group_kernel_blocks, iter_layer_specs
 
 from tensorkeel.engines import identity
 
 
-def check_supported(cache_config: Any) -> None:
-    """Raises `ValueError` unless each block of tokens keeps one page in every layer."""
-    specs = [group.kv_cache_spec for group in cache_config.kv_cache_groups]
-    if len(specs) == 1 and isinstance(specs[0], UniformTypeKVCacheSpecs):
-        specs = list(specs[0].kv_cache_specs.values())
-    if len(cache_config.kv_cache_groups) != 1 or not all(isinstance(s, FullAttentionSpec) for s in specs):
-        kinds = ", ".join(sorted({type(spec).__name__ for spec in specs}))
-        raise ValueError(f"TensorkeelConnector needs one group of full attention, and this model has {kinds}")
-
-
-def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[torch.Tensor]:
-    """Byte views ``[page, layer, ...]``, each over many layers, so that a block takes few copies."""
-    views = []
+def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[torch.Tensor]]:
+    """For each group, byte views ``[page, layer, ...]``, each over many layers so that there are few."""
+    groups = cache_config.kv_cache_groups
+    group_of = {name: index for index, group in enumerate(groups) for name in group.layer_names}
+    views: list[list[torch.Tensor]] = [[] for _ in groups]
     for tensor in cache_config.kv_cache_tensors:
         layer = group_kernel_blocks(caches[tensor.layers[0]], cache_config.num_blocks)
         width = layer.element_size()
@@ -35,18 +27,20 @@ def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[torch
             [size for _, size in dimensions],
             [stride for stride, _ in dimensions],
         )
-        views.append(view)
+        views[group_of[tensor.layers[0]]].append(view)
     return views
 
 
-def namespace(config: Any, cache_config: Any, views: list[torch.Tensor], rank: int) -> str:
-    """The namespace of one worker."""
+def namespace(config: Any, cache_config: Any, views: list[list[torch.Tensor]], rank: int) -> str:
+    """The namespace of one worker. Ranks whose caches are the same, as with MLA, have the same one."""
     model, parallel = config.model_config, config.parallel_config
     weights = config.kv_transfer_config.kv_connector_extra_config.get("weights")
     if not weights and (config.load_config.load_format == "dummy" or model.model_weights):
         raise ValueError('these weights come from no local file: name them with the option "weights"')
-    group = cache_config.kv_cache_groups[0]
-    layers = [config.compilation_config.static_forward_context.get(name) for name in group.layer_names]
+    groups, replicas = cache_config.kv_cache_groups, cache_config.kv_tp_replicas
+    modules = config.compilation_config.static_forward_context
+    layers = [modules.get(name) for group in groups for name in group.layer_names]
+    specs = [spec for group in groups for spec in iter_layer_specs(group.kv_cache_spec)]
     layout = {
         "vllm": vllm.__version__,
         "model": identity.model_settings(model.hf_config.to_dict()),
@@ -55,7 +49,8 @@ def namespace(config: Any, cache_config: Any, views: list[torch.Tensor], rank: i
         "quantization": [model.quantization, getattr(model, "quantization_config", None)],
         "cache": [config.cache_config.cache_dtype, config.cache_config.kv_cache_layout],
         "layers": [tensor.layers for tensor in cache_config.kv_cache_tensors],
-        "shapes": [view.shape[1:] for view in views],
+        "shapes": [view.shape[1:] for group in views for view in group],
+        "states": [[spec.shapes, spec.dtypes] for spec in specs if isinstance(spec, MambaSpec)],
         "kernels": sorted({_kernel(layer) for layer in layers}),
         "parallel": [
             parallel.tensor_parallel_size,
@@ -69,8 +64,8 @@ def namespace(config: Any, cache_config: Any, views: list[torch.Tensor], rank: i
         "vllm",
         weights or identity.weights_at(model.model, model.revision),
         dtype=model.dtype,
-        block_tokens=group.kv_cache_spec.block_size,
-        rank=f"{rank}of{parallel.world_size}",
+        block_tokens=specs[0].block_size,
+        rank=f"{rank // replicas}of{parallel.world_size // replicas}",
         layout=layout,
     )
 

@@ -15,6 +15,10 @@ class Find(NamedTuple):
     ticket: int
     session: str | None
     keys: list[bytes]
+    usable: int
+    """How many blocks the request could load at most."""
+    handed_over: bool
+    """Whether another engine is computing or saving those, so that they are worth waiting for."""
 
 
 class Load(NamedTuple):
@@ -24,12 +28,16 @@ class Load(NamedTuple):
     request_id: str
     first: int
     pages: list[int]
+    checkpoint: dict[int, list[int]]
+    """By group, where the last pages of the checkpoint go."""
 
 
 class Save(NamedTuple):
-    """Once this step has run, store ``pages`` as the blocks from ``first`` on."""
+    """Once this step has run, store ``pages`` as a group's blocks from ``first`` on."""
 
     ticket: int
+    number: int
+    group: int
     first: int
     keys: list[bytes]
     pages: list[int]
@@ -52,13 +60,13 @@ class Found(NamedTuple):
     ticket: int
     held: int
     stored: int
+    can_save: bool
 
 
 class Saved(NamedTuple):
     """One worker's answer to a `Save`. It no longer reads those pages."""
 
-    ticket: int
-    first: int
+    number: int
     confirmed: bool
 
 

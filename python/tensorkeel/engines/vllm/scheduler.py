@@ -5,15 +5,19 @@ and the count of cached tokens is true. Loads are asynchronous, so a request nev
 there yet, and nothing that was computed from a failed load can be saved.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
 from tensorkeel.engines.vllm.events import Announcer
+from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save
 
 # vLLM asks about its whole queue, and whatever is found stays pinned until its request is scheduled.
 MAX_WAITING_WITH_PINS = 16
+# Requests that are only queued leave room for those that vLLM asks about, such as one that was preempted.
+_MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
 
 
 @dataclass
@@ -26,11 +30,15 @@ class _Stay:
     has_run: bool = False
     saved: int = 0
     """Blocks from the start that are stored or on their way."""
+    checkpointed: int = 0
+    """After how many blocks its latest checkpoint is, stored or on its way."""
+    lost_a_save: bool = False
 
 
 @dataclass
 class _Saving:
-    request: Any
+    stay: _Stay
+    order: Save
     pages: list[Any]
     outcomes: list[bool] = field(default_factory=list)
 
@@ -38,13 +46,16 @@ class _Saving:
 class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
-    def __init__(self, manager: Any, block_tokens: int, workers: int, announcer: Announcer | None) -> None:
-        self._manager, self._block_tokens, self._workers = manager, block_tokens, workers
-        self._announcer = announcer
-        self._tickets = count()
+    def __init__(
+        self, manager: Any, groups: Groups, workers: int, saves: bool, announcer: Announcer | None
+    ) -> None:
+        self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
+        self._workers, self._saves, self._announcer = workers, saves, announcer
+        self._tickets, self._save_numbers = count(), count()
+        self._queued: dict[str, Any] = {}
         self._stays: dict[str, _Stay] = {}
         self._waiting: dict[int, _Stay] = {}
-        self._saving: dict[tuple[int, int], _Saving] = {}
+        self._saving: dict[int, _Saving] = {}
         self._orders = Orders()
         self._retired = False
 
@@ -52,6 +63,11 @@ class Scheduler:
     def holds_pages(self) -> bool:
         """Whether saves keep pages from being reused."""
         return bool(self._saving)
+
+    def queued(self, request: Any) -> None:
+        """The request has arrived. Its blocks are fetched while it waits for its turn."""
+        if not self._retired and not request.skip_reading_prefix_cache:
+            self._queued[request.request_id] = request
 
     def loadable_tokens(self, request: Any, computed_tokens: int) -> int | None:
         """How many tokens after ``computed_tokens`` can be loaded, or `None` if that is not known yet."""
@@ -68,27 +84,38 @@ class Scheduler:
             return None
         stay.saved = min(answer.stored for answer in stay.answers)
         stay.first_to_load = computed_tokens // self._block_tokens
-        # The last token is always computed, for its logits.
-        blocks = min((request.num_tokens - 1) // self._block_tokens, *(one.held for one in stay.answers))
+        held = {answer.held for answer in stay.answers}
+        # A hybrid resumes only at the very checkpoint that every rank holds.
+        blocks = stay.checkpointed = 0 if self._groups.reach and len(held) > 1 else min(held)
         return max(0, blocks - stay.first_to_load) * self._block_tokens
 
-    def allocated(self, request: Any, pages: list[int], external_tokens: int) -> None:
+    def allocated(self, request: Any, pages: Sequence[list[int]], external_tokens: int) -> None:
         """vLLM has made room for the request, and expects ``external_tokens`` to be loaded."""
         stay = self._stays.get(request.request_id)
         if stay is None or self._waiting.pop(stay.ticket, None) is None:
             return
         first = stay.first_to_load
-        pages = pages[first : first + external_tokens // self._block_tokens]
-        self._orders.loads.append(Load(stay.ticket, request.request_id, first, pages))
+        end = first + external_tokens // self._block_tokens
+        # Pages before the first are vLLM's own hit, which other requests may be reading.
+        checkpoint = {
+            group: pages[group][max(first, positions.start) : end]
+            for group, positions in self._groups.checkpoint(end).items()
+        }
+        load = Load(stay.ticket, request.request_id, first, pages[self._groups.full][first:end], checkpoint)
+        self._orders.loads.append(load)
         if self._announcer:
             self._announcer.stored(request, stay.saved)
 
-    def finished(self, request: Any) -> None:
-        """The request is over, and vLLM is about to free its pages."""
+    def finished(self, request: Any) -> bool:
+        """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
+        stay = self._stays.get(request.request_id)
         # vLLM counts tokens as computed while they are still being loaded.
-        if (stay := self._stays.get(request.request_id)) and stay.has_run:
+        if stay and stay.has_run:
             self._save(stay, request.num_computed_tokens)
         self._end(request.request_id)
+        if not (stay and stay.has_run and self._saves):
+            return False
+        return not stay.lost_a_save and all(answer.can_save for answer in stay.answers)
 
     def orders(self, scheduled_tokens: dict[str, int]) -> Orders:
         """What the workers are to do around a step that computes so many tokens of each request."""
@@ -96,6 +123,8 @@ class Scheduler:
             if stay := self._stays.get(request_id):
                 stay.has_run = True
                 self._save(stay, stay.request.num_computed_tokens + tokens)
+        while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
+            self._begin(next(iter(self._queued.values())))
         orders, self._orders = self._orders, Orders()
         return orders
 
@@ -106,18 +135,21 @@ class Scheduler:
         for found in reports.found:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)
-        for ticket, first, confirmed in reports.saved:
-            saving = self._saving[ticket, first]
+        for number, confirmed in reports.saved:
+            saving = self._saving[number]
             saving.outcomes.append(confirmed)
             if len(saving.outcomes) == self._workers:
-                del self._saving[ticket, first]
+                del self._saving[number]
                 self._manager.block_pool.free_blocks(reversed(saving.pages))
-                if self._announcer and all(saving.outcomes):
-                    self._announcer.stored(saving.request, first + len(saving.pages))
+                if not all(saving.outcomes):
+                    saving.stay.lost_a_save = True
+                elif self._announcer and saving.order.group == self._groups.full:
+                    self._announcer.stored(saving.stay.request, saving.order.first + len(saving.pages))
 
     def retire(self) -> None:
         """Neither loads nor saves from now on."""
         self._retired = True
+        self._queued.clear()
         for request_id in list(self._stays):
             self._end(request_id)
         if self._announcer:
@@ -127,9 +159,14 @@ class Scheduler:
         self._end(request.request_id)
         stay = _Stay(next(self._tickets), request, request.num_preemptions)
         self._stays[request.request_id] = self._waiting[stay.ticket] = stay
-        self._orders.finds.append(Find(stay.ticket, request.session_id or None, list(request.block_hashes)))
+        # The last token is always computed, for its logits.
+        usable = (request.num_tokens - 1) // self._block_tokens
+        handed_over = (request.kv_transfer_params or {}).get("do_remote_prefill") and not stay.preemptions
+        session, keys = request.session_id or None, list(request.block_hashes)
+        self._orders.finds.append(Find(stay.ticket, session, keys, usable, bool(handed_over)))
 
     def _end(self, request_id: str) -> None:
+        self._queued.pop(request_id, None)
         if stay := self._stays.pop(request_id, None):
             self._waiting.pop(stay.ticket, None)
             self._orders.ended.append(stay.ticket)
@@ -138,14 +175,42 @@ class Scheduler:
         request, first = stay.request, stay.saved
         # Only tokens that are final have hashes, so a speculated one is never saved.
         end = min(computed_tokens // self._block_tokens, len(request.block_hashes))
-        if end <= first:
+        if not self._saves:
             return
-        pages = self._manager.get_blocks(request.request_id).blocks[0][first:end]
-        if not pages:
-            return
-        stay.saved = end = first + len(pages)
+        if self._groups.reach:
+            self._save_checkpoints(stay, end)
+        if end > first and (pages := self._pages(stay)[self._groups.full][first:end]):
+            stay.saved = first + len(pages)
+            self._order_save(stay, self._groups.full, first, request.block_hashes[first : stay.saved], pages)
+
+    def _save_checkpoints(self, stay: _Stay, end: int) -> None:
+        """Those that vLLM keeps itself: at the prompt's end, where prompts part, and at its interval."""
+        request, size = stay.request, self._block_tokens
+        places = {(request.num_prompt_tokens - 1) // size, request.shared_prefix_boundary // size}
+        if interval := (self._manager.kv_cache_config.prefix_cache_retention_interval or 0) // size:
+            places.update(range(end - end % interval, stay.checkpointed, -interval))
+        for blocks in sorted(place for place in places if stay.checkpointed < place <= end):
+            stay.checkpointed, table = blocks, self._pages(stay)
+            pages = {
+                group: table[group][at.start : at.stop]
+                for group, at in self._groups.checkpoint(blocks).items()
+            }
+            # A state changes in place. Only one that vLLM has cached under this very prefix stays as it is.
+            if all(
+                [page.block_hash_num_tokens for page in pages[group]] == [(at + 1) * size for at in positions]
+                for group, positions in self._groups.checkpoint(blocks).items()
+            ):
+                for group, keys in self._groups.checkpoint_keys(request.block_hashes, blocks).items():
+                    self._order_save(stay, group, 0, keys, pages[group])
+
+    def _pages(self, stay: _Stay) -> Any:
+        return self._manager.get_blocks(stay.request.request_id).blocks
+
+    def _order_save(self, stay: _Stay, group: int, first: int, keys: list[bytes], pages: list[Any]) -> None:
         # A reference of our own keeps the pages through a preemption and past the request's end.
         self._manager.block_pool.touch(pages)
-        self._saving[stay.ticket, first] = _Saving(request, pages)
-        ids = [page.block_id for page in pages]
-        self._orders.saves.append(Save(stay.ticket, first, request.block_hashes[first:end], ids))
+        order = Save(
+            stay.ticket, next(self._save_numbers), group, first, keys, [page.block_id for page in pages]
+        )
+        self._saving[order.number] = _Saving(stay, order, pages)
+        self._orders.saves.append(order)

@@ -4,12 +4,14 @@ import logging
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from queue import SimpleQueue
+from threading import Event
 from typing import Any, TypeVar
 
-import tensorkeel as tk
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import Pages
+from tensorkeel.engines.vllm.finder import Finder, Prefix
+from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Node, Orders, Reports, Save, Saved
 from tensorkeel.engines.vllm.scheduler import MAX_WAITING_WITH_PINS
 
@@ -25,14 +27,22 @@ logger = logging.getLogger("tensorkeel")
 @dataclass
 class _Stay:
     context: Context
-    held: list[tk.Block] = field(default_factory=list)
+    held: Prefix = field(default_factory=Prefix)
+    ended: Event = field(default_factory=Event)
 
 
 class Worker:
-    """Its queues need no bound: the scheduler limits finds, and each load or save occupies vLLM's pages."""
+    """Its queues need no bound: the scheduler limits finds, and each load or save occupies vLLM's pages.
 
-    def __init__(self, layer: Layer, namespace: str, pages: Pages, rank: int) -> None:
-        self._layer, self._namespace, self._pages, self._rank = layer, namespace, pages, rank
+    One that does not write, because another rank has the same bytes, only reads sessions and confirms saves.
+    """
+
+    def __init__(
+        self, layer: Layer, namespace: str, groups: Groups, pages: Pages, rank: int, writes: bool
+    ) -> None:
+        self._layer, self._full, self._pages = layer, groups.full, pages
+        self._rank, self._writes = rank, writes
+        self._finder = Finder(layer, namespace, groups, pages.block_bytes)
         self._stays: dict[int, _Stay] = {}
         self._node: Node | None = None
         self._finders = ThreadPoolExecutor(MAX_WAITING_WITH_PINS, "tensorkeel-find")
@@ -47,24 +57,28 @@ class Worker:
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
-            context = Context(self._layer, self._namespace, self._pages.block_bytes[0], find.session)
-            self._stays[find.ticket] = _Stay(context)
+            self._stays[find.ticket] = _Stay(self._finder.context(self._full, find.session, self._writes))
             self._finders.submit(self._find, self._stays[find.ticket], find).add_done_callback(_log_failure)
         for load in orders.loads:
             stay = self._stays[load.ticket]
-            blocks, stay.held = stay.held[load.first : load.first + len(load.pages)], []
+            held, stay.held = stay.held, Prefix()
             if load.pages:
-                self._loader.submit(self._load, load, blocks, self._pages.mark()).add_done_callback(
+                self._loader.submit(self._load, load, held, self._pages.mark()).add_done_callback(
                     _log_failure
                 )
 
     def finish(self, orders: Orders) -> None:
         """Starts saves. The step's computation has been queued on the device."""
         for save in orders.saves:
+            if not self._writes:
+                self._saved.put(Saved(save.number, confirmed=True))
+                continue
             lane, context = self._lanes[save.ticket % _SAVE_LANES], self._stays[save.ticket].context
+            if save.group != self._full:
+                context = self._finder.context(save.group)
             lane.submit(self._save, context, save, self._pages.mark()).add_done_callback(_log_failure)
         for ticket in orders.ended:
-            del self._stays[ticket]
+            self._stays.pop(ticket).ended.set()
 
     def ended_loads(self) -> list[tuple[Load, bool]]:
         """The loads that have ended since the last call, and whether each succeeded."""
@@ -74,13 +88,17 @@ class Worker:
         """What has happened since the last call."""
         reports = Reports(_drain(self._found), _drain(self._saved))
         arena = self._layer.arena
-        node = Node(arena.owner, arena.size // self._pages.block_bytes[0]) if arena else Node(None, 0)
+        node = (
+            Node(arena.owner, arena.size // self._pages.block_bytes[self._full]) if arena else Node(None, 0)
+        )
         if node != self._node:
             reports.nodes[self._rank] = self._node = node
         return reports if reports != Reports() else None
 
     def close(self) -> None:
         """Lets the saves that were ordered finish."""
+        for stay in self._stays.values():
+            stay.ended.set()
         for pool in (self._finders, self._loader, *self._lanes):
             pool.shutdown()
         self._pages.close()
@@ -88,15 +106,19 @@ class Worker:
 
     def _find(self, stay: _Stay, find: Find) -> None:
         try:
-            stay.held = stay.context.find(find.keys)
+            stay.held = self._finder.find(stay.context, find, stay.ended)
         finally:
-            self._found.put(Found(find.ticket, len(stay.held), stay.context.stored))
+            can_save = stay.context.accepts(0) or not self._writes
+            self._found.put(Found(find.ticket, len(stay.held.blocks), stay.context.stored, can_save))
 
-    def _load(self, load: Load, blocks: list[tk.Block], after: Any) -> None:
+    def _load(self, load: Load, held: Prefix, after: Any) -> None:
         succeeded = False
         try:
             self._pages.expect_blocks_from(self._layer.arena)
-            self._pages.load(0, blocks, load.pages, after)
+            blocks = held.blocks[load.first : load.first + len(load.pages)]
+            self._pages.load(self._full, blocks, load.pages, after)
+            for group, pages in load.checkpoint.items():
+                self._pages.load(group, held.checkpoint[group][-len(pages) :], pages, after)
             succeeded = True
         finally:
             self._loaded.put((load, succeeded))
@@ -104,18 +126,18 @@ class Worker:
     def _save(self, context: Context, save: Save, after: Any) -> None:
         confirmed = False
         try:
-            step = max(1, _SAVE_BATCH_BYTES // self._pages.block_bytes[0])
+            step = max(1, _SAVE_BATCH_BYTES // self._pages.block_bytes[save.group])
             confirmed = all(
                 context.accepts(save.first + at)
                 and context.save(
                     save.first + at,
                     save.keys[at : at + step],
-                    self._pages.read(0, save.pages[at : at + step], after),
+                    self._pages.read(save.group, save.pages[at : at + step], after),
                 )
                 for at in range(0, len(save.pages), step)
             )
         finally:
-            self._saved.put(Saved(save.ticket, save.first, confirmed))
+            self._saved.put(Saved(save.number, confirmed))
 
 
 def _drain(queue: SimpleQueue[T]) -> list[T]:

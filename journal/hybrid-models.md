@@ -1,0 +1,34 @@
+# Hybrid models in vLLM
+
+## The problem
+
+Without `SupportsHMA`, vLLM turns its hybrid cache manager off. Qwen3.5 and Falcon-H1 then did not start, with an error that was not ours. Gemma stored every
+windowed layer whole, and the engine's own capacity fell from 118,987 tokens to 65,536.
+
+To resume after block *n*, a request needs all *n* blocks of full attention, but only the last window or state of the other layers: a checkpoint.
+
+## Where a checkpoint goes
+
+Only the first was built, so the comparison is reasoned and not measured.
+
+1. **A short chain of keys of its own**, derived from the hash of block *n*. It is put in one call and resolved from its first key, which is the node's fast way.
+   Any request with that prefix can use it, in a session or not. The price: windows that overlap are stored twice, and `free`, `move` and `prefetch` do not reach it.
+   For Gemma 3 27B a checkpoint would be about 440 MB, so a short turn writes more than storing every layer whole would. For gpt-oss it is 128 tokens.
+2. A key for each page of a window, shared between checkpoints. Nothing is stored twice, but each lookup is a stretch from the middle of a chain, which is the node's slow way.
+3. At the tail of the session, replaced each turn. Frees and moves would carry it. But a rewind would find nothing, and so would the common turn whose prompt leaves out
+   the last answer's reasoning. Requests without a session would need the first option anyway.
+
+## Which checkpoints, and finding the nearest
+
+A state changes in place, so a page is safe to read only once vLLM has cached it under that very prefix. The connector therefore saves the checkpoints that vLLM keeps itself,
+and checks each page's hash first. That also makes the count of cached tokens equal to vLLM's, which is what the tests assert.
+
+There is no index of checkpoints. The worker steps back from the end of the cached prefix, one small call a block, for at most `timeout`. Each step stands for a block that
+has to be computed again anyway. A mark in the blocks of full attention would save those calls, but a block is often stored before anyone knows that a prompt will end there.
+
+## Wrong guesses in the tests
+
+- **The control with an altered state passed unchanged tokens**, for both recurrent models. With transformers' initial weights such a layer forgets within a few tokens,
+  so every test of equal tokens had been blind to the state. The models now have a slow decay, and the control changes the tokens.
+- Two tests compared a turn with a cold run of the whole prompt, and the linear model differed, from the fourth and the tenth token on. It runs only in bfloat16, where the cuts
+  of a prefill change the rounding. Given the same earlier turns, vLLM alone gives exactly our tokens.

@@ -1,0 +1,88 @@
+"""vLLM's KV cache groups, and which of their pages a request needs to resume.
+
+The group with full attention needs every block. A sliding window needs its last few, and Mamba or linear
+attention its last state. Those pages, at one boundary between blocks, are a *checkpoint*.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any, NoReturn, Self
+
+from vllm.v1.core.kv_cache_utils import resolve_kv_cache_block_sizes
+from vllm.v1.kv_cache_interface import (
+    FullAttentionSpec,
+    MambaSpec,
+    RSWASpec,
+    SlidingWindowSpec,
+    iter_layer_specs,
+)
+
+_MAX_BLOCK_BYTES = 64 << 20
+
+
+@dataclass(frozen=True)
+class Groups:
+    """Groups are known by their index in vLLM's configuration."""
+
+    block_tokens: int
+    full: int = 0
+    reach: dict[int, int] = field(default_factory=dict)
+    """For each other group, how many pages it has in a checkpoint."""
+
+    @classmethod
+    def of(cls, config: Any, cache_config: Any) -> Self:
+        """Raises `ValueError`, with the reason, for a model that we cannot serve."""
+        block_tokens, hashed_tokens = resolve_kv_cache_block_sizes(cache_config, config)
+        full, reach = [], {}
+        for index, group in enumerate(cache_config.kv_cache_groups):
+            reaches = {_reach(spec) for spec in iter_layer_specs(group.kv_cache_spec)}
+            if pages := max(reaches):
+                reach[index] = pages
+            else:
+                full.append(index)
+        if not full:
+            _refuse("it has no layer with full attention")
+        if len(full) > 1:
+            _refuse("its layers with full attention are in several groups", hybrid=True)
+        if reach:
+            sizes = {group.kv_cache_spec.block_size for group in cache_config.kv_cache_groups}
+            if sizes | {hashed_tokens} != {block_tokens}:
+                _refuse("its groups of layers and their hashes differ in block size", hybrid=True)
+            parallel = config.parallel_config
+            if config.speculative_config or parallel.world_size != parallel.tensor_parallel_size:
+                _refuse("it is a hybrid, with speculation, a pipeline or context parallelism", hybrid=True)
+        return cls(block_tokens, full[0], reach)
+
+    def checkpoint(self, blocks: int) -> dict[int, range]:
+        """For each group, the positions of its pages in the checkpoint after so many blocks."""
+        return {group: range(max(0, blocks - pages), blocks) for group, pages in self.reach.items()}
+
+    def checkpoint_keys(self, keys: list[bytes], blocks: int) -> dict[int, list[bytes]]:
+        """Their keys. Each checkpoint has its own, so that it is stored and found from its first."""
+        return {
+            group: [b"%s/%d/%d" % (keys[blocks - 1], group, position) for position in positions]
+            for group, positions in self.checkpoint(blocks).items()
+        }
+
+
+def check_block_bytes(sizes: list[int]) -> None:
+    """Raises `ValueError` if the node would take none of a group's blocks."""
+    if max(sizes) > _MAX_BLOCK_BYTES:
+        _refuse(f"a rank's block has {max(sizes)} bytes, and the most is {_MAX_BLOCK_BYTES}")
+
+
+def _reach(spec: Any) -> int:
+    """How many of its last pages a layer needs, or 0 for all."""
+    if isinstance(spec, FullAttentionSpec) and not isinstance(spec, RSWASpec):
+        return 0
+    if type(spec) is SlidingWindowSpec:
+        return max(1, -int((1 - spec.sliding_window) // spec.block_size))
+    if isinstance(spec, MambaSpec) and spec.mamba_cache_mode == "align":
+        return 1
+    _refuse(f"it has layers of the kind {type(spec).__name__}", hybrid=True)
+
+
+def _refuse(reason: str, hybrid: bool = False) -> NoReturn:
+    advice = "Start vLLM without this connector"
+    if hybrid:
+        advice += ", or try --disable-hybrid-kv-cache-manager"
+    raise ValueError(f"tensorkeel cannot share this model's cache: {reason}. {advice}.")
