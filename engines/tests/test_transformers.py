@@ -2,7 +2,7 @@
 
 import pytest
 import torch
-from harness.models import TINY, TINY_RETRAINED
+from harness.models import LINEAR, MAMBA, TINY, TINY_RETRAINED, WINDOWED
 from harness.process import PATIENCE_S
 from launches import Launches
 from support import altered, cluster_of, prompt
@@ -78,6 +78,12 @@ def test_the_copies_of_a_turn_do_not_grow_with_its_blocks(sessions):
         counts.append(launches.counts)
 
     assert counts[0] == counts[1]
+
+
+@pytest.mark.parametrize("folder", [WINDOWED, LINEAR, MAMBA], ids=lambda folder: folder.name)
+def test_a_hybrid_is_refused_with_our_reason(folder):
+    with pytest.raises(ValueError, match="every layer has full attention"):
+        Sessions(AutoModelForCausalLM.from_pretrained(folder), layer=None)
 
 
 def test_control_altered_blocks_give_other_tokens(cluster, sessions):

@@ -14,7 +14,7 @@ from importlib.metadata import version
 from typing import Any
 
 import torch
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorage
+from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, PoolName
 from sglang.srt.runtime_context import get_lora, get_model, get_serving
 
 import tensorkeel as tk
@@ -42,6 +42,14 @@ class TensorkeelStorage(HiCacheStorage):
         self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
         self._namespace = _namespace(self._config, pool, self._options.get("weights"), self._parts)
         logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: Any) -> None:
+        if host_pool_name != PoolName.KV:
+            raise ValueError(
+                f"tensorkeel cannot share this model's cache: it needs the pool '{host_pool_name}', and only "
+                "the KV pool is stored. Start SGLang without this storage backend."
+            )
+        super().register_mem_host_pool_v2(host_pool, host_pool_name)
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         wanted, timeout = self._keys(keys), self._layer.timeout
