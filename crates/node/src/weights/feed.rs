@@ -52,6 +52,7 @@ pub(super) enum Source {
 /// What a feed has brought since it was last taken.
 #[derive(Debug, Default)]
 pub(super) struct Intake {
+    /// As they were on the wire, since the tracker compares them with the rate of links.
     pub(super) bytes: AtomicU64,
     pub(super) starved: AtomicBool,
 }
@@ -194,19 +195,23 @@ impl Lane {
         is_packed: bool,
     ) -> io::Result<()> {
         let len = shard.blob.chunk_len(index);
-        let read = if is_packed { Stream::read_packed } else { Stream::read_exact };
-        match self.draft(shard, index)? {
+        let mut read = |into: &mut [u8]| match is_packed {
+            true => stream.read_packed(into, URGENCY),
+            false => stream.read_exact(into, URGENCY).map(|()| len),
+        };
+        let wire_bytes = match self.draft(shard, index)? {
             Some(mut chunk) => {
-                read(stream, chunk.bytes_mut(), URGENCY)?;
+                let wire_bytes = read(chunk.bytes_mut())?;
                 let hashes = shard.hashes.get().expect("they precede the first chunk");
                 if Safeguard::VerifyRelayed.is_on() && !hashes.verify(index, chunk.bytes_mut()) {
                     return Err(wrong("a chunk"));
                 }
                 shard.seal(chunk);
+                wire_bytes
             }
-            None => read(stream, &mut vec![0; len], URGENCY)?,
-        }
-        self.feed.intake.bytes.fetch_add(len as u64, Relaxed);
+            None => read(&mut vec![0; len])?,
+        };
+        self.feed.intake.bytes.fetch_add(wire_bytes as u64, Relaxed);
         Ok(())
     }
 

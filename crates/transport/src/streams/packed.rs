@@ -44,7 +44,9 @@ impl Stream {
     }
 
     /// Fills `raw` from a packed payload: with all that is left of it, or with a multiple of [`PACKED_PIECE_BYTES`].
-    pub fn read_packed(&mut self, raw: &mut [u8], urgency: Urgency) -> io::Result<()> {
+    /// Returns how many bytes that took of the link.
+    pub fn read_packed(&mut self, raw: &mut [u8], urgency: Urgency) -> io::Result<usize> {
+        let mut wire_bytes = 0;
         for raw in raw.chunks_mut(PACKED_PIECE_BYTES) {
             let mut length = [0; LENGTH_BYTES];
             self.read_exact(&mut length, urgency)?;
@@ -56,7 +58,8 @@ impl Stream {
             let mut piece = vec![0; length];
             self.read_exact(&mut piece, urgency)?;
             unpack(&piece, raw).map_err(invalid_data)?;
+            wire_bytes += LENGTH_BYTES + length;
         }
-        Ok(())
+        Ok(wire_bytes)
     }
 }

@@ -73,9 +73,10 @@ fn a_packed_payload_arrives_whole_in_three_quarters_of_the_bytes() {
                 let (mut prefix, mut bytes) = ([9], vec![0; len]);
                 stream.send(&len, Turn)?;
                 stream.read_exact(&mut prefix, Turn)?;
-                bytes
-                    .chunks_mut(2 * PACKED_PIECE_BYTES)
-                    .try_for_each(|part| stream.read_packed(part, Turn))?;
+                let parts = bytes.chunks_mut(2 * PACKED_PIECE_BYTES);
+                let wire_bytes =
+                    parts.map(|part| stream.read_packed(part, Turn)).sum::<io::Result<usize>>()?;
+                assert!((len * 3 / 4..len * 77 / 100 + 10).contains(&wire_bytes));
                 assert!(prefix == [0] && bytes == numbers(len));
                 Ok(())
             })
