@@ -3,10 +3,12 @@
 //! They have 64 bits, so two keys may share one. Whoever finds a block by either form compares the key itself
 //! before serving it, so that can cost only a miss.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{Namespace, Slot};
+use crate::{Namespace, ShardConfig, Slot};
 
 /// The hash of a key alone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,6 +37,12 @@ impl KeyId {
     #[inline]
     pub fn of(namespace: &Namespace, key: &[u8]) -> Self {
         KeyHash::of(key).within(namespace)
+    }
+
+    /// The ids that a shard covers.
+    pub fn all_in(config: &ShardConfig) -> RangeInclusive<Self> {
+        let first = |slot: Slot| u64::from(slot.0) << u32::BITS;
+        Self(first(config.shard.0))..=Self(first(config.last) | u64::from(u32::MAX))
     }
 
     /// Where it falls among the shards.

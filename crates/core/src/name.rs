@@ -9,9 +9,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use twox_hash::XxHash3_64;
 
-use crate::{Digest, Error, Result, Slot};
+use crate::{Digest, Error, KeyId, Result, Slot};
 
 const MAX_NAME_BYTES: usize = 512;
+/// With sixteen hexadecimal digits it names a chain, which no engine may do.
+const CHAIN_PREFIX: &str = "~chain/";
 
 /// Text of 1 to 512 bytes that is cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,9 +121,21 @@ pub struct SessionId {
 }
 
 impl SessionId {
+    /// The chain of blocks that were put from `key` on.
+    pub fn chain(namespace: &Namespace, key: KeyId) -> Self {
+        let name = Name::new(&format!("{CHAIN_PREFIX}{:016x}", key.0)).expect("it is short");
+        Self { name, namespace: namespace.clone() }
+    }
+
+    /// The key after which it is named, if it is a chain.
+    pub fn as_chain(&self) -> Option<KeyId> {
+        let digits = self.name.as_str().strip_prefix(CHAIN_PREFIX).filter(|digits| digits.len() == 16)?;
+        u64::from_str_radix(digits, 16).ok().map(KeyId)
+    }
+
     /// Where the session falls among the shards.
     pub fn slot(&self) -> Slot {
-        Slot::of(&self.namespace, self.name.as_str().as_bytes())
+        self.as_chain().map_or_else(|| Slot::of(&self.namespace, self.name.as_str().as_bytes()), KeyId::slot)
     }
 }
 

@@ -67,7 +67,7 @@ pub struct Swap {
 pub struct Slot(pub u32);
 
 impl Slot {
-    /// The slot of a session's name or a block's key.
+    /// The slot of a session's name.
     pub fn of(namespace: &Namespace, name: &[u8]) -> Self {
         let seed = XxHash3_64::oneshot(namespace.0.as_str().as_bytes());
         Self((XxHash3_64::oneshot_with_seed(seed, name) >> 32) as u32)

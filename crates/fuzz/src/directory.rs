@@ -5,11 +5,11 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use tensorkeel_core::{
-    Incarnation, Member, Name, Namespace, NodeId, NodeKey, SessionId, ShardConfig, ShardId,
+    Incarnation, KeyId, Member, Name, Namespace, NodeId, NodeKey, SessionId, ShardConfig, ShardId,
 };
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, HEDGE, Message, ReplicaId, Settings};
-use tensorkeel_protocol::state::{Command, KeyId, SessionOp, ShardState};
+use tensorkeel_protocol::state::{Command, SessionOp, ShardState};
 
 use crate::script::{Words, decode, steps};
 
@@ -50,7 +50,7 @@ static FOUNDED: LazyLock<(Fleet, Words)> = LazyLock::new(|| {
         .with(ReplicaId::from(config))
         .with(state)
         .with(state.sessions().next().unwrap().1)
-        .with(state.keys())
+        .with(state.links())
         .with(ShardState::empty(1));
     (fleet, words)
 });
@@ -81,7 +81,7 @@ pub(crate) fn run(input: &[u8]) {
         fleet.tick();
     }
     for node in &fleet.nodes {
-        let _ = (node.is_settled(fleet.now), node.owned().count(), node.dead_key_holder());
+        let _ = (node.is_settled(fleet.now), node.owned().count());
     }
 }
 

@@ -8,12 +8,11 @@ use tensorkeel_catalog::Watermark;
 use tensorkeel_client::{Client, Source};
 use tensorkeel_core::weights::{Blob, Manifest, Shard};
 use tensorkeel_core::{
-    BlockInfo, ChunkId, ChunkRef, ClusterId, Digest, Incarnation, Key, Member, Namespace, NodeId, NodeKey,
-    Result, SessionId, Version,
+    BlockInfo, ChunkId, ChunkRef, ClusterId, Digest, Incarnation, Key, KeyId, Member, Namespace, NodeId,
+    NodeKey, Result, SessionId, Version,
 };
 use tensorkeel_node::Settings;
 use tensorkeel_protocol::directory::ReplicaId;
-use tensorkeel_protocol::state::KeyId;
 use tensorkeel_transport::Channel;
 use tokio::runtime::Runtime;
 
@@ -94,13 +93,13 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
     let block =
         BlockInfo { key, len: CONTENTS.len() as u32, version: Version::of(&namespace, b"k", CONTENTS) };
     let unsaved = Manifest::new(vec![Shard { name: "w".parse()?, blob: Blob::of(b"new") }])?;
-    // A block that only the stranger can supply, and the two messages that make the node fetch and take it.
+    // A block that only the stranger can supply, a hint that leads to it, and the answer to a fetch of it.
     let absent =
         [BlockInfo { key: Key::new(b"j")?, version: Version::of(&namespace, b"j", CONTENTS), ..block }];
     let (chunk, absent_key) = (ChunkRef::whole(&absent), KeyId::of(&namespace, b"j"));
-    let offer = (Channel::Sharing, [0u8, 0, 4], &namespace, vec![(absent_key, chunk)], Duration::ZERO);
+    let hint = (Channel::Prefixes, [0u8, 0, 2], &namespace, vec![(absent_key, absent_key, 0u32)]);
     let words = Words::new()
-        .with(offer)
+        .with(hint)
         .with((Channel::Fetch, [1u8, 1], chunk.id))
         .with(chunk)
         .with(absent_key)

@@ -4,11 +4,11 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use tensorkeel_core::engine::Handle;
-use tensorkeel_core::{ChunkId, Digest, ShardConfig, Stamp};
+use tensorkeel_core::{ChunkId, Digest, KeyId, ShardConfig, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::Copies;
 use tensorkeel_protocol::fanout::{Replica, Setup, Shape, ShardSet, Topic, Tracker};
-use tensorkeel_protocol::state::{Command, Entry, KeyId, Reply, RequestId, SessionOp, ShardState};
+use tensorkeel_protocol::state::{Command, Entry, Reply, RequestId, SessionOp, ShardState};
 
 use crate::directory::{id, session};
 use crate::script::{Words, decode, steps};
@@ -27,7 +27,7 @@ static WORDS: LazyLock<Words> = LazyLock::new(|| {
         .with(Stamp { generation: 1, index: 1 })
         .with(&reply)
         .with(reply.session.unwrap())
-        .with(state.keys())
+        .with(state.links())
         .with(state)
 });
 

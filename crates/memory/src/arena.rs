@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
 use tensorkeel_core::{ChunkId, Namespace};
 
 use crate::census::Census;
-use crate::chunk::Resident;
+use crate::chunk::WeakChunk;
 use crate::extents::Extents;
 use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
@@ -43,12 +44,14 @@ pub(crate) struct Shared {
     /// No draft or chunk may be dropped under this lock, because dropping one takes it.
     pub(crate) state: Mutex<State>,
     files: [OwnedFd; 2],
+    on_release: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    is_watched: AtomicBool,
 }
 
 pub(crate) struct State {
     pub(crate) space: Space,
     /// A tree never stalls to grow, and lets a scan resume where it stopped.
-    pub(crate) chunks: BTreeMap<ChunkId, Weak<Resident>>,
+    pub(crate) chunks: BTreeMap<ChunkId, WeakChunk>,
     pub(crate) census: Census,
 }
 
@@ -71,7 +74,8 @@ impl Arena {
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
         let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
         let state = Mutex::new(State { space, chunks: BTreeMap::new(), census: Census::default() });
-        Ok(Self(Arc::new(Shared { arena, index, state, files: [arena_file, index_file] })))
+        let (files, on_release, is_watched) = ([arena_file, index_file], OnceLock::new(), false.into());
+        Ok(Self(Arc::new(Shared { arena, index, state, files, on_release, is_watched })))
     }
 
     /// Faults all of the arena in. It changes no byte, so the arena may be in use meanwhile.
@@ -97,13 +101,25 @@ impl Arena {
 
     /// The chunk with this id, if it is resident and not known to be damaged.
     pub fn get(&self, id: ChunkId) -> Option<Chunk> {
-        self.0.state.lock().chunks.get(&id).and_then(Chunk::upgrade)
+        self.0.state.lock().chunks.get(&id).and_then(WeakChunk::upgrade)
     }
 
     /// The chunk with the lowest id above `after`, for visiting all chunks while they come and go.
     pub fn next_chunk(&self, after: Option<ChunkId>) -> Option<Chunk> {
         let later = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.0.state.lock().chunks.range(later).find_map(|(_, chunk)| Chunk::upgrade(chunk))
+        self.0.state.lock().chunks.range(later).find_map(|(_, chunk)| chunk.upgrade())
+    }
+
+    /// Has `wake` called, on any thread, when memory is freed or a chunk is left with one holder.
+    ///
+    /// That happens only while the arena is [watched](Self::watch). `wake` must not use the arena.
+    pub fn on_release(&self, wake: impl Fn() + Send + Sync + 'static) {
+        assert!(self.0.on_release.set(Box::new(wake)).is_ok(), "an arena has one manager");
+    }
+
+    /// Says whether anybody is waiting for memory.
+    pub fn watch(&self, is_watched: bool) {
+        self.0.is_watched.store(is_watched, Ordering::SeqCst);
     }
 
     /// How much is taken.
@@ -138,6 +154,14 @@ impl Arena {
     /// The arena and the index, for an engine's [`crate::Mapping`].
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
         self.0.files.each_ref().map(AsFd::as_fd)
+    }
+}
+
+impl Shared {
+    pub(crate) fn released(&self) {
+        if self.is_watched.load(Ordering::SeqCst) {
+            self.on_release.get().into_iter().for_each(|wake| wake());
+        }
     }
 }
 

@@ -18,6 +18,9 @@ use crate::manifest::{Entry, Manifest};
 #[derive(Clone)]
 pub struct Chunk(Arc<Resident>);
 
+/// Follows a chunk without keeping it.
+pub struct WeakChunk(Weak<Resident>);
+
 /// All that a chunk costs outside shared memory.
 pub(crate) struct Resident {
     shared: Arc<Shared>,
@@ -32,12 +35,9 @@ impl Chunk {
         Self(Arc::new(Resident { shared, whole, manifest, damaged: AtomicBool::new(false) }))
     }
 
-    pub(crate) fn downgrade(&self) -> Weak<Resident> {
-        Arc::downgrade(&self.0)
-    }
-
-    pub(crate) fn upgrade(resident: &Weak<Resident>) -> Option<Self> {
-        resident.upgrade().map(Self)
+    /// A handle that does not keep the chunk.
+    pub fn downgrade(&self) -> WeakChunk {
+        WeakChunk(Arc::downgrade(&self.0))
     }
 
     /// The identity of the contents.
@@ -99,14 +99,9 @@ impl Chunk {
         Span { manifest: self.0.manifest, first, blocks }
     }
 
-    /// How many clones exist. Dropping this one frees memory only if it is the only one.
-    pub fn holders(&self) -> usize {
-        Arc::strong_count(&self.0)
-    }
-
     /// Whether another clone exists.
     pub fn is_shared(&self) -> bool {
-        self.holders() > 1
+        Arc::strong_count(&self.0) > 1
     }
 
     /// Moves those blocks that fit a tighter hole, so that small holes become large ones, and returns their bytes.
@@ -167,6 +162,26 @@ impl Chunk {
     }
 }
 
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        // The one that is left may be a cache's, which can now be evicted.
+        if Arc::strong_count(&self.0) == 2 {
+            self.0.shared.released();
+        }
+    }
+}
+
+impl WeakChunk {
+    pub(crate) fn upgrade(&self) -> Option<Chunk> {
+        self.0.upgrade().map(Chunk)
+    }
+
+    /// Whether anybody still holds the chunk.
+    pub fn is_held(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
 impl fmt::Debug for Chunk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.whole.fmt(f)
@@ -182,7 +197,7 @@ impl Resident {
     fn unlist(&self, state: &mut State) {
         // Another copy may have been sealed since this one was quarantined or lost its last holder.
         if let btree_map::Entry::Occupied(listed) = state.chunks.entry(self.whole.id)
-            && ptr::eq(listed.get().as_ptr(), self)
+            && ptr::eq(listed.get().0.as_ptr(), self)
         {
             listed.remove();
         }
@@ -197,5 +212,6 @@ impl Drop for Resident {
         state.census.remove(manifest.namespace(), self.whole);
         state.space.vacate(manifest.entries().iter().map(Entry::place));
         state.space.index.give_back(self.manifest, manifest.size());
+        self.shared.released();
     }
 }

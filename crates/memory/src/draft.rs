@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tensorkeel_core::{BlockInfo, ChunkRef, MAX_CHUNK_BLOCKS, Namespace};
 
 use crate::arena::Shared;
+use crate::chunk::WeakChunk;
 use crate::extents::Placement;
 use crate::manifest::{Manifest, Place};
 use crate::{Chunk, Full};
@@ -75,7 +76,7 @@ impl Draft {
         let (whole, size, digest) = (ChunkRef::whole(blocks), Manifest::size_for(blocks), namespace.digest());
 
         let mut state = self.shared.state.lock();
-        if let Some(resident) = state.chunks.get(&whole.id).and_then(Chunk::upgrade) {
+        if let Some(resident) = state.chunks.get(&whole.id).and_then(WeakChunk::upgrade) {
             return Ok(resident);
         }
         // The lowest addresses are reused first, which keeps the rest of the index sparse.
@@ -96,6 +97,7 @@ impl Drop for Draft {
     fn drop(&mut self) {
         if !self.places.is_empty() {
             self.shared.state.lock().space.vacate(self.places.drain(..));
+            self.shared.released();
         }
     }
 }

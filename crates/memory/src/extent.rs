@@ -88,6 +88,7 @@ impl Extent {
 impl Drop for Extent {
     fn drop(&mut self) {
         self.shared.state.lock().space.vacate_extent(&self.pieces);
+        self.shared.released();
     }
 }
 

@@ -25,7 +25,7 @@ mod space;
 mod streaming;
 
 pub use arena::{Arena, Usage};
-pub use chunk::Chunk;
+pub use chunk::{Chunk, WeakChunk};
 pub use draft::Draft;
 pub use extent::{ChunkDraft, Extent};
 pub use mapping::{BlockView, Filler, Joined, Mapping, SpanView};

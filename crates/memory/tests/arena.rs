@@ -53,7 +53,7 @@ fn a_chunk_lives_until_its_last_holder_drops_it() {
 fn the_same_contents_are_kept_once() {
     let arena = Arena::new(1 << 20).unwrap();
     let chunks = [(); 2].map(|()| put(&arena, &[(b"a", &[1; 4096])]).unwrap());
-    assert_eq!(chunks[0].holders(), 2);
+    assert!(chunks[0].is_shared());
     assert_eq!(arena.usage().used_bytes, 4096);
 }
 

@@ -24,8 +24,8 @@ use tensorkeel_core::{
     split_into_chunks,
 };
 use tensorkeel_memory::{Arena, Chunk};
-use tensorkeel_node::fetch::{Fetcher, Purpose, Want};
-use tensorkeel_node::room::Room;
+use tensorkeel_node::store::Memory;
+use tensorkeel_node::store::peer::{Fetcher, Purpose, Want};
 use tensorkeel_transport::{Listener, Payloads, Security, Transport};
 use tensorkeel_trust::Credentials;
 use tokio::task::LocalSet;
@@ -123,7 +123,7 @@ fn start_node(name: &str, store: Arena, options: &Options) -> Result<(Member, Tr
     let credentials = options.certs.as_deref().map(Credentials::load).transpose()?;
     let security = credentials.map(|credentials| Security::new(&credentials, payloads)).transpose()?;
     let transport = listener.secured(security).start(&member, ClusterId(1), options.link_bytes_per_s)?;
-    let fetcher = Fetcher::new(&transport, Rc::new(Room::new(store)));
+    let fetcher = Fetcher::new(&transport, Memory::new(store, Memory::RELEASE_WAIT));
     Ok((member, transport, fetcher))
 }
 

@@ -12,11 +12,10 @@ use tensorkeel_transport::Links;
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::engines::Engines;
-use crate::fetch::Fetcher;
-use crate::room::Room;
+use crate::prefixes::Prefixes;
 use crate::saves::Saves;
 use crate::sessions::Sessions;
-use crate::sharing::Sharing;
+use crate::store::Store;
 
 /// Looks at the node's parts, and owns none of their state.
 pub(crate) struct Admin {
@@ -27,12 +26,11 @@ pub(crate) struct Admin {
     pub(crate) clock: Clock,
     pub(crate) catalog: Catalog,
     pub(crate) links: Rc<Links>,
-    pub(crate) room: Rc<Room>,
+    pub(crate) store: Rc<Store>,
     pub(crate) engines: Rc<Engines>,
-    pub(crate) fetcher: Rc<Fetcher>,
     pub(crate) directory: Rc<Directory>,
     pub(crate) sessions: Rc<Sessions>,
-    pub(crate) sharing: Rc<Sharing>,
+    pub(crate) prefixes: Rc<Prefixes>,
     pub(crate) saves: Rc<Saves>,
 }
 
@@ -53,8 +51,8 @@ impl Admin {
     }
 
     pub(crate) fn status(&self) -> NodeStatus {
-        let (usage, directory) = (self.room.store().usage(), self.directory.machine());
-        let (home_sessions, spare_sessions) = self.sessions.counts();
+        let (usage, directory) = (self.store.memory().arena().usage(), self.directory.machine());
+        let (copies, memory) = (self.sessions.counts(), self.store.memory().figures());
         let refusal = self.refusal();
         NodeStatus {
             ready: refusal.is_none() && directory.is_settled(self.clock.now()),
@@ -64,25 +62,29 @@ impl Admin {
             blocks: usage.blocks,
             chunks: usage.chunks,
             heap_bytes: crate::heap::live_bytes(),
-            home_sessions,
-            spare_sessions,
+            home_sessions: copies.homes,
+            home_chains: copies.chains,
+            spare_sessions: copies.spares,
             pins: self.engines.pins(),
             owned_shards: directory.owned().count() as u64,
             directory_entries: directory.owned().map(|load| load.entries as u64).sum(),
             log_entries: directory.owned().map(|load| load.log_entries as u64).sum(),
-            anchors: self.sharing.anchors(),
-            directory_requests: directory.requests() + self.sharing.lookups(),
+            indexed_keys: self.prefixes.indexed_keys(),
+            anchors: self.prefixes.anchors(),
+            directory_requests: directory.requests() + self.prefixes.lookups(),
             takeovers: directory.takeovers(),
             saved_shards: self.saves.tally().saved_shards,
             unsettled_shards: self.saves.tally().unsettled_shards,
             metadata_requests: self.catalog.requests(),
             sent_bytes: self.links.sent_bytes(),
-            fetched_bytes: self.fetcher.fetched_bytes(),
+            fetched_bytes: self.store.peers().fetched_bytes(),
             disk_written_bytes: 0,
             disk_read_bytes: 0,
             damaged_chunks: self.damaged_chunks.get(),
             url: self.url.clone(),
-            evicted_bytes: self.room.evicted_bytes(),
+            evicted_bytes: memory.evicted_bytes,
+            waiting_reservations: memory.waiters,
+            capacity_surveys: memory.surveys,
         }
     }
 

@@ -17,16 +17,15 @@ use tokio::task::spawn_local;
 use crate::admin::Admin;
 use crate::clock::Clock;
 use crate::directory::{CheckpointFile, Checkpoints, Directory};
+use crate::dispatcher::Dispatcher;
 use crate::engines::Engines;
-use crate::fetch::Fetcher;
 use crate::http::Http;
 use crate::inspect::Inspector;
-use crate::room::Room;
-use crate::router::Router;
+use crate::prefixes::Prefixes;
 use crate::saves::{Disk, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
-use crate::sharing::Sharing;
 use crate::steering::{Shutdown, Steered, Steering};
+use crate::store::{Memory, Store};
 use crate::turns::Turns;
 use crate::weights::Weights;
 use crate::{CacheDisk, Config, NodeError, membership, scrubber};
@@ -66,11 +65,11 @@ async fn serve(
     let http = http.transpose()?;
     let catalog = Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials.as_ref())?;
     let is_back = membership::is_known(&catalog, &config.name).await;
-    let store = arena(config.memory_bytes, is_back).map_err(NodeError::doing("allocate the arena"))?;
-    let room = Rc::new(Room::new(store.clone()));
+    let arena = arena(config.memory_bytes, is_back).map_err(NodeError::doing("allocate the arena"))?;
+    let memory = Memory::new(arena.clone(), config.release_wait);
     let engines = config.socket.parent().map_or(Ok(()), std::fs::create_dir_all);
     let engines = engines
-        .and_then(|()| Engines::bind(&config.socket, config.access, room.clone()))
+        .and_then(|()| Engines::bind(&config.socket, config.access, memory.clone()))
         .map_err(NodeError::doing(format!("listen on {}", config.socket.display())))?;
     let disk = Disk::load(&config.data_dir).map_err(NodeError::doing("read the saved weights"))?;
 
@@ -106,31 +105,30 @@ async fn serve(
     let members = move || known.machine().topology().members().cloned().collect();
     let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
-    // Before the sessions, so that weights which nobody uses are the first thing to be evicted.
-    let weights = Weights::start(&config, clock, &transport, room.clone(), saves.clone());
-    let fetcher = Fetcher::new(&transport, room.clone());
+    let weights = Weights::start(&config, clock, &transport, memory.clone(), saves.clone());
+    let store = Store::start(&transport, memory);
     let known = directory.clone();
-    fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));
-    let sessions = Sessions::start(me, clock, directory.clone(), fetcher.clone(), &room);
-    let sharing =
-        Sharing::start(links.clone(), directory.clone(), fetcher.clone(), sessions.clone(), room.clone());
-    let moves = Moves::start(sessions.clone(), room.clone(), links.clone());
-    let spares = Spares::start(config.spare_copies, sessions.clone(), room.clone(), links.clone());
+    store.peers().recognise_deposed(move |node| known.machine().topology().is_deposed(node));
+    let sessions = Sessions::start(me, clock, directory.clone(), store.clone());
+    let moves = Moves::start(sessions.clone(), links.clone());
+    let spares = Spares::start(config.spare_copies, sessions.clone(), links.clone());
+    let prefixes =
+        Prefixes::start(links.clone(), directory.clone(), store.clone(), sessions.clone(), spares.clone());
     let steered = Steered {
         links: &links,
         catalog: &catalog,
-        room: &room,
+        store: &store,
         directory: &directory,
         sessions: &sessions,
         moves: &moves,
-        sharing: &sharing,
+        prefixes: &prefixes,
         saves: &saves,
         weights: &weights,
     };
     let steering = Steering::start(steered, clock, config.forget_lost_after);
     let damaged_chunks = Rc::new(Cell::new(0));
     let [of_cache, of_weights] = [damaged_chunks.clone(), damaged_chunks.clone()];
-    spawn_local(scrubber::scrub(store, move |_| of_cache.update(|chunks| chunks + 1)));
+    spawn_local(scrubber::scrub(arena, move |_| of_cache.update(|chunks| chunks + 1)));
     spawn_local(
         weights.clone().scrub(config.upkeep.scrub_interval, move || of_weights.update(|chunks| chunks + 1)),
     );
@@ -143,12 +141,11 @@ async fn serve(
         clock,
         catalog: catalog.clone(),
         links: links.clone(),
-        room,
+        store,
         engines: engines.clone(),
-        fetcher,
         directory: directory.clone(),
         sessions: sessions.clone(),
-        sharing: sharing.clone(),
+        prefixes: prefixes.clone(),
         saves: saves.clone(),
     });
     let inspector =
@@ -156,20 +153,13 @@ async fn serve(
     if let Some(http) = &http {
         http.attach(inspector.clone());
     }
-    let turns = Turns {
-        sessions,
-        moves,
-        spares,
-        sharing: sharing.clone(),
-        gauges: steering.gauges.clone(),
-        relief: steering.relief.clone(),
-        admission: steering.admission.clone(),
-    };
+    let turns =
+        Turns { sessions, moves, spares, prefixes: prefixes.clone(), gauges: steering.gauges.clone() };
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name },
-        Rc::new(Router {
+        Rc::new(Dispatcher {
             turns,
-            sharing,
+            prefixes,
             saves: saves.clone(),
             weights: weights.clone(),
             steering: steering.clone(),
@@ -206,9 +196,9 @@ fn arena(bytes: u64, is_back: bool) -> io::Result<Arena> {
     if !is_back {
         return Arena::new(bytes);
     }
-    let store = Arena::unbacked(bytes)?;
-    let same = store.clone();
+    let arena = Arena::unbacked(bytes)?;
+    let same = arena.clone();
     let prefault =
         move || same.prefault().inspect_err(|error| tracing::error!(%error, "cannot fault the arena in"));
-    thread::Builder::new().name("prefault".into()).spawn(prefault).map(|_| store)
+    thread::Builder::new().name("prefault".into()).spawn(prefault).map(|_| arena)
 }

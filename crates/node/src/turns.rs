@@ -1,7 +1,7 @@
 //! An engine's calls about sessions, and all that follows from them in the rest of the node.
 //!
 //! [`Sessions`] knows nothing of load, of planned spares or of finding blocks by key. Whatever must hear of an open
-//! or an append is told here. The one exception is [`Sharing`]'s anchors, which follow every change of a copy through
+//! or an append is told here. The one exception is [`Prefixes`]'s anchors, which follow every change of a copy through
 //! [`Sessions::watch`]. With those, this is the list of what a turn pays for.
 
 use std::rc::Rc;
@@ -12,18 +12,16 @@ use tensorkeel_protocol::copies::Role;
 use tokio::time::Instant;
 
 use crate::engines::Engine;
+use crate::prefixes::Prefixes;
 use crate::sessions::{Moves, Sessions, Spares};
-use crate::sharing::Sharing;
-use crate::steering::{Admission, Gauges, Grant, Need, Relief};
+use crate::steering::Gauges;
 
 pub(crate) struct Turns {
     pub(crate) sessions: Rc<Sessions>,
     pub(crate) moves: Rc<Moves>,
     pub(crate) spares: Rc<Spares>,
-    pub(crate) sharing: Rc<Sharing>,
+    pub(crate) prefixes: Rc<Prefixes>,
     pub(crate) gauges: Rc<Gauges>,
-    pub(crate) relief: Rc<Relief>,
-    pub(crate) admission: Rc<Admission>,
 }
 
 impl Turns {
@@ -33,6 +31,11 @@ impl Turns {
         request: SessionRequest,
         deadline: Instant,
     ) -> Result<Response> {
+        if let Some(name) = request.chain() {
+            return Err(Error::Invalid(format!(
+                "{name} has a name that is reserved for blocks that were put"
+            )));
+        }
         let (sessions, done) = (&self.sessions, |()| Response::Done);
         match request {
             SessionRequest::Open(session) => self.open(session, deadline).await.map(Response::Session),
@@ -46,10 +49,7 @@ impl Turns {
             SessionRequest::Read(session) => {
                 sessions.read(engine, &session, deadline).await.map(Response::View)
             }
-            SessionRequest::Fork(fork) => {
-                self.admission.admit(Need::Start, deadline).await;
-                sessions.fork(fork, deadline).await.map(Response::Session)
-            }
+            SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
             SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
             SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),
             SessionRequest::Move { session, to } => {
@@ -62,35 +62,13 @@ impl Turns {
     }
 
     async fn open(&self, session: SessionId, deadline: Instant) -> Result<Handle> {
-        let role = self.sessions.role(&session);
-        let was_here = role == Some(Role::Home);
-        // An open makes the former home keep its copy where it is. If every call waited after that, nodes
-        // would fill with copies that wait for room on one another. So only the first does, which saves it a lookup.
-        let waits_first = self.admission.is_crowded() && matches!(role, None | Some(Role::Spare));
-        let grant = if waits_first { self.await_turn(&session, deadline).await? } else { None };
-        let make_way = async |bytes| {
-            drop(grant);
-            if !waits_first {
-                self.admission.admit(Need::Fetch(bytes), deadline).await;
-            }
-        };
-        let handle = self.sessions.open(&session, make_way, deadline).await?;
+        let was_here = self.sessions.role(&session) == Some(Role::Home);
+        let handle = self.sessions.open(&session, deadline).await?;
         if !was_here && handle.epoch != handle.incarnation {
             self.gauges.pull();
-            self.gauges.housed(&session);
             self.sessions.note_pull(session);
         }
         Ok(handle)
-    }
-
-    /// All of the session counts, because a spare of it counts as room.
-    async fn await_turn(&self, session: &SessionId, deadline: Instant) -> Result<Option<Grant>> {
-        let need = match self.sessions.look_up(session, deadline).await {
-            Ok(record) => Need::Fetch(record.chunks.iter().map(|chunk| u64::from(chunk.bytes)).sum()),
-            Err(Error::Miss(_)) => Need::Start,
-            Err(error) => return Err(error),
-        };
-        Ok(self.admission.admit(need, deadline).await)
     }
 
     async fn append(&self, engine: &Engine, append: Append, deadline: Instant) -> Result<Handle> {
@@ -98,10 +76,9 @@ impl Turns {
         let session = append.session.clone();
         let handle = self.sessions.append(engine, append, deadline).await?;
         self.gauges.turn(&session);
-        self.relief.grew(bytes);
         self.spares.appended(&session, bytes);
         // The only follower that the engine waits for: its next request may go to any host, with these keys.
-        self.sharing.make_findable(&session).await;
+        self.prefixes.make_findable(&session).await;
         Ok(handle)
     }
 }

@@ -3,13 +3,14 @@
 //! Nothing here does I/O, reads a clock or draws a random number, and no payload passes through. The node
 //! and the simulator drive the same code.
 
-pub mod claims;
+pub mod chains;
 pub mod copies;
 pub mod directory;
 pub mod disk;
 pub mod fanout;
 mod lists;
 pub mod policy;
+pub mod residency;
 mod safeguard;
 pub mod saving;
 pub mod sessions;

@@ -67,10 +67,14 @@ pub enum Safeguard {
     InquiriesYield,
     /// A move commits only if its last copy has every block that is due.
     CopyBeforeCommit,
-    /// A key takes no second version while its first is held.
-    OneVersionForEachKey,
-    /// A release ends only the holding that it names.
-    ReleasesNameTickets,
+    /// A put is appended to a chain only once it has its first key's link.
+    LinkBeforeAppend,
+    /// A key has a link or a chain, and never both.
+    LinkExcludesChain,
+    /// A link is removed only once its append can no longer land.
+    FenceBeforeUnlink,
+    /// A removal takes only the link that it names.
+    RemovalsNameLinks,
     /// A fragment that a restarted holder finds counts only once the directory has listed its chunk.
     ConfirmFoundFragments,
     /// A holder ends the references that the directory no longer lists.

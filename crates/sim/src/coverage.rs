@@ -97,15 +97,9 @@ interleavings! {
     /// An append repeats the session's last blocks, and goes on beyond them.
     AppendOverlapsEnd,
     /// A draining node hands over a session that has another home by then.
-    BequestComesLate,
+    HandoffComesLate,
     /// A home frees a session that has been idle or empty for too long.
     HomeEndsLifetime,
-    /// The directory lists a block that its holder has let go of meanwhile.
-    ClaimOutlivesBlock,
-    /// A request names keys of both halves of a shard that has been split since.
-    KeysAcrossSplit,
-    /// An owner removes the holdings of a dead process.
-    DeadHolderPurged,
     /// A process's clock jumps hours ahead.
     ClockJumps,
     /// A node that was forgotten joins again, at an earlier date by its own clock.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use tensorkeel_core::NodeKey;
 use tensorkeel_protocol::copies::Role;
-use tensorkeel_protocol::sessions::Bequest;
+use tensorkeel_protocol::sessions::Handoff;
 
 use crate::event::{Event, Mend};
 use crate::host::Input;
@@ -52,17 +52,17 @@ impl Sim {
         let owned = self.store.shards().filter(|config| config.owner == host.id);
         let shards: Vec<_> = owned.map(|config| config.shard).collect();
         let copies = host.sessions.copies.iter().filter(|(_, copy)| copy.role() != Role::Spare);
-        let bequests = Vec::from_iter(copies.map(|(id, copy)| {
+        let handoffs = Vec::from_iter(copies.map(|(id, copy)| {
             let here = copy.chunks().iter().map_while(|held| held.bytes.map(|_| held.chunk.blocks)).sum();
-            (id.clone(), Bequest::of(host.id, copy, here))
+            (id.clone(), Handoff::of(host.id, copy, here))
         }));
         for shard in shards {
             let heir = *heirs.choose(&mut self.rng).expect("there are some");
             self.input(heir, Input::Adopt(shard));
         }
-        for (session, bequest) in bequests {
+        for (session, handoff) in handoffs {
             let heir = *heirs.choose(&mut self.rng).expect("there are some");
-            self.begin(heir, &session, Call::Inherit(bequest));
+            self.begin(heir, &session, Call::Inherit(handoff));
         }
     }
 }

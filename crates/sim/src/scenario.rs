@@ -18,7 +18,7 @@ use crate::event::{Event, Mend};
 use crate::store::index_of;
 use crate::{
     Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
-    Violation, Weather, key_beside, session,
+    Violation, Weather, session,
 };
 
 /// Bursts of calls in one run.
@@ -74,8 +74,6 @@ struct Scenario {
     kinds: Vec<Fault>,
     /// The chance of a fault in each round.
     fault_rate: f64,
-    /// The chance that something happens to a key along with a call.
-    key_rate: f64,
     /// Draws what happens to clocks, in the runs in which they go wrong.
     clocks: Option<SmallRng>,
     faults: u64,
@@ -196,7 +194,6 @@ impl Scenario {
             sessions: sessions.into_iter().collect(),
             kinds,
             fault_rate,
-            key_rate: if seed % 2 == 1 { 0.7 } else { 0.0 },
             faults: 0,
         }
     }
@@ -218,9 +215,6 @@ impl Scenario {
             self.disturb_a_clock();
             for _ in 0..self.rng.random_range(1..=4 + self.sim.nodes.len() / 8) {
                 self.make_call();
-                if self.rng.random_bool(self.key_rate) {
-                    self.use_keys();
-                }
                 let gap = self.span(Duration::from_millis(20), 4);
                 self.sim.run_for(gap);
             }
@@ -312,17 +306,6 @@ impl Scenario {
             self.homes[which] = node;
         }
         self.sim.begin(node, &session, call);
-    }
-
-    fn use_keys(&mut self) {
-        // Few hosts take part, or a key would always have some holder and never be contended.
-        let [node, other] = [(); 2].map(|()| self.rng.random_range(0..self.sim.nodes.len().min(4)));
-        let keys: Vec<_> = self.sessions.choose_multiple(&mut self.rng, 3).map(key_beside).collect();
-        match self.rng.random_range(0..10) {
-            0..3 => self.sim.put(node, &keys, self.rng.random_bool(0.1)),
-            3..5 => self.sim.copy_block(other, node, keys[0]),
-            _ => keys.into_iter().for_each(|key| self.sim.evict_block(node, key)),
-        }
     }
 
     fn new_chunks(&mut self, at_least: u32) -> Vec<tensorkeel_core::ChunkRef> {

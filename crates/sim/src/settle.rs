@@ -38,7 +38,6 @@ impl Sim {
         (0..self.nodes.len()).for_each(|node| self.audit(node));
         self.settle()?;
         self.take_stock(sessions)?;
-        self.wind_up_keys()?;
         let running: Vec<_> = self.hosts().map(|host| index_of(host.id)).collect();
         let lapses: Vec<_> =
             sessions.iter().map(|session| Some(self.now + self.lifetime(session)?)).collect();
@@ -98,7 +97,7 @@ impl Sim {
             if !directory.topology().shards().eq(self.store.shards()) {
                 return Some(format!("{id:?} does not know the store's records"));
             }
-            if !process.host.sessions.is_idle() || !process.host.puts.is_idle() {
+            if !process.host.sessions.is_idle() {
                 return Some(format!("{id:?} still has a call open"));
             }
         }

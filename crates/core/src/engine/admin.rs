@@ -34,6 +34,8 @@ pub struct NodeStatus {
     pub heap_bytes: u64,
     /// Sessions whose home is here.
     pub home_sessions: u64,
+    /// Chains of blocks that were put, and that are at home here.
+    pub home_chains: u64,
     /// Other sessions with a copy here.
     pub spare_sessions: u64,
     /// Views that engines hold.
@@ -46,6 +48,8 @@ pub struct NodeStatus {
     pub log_entries: u64,
     /// Keys in the shards owned that lead to a session.
     pub anchors: u64,
+    /// Keys that were put, and for which its part of the key index has a hint.
+    pub indexed_keys: u64,
     /// Directory requests served as an owner.
     pub directory_requests: u64,
     /// Weight shards of which this node's disk is a listed holder. A drained node has none.
@@ -62,6 +66,10 @@ pub struct NodeStatus {
     pub fetched_bytes: u64,
     /// Cache payload dropped to make room.
     pub evicted_bytes: u64,
+    /// Reservations that are waiting for memory now.
+    pub waiting_reservations: u64,
+    /// How often it was short of memory, and has asked other nodes how much they could take.
+    pub capacity_surveys: u64,
     /// All bytes written to the cache's files.
     pub disk_written_bytes: u64,
     /// All bytes read from the cache's files.

@@ -90,8 +90,6 @@ pub struct Remains {
     pub draining: bool,
     /// Sessions that are at home there, or whose new home is still fetching from there.
     pub sessions: u64,
-    /// Blocks that were put, and that it knows of no other copy of.
-    pub put_blocks: u64,
     /// Shards that it owns.
     pub shards: u64,
     /// Shards that it backs up.
@@ -105,7 +103,7 @@ pub struct Remains {
 impl Remains {
     /// How many things it has that would not outlast a restart.
     pub fn in_memory(&self) -> u64 {
-        self.sessions + self.put_blocks + self.shards + self.backup_seats
+        self.sessions + self.shards + self.backup_seats
     }
 
     /// Whether it can be stopped for good at no cost.

@@ -47,6 +47,27 @@ pub enum SessionRequest {
     },
 }
 
+impl SessionRequest {
+    /// The chain that it names, if it does.
+    pub fn chain(&self) -> Option<SessionId> {
+        let is_chain = |session: &SessionId| session.as_chain().is_some();
+        match self {
+            Self::Fork(Fork { parent, child, .. }) => {
+                let child = SessionId { name: child.clone(), namespace: parent.namespace.clone() };
+                [parent.clone(), child].into_iter().find(is_chain)
+            }
+            Self::Open(session)
+            | Self::Append(Append { session, .. })
+            | Self::Resolve { session, .. }
+            | Self::Read(session)
+            | Self::Free(session)
+            | Self::Home(session)
+            | Self::Move { session, .. }
+            | Self::Prefetch { session, .. } => is_chain(session).then(|| session.clone()),
+        }
+    }
+}
+
 /// The right to append to a session until somebody opens, moves or frees it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handle {

@@ -63,6 +63,8 @@ pub struct Config {
     pub spare_copies: SpareCopies,
     /// How long a session of which nothing is left stays in the directory.
     pub forget_lost_after: Duration,
+    /// How long a reservation waits for the release of views whose sessions are gone.
+    pub release_wait: Duration,
     /// Whether engines may inject faults.
     pub allow_faults: bool,
     /// How saved weights are looked after.

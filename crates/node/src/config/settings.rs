@@ -16,6 +16,7 @@ use tensorkeel_transport::Packing;
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
 use crate::engines::Access;
+use crate::store::Memory;
 use crate::{HttpConfig, SpareCopies};
 
 /// The kernel's limit on the path of a Unix socket, less the suffix of the publishers' socket.
@@ -144,6 +145,9 @@ pub struct Settings {
     /// How long a session that died with its hosts is still reported as missed [default: 10min]
     #[arg(long, env = "TENSORKEEL_FORGET_LOST_AFTER", value_name = "DURATION")]
     pub forget_lost_after: Option<String>,
+    /// How long a full node waits for views of departed sessions to be released, before it evicts [default: 1s]
+    #[arg(long, env = "TENSORKEEL_RELEASE_WAIT", value_name = "DURATION")]
+    pub release_wait: Option<String>,
     /// Lets engines inject partitions. For tests only
     #[arg(long, env = "TENSORKEEL_ALLOW_FAULTS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
@@ -248,6 +252,8 @@ impl Settings {
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
                 .unwrap_or(Duration::from_mins(10)),
             allow_faults: setting!(allow_faults, "true or false", parsed).unwrap_or(false),
+            release_wait: setting!(release_wait, "100ms to a year, such as 1s", period)
+                .unwrap_or(Memory::RELEASE_WAIT),
             upkeep: Upkeep {
                 repair_after: setting!(repair_after, "100ms to a year, such as 30s", period)
                     .unwrap_or(Duration::from_secs(30)),

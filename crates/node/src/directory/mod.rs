@@ -7,6 +7,7 @@ mod checkpoint_file;
 mod checkpoints;
 mod handovers;
 mod patience;
+mod peek;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 pub(crate) use self::checkpoint_file::CheckpointFile;
 pub(crate) use self::checkpoints::Checkpoints;
 use self::patience::Refusals;
+pub(crate) use self::peek::Peek;
 use crate::clock::Clock;
 use crate::history::History;
 

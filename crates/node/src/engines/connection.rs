@@ -23,9 +23,9 @@ const READ_BYTES: usize = 32 << 10;
 const MAX_IN_FLIGHT_BYTES: usize = 128 << 20;
 /// What a call weighs beyond its frame: roughly its task.
 const CALL_OVERHEAD_BYTES: usize = 4 << 10;
-/// After this many calls the reader lets them run, and everything else. Otherwise a flood would hold the
+/// After calls of this weight the reader lets them run, and everything else. Otherwise a flood would hold the
 /// control thread, and would reach the limit above with calls that only need to be started.
-const BURST_CALLS: u64 = 256;
+const BURST_BYTES: usize = 256 * CALL_OVERHEAD_BYTES;
 
 struct Connection<S> {
     engine: Engine,
@@ -55,7 +55,7 @@ pub(super) async fn serve(stream: Stream, engine: Engine, service: Rc<impl Servi
 
 impl<S: Service> Connection<S> {
     async fn receive(self: &Rc<Self>, socket: &Stream) -> Result<(), FrameError> {
-        let (mut buffer, mut calls) = (Vec::new(), 0u64);
+        let (mut buffer, mut burst_bytes) = (Vec::new(), 0);
         loop {
             buffer.reserve(READ_BYTES);
             if let Ok(0) | Err(_) = socket.read(&mut buffer).await {
@@ -66,8 +66,9 @@ impl<S: Service> Connection<S> {
                 self.outbox.room().await;
                 self.dispatch(frame::decode(body)?, body.len() + CALL_OVERHEAD_BYTES);
                 consumed += frame::HEADER_BYTES + body.len();
-                calls += 1;
-                if calls.is_multiple_of(BURST_CALLS) {
+                burst_bytes += body.len() + CALL_OVERHEAD_BYTES;
+                if burst_bytes >= BURST_BYTES {
+                    burst_bytes = 0;
                     yield_now().await;
                 }
             }

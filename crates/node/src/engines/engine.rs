@@ -14,7 +14,7 @@ use tensorkeel_memory::{Chunk, Draft};
 use tokio::time::Instant;
 
 use super::account::{Charge, Seat};
-use crate::room::{Claim, Room};
+use crate::store::{Memory, Need};
 
 /// The most views that one engine may hold.
 const MAX_PINS: usize = 65_536;
@@ -23,7 +23,7 @@ const MAX_DRAFTS: usize = 16_384;
 
 /// The caller of a request.
 pub struct Engine {
-    room: Rc<Room>,
+    memory: Rc<Memory>,
     seat: Rc<Seat>,
     grants: RefCell<Grants>,
     /// Ids are never reused, so a repeated release cannot end somebody else's view.
@@ -46,8 +46,8 @@ struct Pin {
 }
 
 impl Engine {
-    pub(super) fn new(room: Rc<Room>, seat: Rc<Seat>, pins: Rc<Cell<u64>>) -> Self {
-        Self { room, seat, grants: RefCell::default(), last_id: Cell::new(0), pins }
+    pub(super) fn new(memory: Rc<Memory>, seat: Rc<Seat>, pins: Rc<Cell<u64>>) -> Self {
+        Self { memory, seat, grants: RefCell::default(), last_id: Cell::new(0), pins }
     }
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
@@ -102,17 +102,6 @@ impl Engine {
             .collect()
     }
 
-    /// As [`Self::take_payload`], with each block a chunk of its own.
-    pub async fn take_blocks(
-        &self,
-        namespace: &Namespace,
-        new: NewBlocks,
-        deadline: Instant,
-    ) -> Result<Vec<Chunk>> {
-        let mut draft = self.draft_of(namespace, &new, None, deadline).await?;
-        new.blocks.chunks(1).map(|block| Ok(draft.take_front(1).seal(namespace, block)?)).collect()
-    }
-
     pub(super) fn authorise(&self, request: &Request) -> Result<()> {
         if request.is_administrative() { self.seat.caller.check_admin() } else { Ok(()) }
     }
@@ -164,13 +153,16 @@ impl Engine {
                 copy_in(self.new_draft(&lens, session, deadline).await?, namespace, &new.blocks, bytes)?
             }
         };
-        self.room.admit(namespace, lens.into_iter().map(u64::from).sum(), Claim::for_turn(session))?;
+        self.memory.allow(
+            namespace,
+            lens.into_iter().map(u64::from).sum(),
+            &Need::of_call(session, deadline),
+        )?;
         Ok(draft)
     }
 
     async fn new_draft(&self, lens: &[u32], session: Option<&SessionId>, deadline: Instant) -> Result<Draft> {
-        let claim = Claim { answer_by: Some(deadline), ..Claim::for_turn(session) };
-        self.room.reserve(lens, claim, || Instant::now() < deadline).await
+        self.memory.reserve(lens, Need::of_call(session, deadline)).await
     }
 
     fn take_draft(&self, id: DraftId, lens: &[u32]) -> Result<Draft> {

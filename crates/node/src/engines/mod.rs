@@ -35,7 +35,7 @@ pub use self::access::Access;
 use self::account::{Accounts, Seat};
 pub use self::engine::Engine;
 use self::socket::Socket;
-use crate::room::Room;
+use crate::store::Memory;
 
 /// How long to wait when the process is out of descriptors.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -44,7 +44,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 pub struct Engines {
     socket: Socket,
     quota_bytes: Option<u64>,
-    room: Rc<Room>,
+    memory: Rc<Memory>,
     pins: Rc<Cell<u64>>,
 }
 
@@ -64,11 +64,11 @@ pub trait Service: 'static {
 
 impl Engines {
     /// Listens at `path`, in place of a socket that a dead node left there.
-    pub fn bind(path: &Path, access: Access, room: Rc<Room>) -> io::Result<Rc<Self>> {
+    pub fn bind(path: &Path, access: Access, memory: Rc<Memory>) -> io::Result<Rc<Self>> {
         Ok(Rc::new(Self {
             socket: Socket::bind(path, access)?,
             quota_bytes: access.quota_bytes,
-            room,
+            memory,
             pins: Rc::default(),
         }))
     }
@@ -105,7 +105,7 @@ impl Engines {
         welcome: Welcome,
         service: Rc<impl Service>,
     ) {
-        let process = match handshake::greet(&mut stream, welcome, self.room.store()).await {
+        let process = match handshake::greet(&mut stream, welcome, self.memory.arena()).await {
             Ok(process) => process,
             Err(error) => return tracing::debug!(%error, "refused an engine"),
         };
@@ -115,7 +115,7 @@ impl Engines {
         };
         // The seat is kept for as long as any descriptor or memory is.
         let seat = Rc::new(seat);
-        let engine = Engine::new(self.room.clone(), seat.clone(), self.pins.clone());
+        let engine = Engine::new(self.memory.clone(), seat.clone(), self.pins.clone());
         let grants = connection::serve(stream, engine, service).await;
         if !grants.is_empty() {
             tracing::debug!("an engine left without releasing its memory, which is kept until it dies");

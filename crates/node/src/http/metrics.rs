@@ -28,6 +28,9 @@ pub(super) fn render(figures: &Figures) -> String {
         ("heap_bytes", status.heap_bytes, "Allocated and not freed, apart from the arena. It should follow the chunks."),
         ("pins", status.pins, "Views that engines hold."),
         ("home_sessions", status.home_sessions, "Sessions whose home is here."),
+        ("home_chains", status.home_chains, "Chains of blocks that were put, and whose home is here."),
+        ("indexed_keys", status.indexed_keys, "Keys for which its part of the key index has a hint."),
+        ("waiting_reservations", status.waiting_reservations, "Reservations that are waiting for memory."),
         ("spare_sessions", status.spare_sessions, "Other sessions with a copy here."),
         ("directory_shards", figures.shards as u64, "Shards of the directory in the whole cluster."),
         ("directory_owned_shards", status.owned_shards, "Shards owned."),
@@ -42,6 +45,7 @@ pub(super) fn render(figures: &Figures) -> String {
         ("metadata_failures_total", figures.metadata_failures, "Transactions that etcd did not answer, or whose answer was refused."),
         ("sent_bytes_total", status.sent_bytes, "Bytes sent to peers."),
         ("fetched_bytes_total", status.fetched_bytes, "Cache payload received from peers."),
+        ("capacity_surveys_total", status.capacity_surveys, "Times that it was short of memory and asked other nodes for theirs."),
         ("evicted_bytes_total", status.evicted_bytes, "Payload dropped to make room."),
         ("damaged_chunks_total", status.damaged_chunks, "Chunks, and stretches of weights, that were found rotten in memory."),
     ] {

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::Sessions;
 use super::prefix::versions;
 use crate::engines::Engine;
+use crate::session_lock::SessionLock;
 
 impl Sessions {
     pub(crate) async fn append(
@@ -23,35 +24,52 @@ impl Sessions {
         let Append { session, handle, at, truncate, new } = append;
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
-        let mut pass = self.enter(&session, deadline).await?;
+        let lock = self.enter(&session, deadline).await?;
         let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
         if at > len {
             return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}")));
         }
+        let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
+        let agrees = || self.agrees_with(&session, at, &chunks);
+        let len = self.drive_append(lock, appending, &chunks, agrees, deadline).await?;
+        let len = len.map_err(|verdict| refusal(verdict, &session, at))?;
+        self.holdings.touch(&session, |_, _| true);
+        Ok(self.current(&session, Handle { len, ..handle }))
+    }
+
+    /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
+    pub(super) async fn drive_append(
+        self: &Rc<Self>,
+        mut lock: SessionLock,
+        mut appending: Appending,
+        chunks: &[Chunk],
+        agrees: impl Fn() -> bool,
+        deadline: Instant,
+    ) -> Result<Result<u32, Verdict>> {
+        let (session, listing) = (lock.session().clone(), self.listing_of(chunks));
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
-        let mut appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let len = loop {
-            let op = appending.op(chunks.iter().map(Chunk::whole).collect());
             let reply;
-            (reply, pass) = self.commit(pass, op, chunks.clone(), deadline).await?;
-            match appending.replied(self.now(), &reply, || self.agrees_with(&session, at, &chunks)) {
+            (reply, lock) =
+                self.commit(lock, appending.op(listing.clone()), chunks.to_vec(), deadline).await?;
+            match appending.replied(self.now(), &reply, &agrees) {
                 AppendStep::Done(len) => break len,
                 AppendStep::Again => {}
                 AppendStep::Wait(pause) if Instant::now() + pause < deadline => sleep(pause).await,
                 AppendStep::Thaw(abort) if Instant::now() < deadline => {
-                    (_, pass) = self.commit(pass, abort, Vec::new(), deadline).await?
+                    (_, lock) = self.commit(lock, abort, Vec::new(), deadline).await?
                 }
                 AppendStep::Wait(_) | AppendStep::Thaw(_) => {
                     return Err(Error::Unavailable(format!("{session} is being moved")));
                 }
-                AppendStep::Refused(verdict) => return Err(refusal(verdict, &session, at)),
+                AppendStep::Refused(verdict) => return Ok(Err(verdict)),
             }
         };
-        drop(pass);
+        drop(lock);
         self.settle_if_whole(&session);
-        Ok(self.current(&session, Handle { len, ..handle }))
+        Ok(Ok(len))
     }
 
     /// `handle` with the length that the session has here, which includes appends that were unconfirmed.

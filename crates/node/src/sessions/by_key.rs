@@ -1,4 +1,4 @@
-//! What those who look for blocks by key need of sessions: to see the local copies, and to take part of one.
+//! What those who look for blocks by key need of named sessions: to see the local copies, and to take part of one.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -9,12 +9,12 @@ use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::holdings::{Bytes, InUse};
-use crate::fetch::Purpose;
+use super::holdings::{InUse, Tiers, resident};
+use crate::store::{Cached, Purpose};
 
 /// A look at this node's copy of a session.
 #[derive(Clone, Copy)]
-pub(crate) struct LocalCopy<'a>(pub(super) &'a SessionCopy<Bytes>);
+pub(crate) struct LocalCopy<'a>(pub(super) &'a SessionCopy<Cached>);
 
 /// Some consecutive blocks of one chunk.
 pub(crate) type Part = (Chunk, Range<u32>);
@@ -40,11 +40,12 @@ impl Sessions {
         let attempt = async || {
             let start = self.look_at(session, |copy| copy?.locate(blocks.start));
             let (first_chunk, skip) = start.unwrap_or((usize::MAX, 0));
-            let gathered = self.holdings.gather_from(session, first_chunk, blocks.end, Purpose::Turn);
+            let gathered =
+                self.holdings.gather_from(session, first_chunk, blocks.end, Purpose::Turn, Tiers::All);
             Ok((gathered.wait(session, u32::MAX, deadline).await?, skip))
         };
         let (prefix, mut skip) = self.following_sources(session, deadline, attempt).await?;
-        self.holdings.tidy(session);
+        self.holdings.changed(session);
         let parts =
             prefix.chunks.into_iter().map(|(part, chunk)| (chunk, std::mem::take(&mut skip)..part.blocks));
         Ok((parts.collect(), prefix.in_use))
@@ -71,9 +72,7 @@ impl<'a> LocalCopy<'a> {
     pub(crate) fn parts_from(self, position: u32) -> impl Iterator<Item = Part> + 'a {
         let (first_chunk, mut skip) = self.locate(position).unwrap_or((self.0.chunks().len(), 0));
         let chunks = self.0.chunks()[first_chunk..].iter();
-        chunks.map_while(move |held| {
-            Some((held.bytes.as_ref()?.run()?, std::mem::take(&mut skip)..held.chunk.blocks))
-        })
+        chunks.map_while(move |held| Some((resident(held)?, std::mem::take(&mut skip)..held.chunk.blocks)))
     }
 
     /// Which chunk has the block at `position`, and where in it.

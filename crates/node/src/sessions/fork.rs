@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::Sessions;
 use super::prefix::versions;
-use crate::fetch::Purpose;
+use crate::store::Purpose;
 
 impl Sessions {
     pub(crate) async fn fork(self: &Rc<Self>, fork: Fork, deadline: Instant) -> Result<Handle> {
@@ -41,8 +41,8 @@ impl Sessions {
         }
         let (parts, chunks) = prefix.chunks.into_iter().unzip();
         let child = SessionId { name: child, namespace: parent.namespace };
-        let pass = self.enter(&child, deadline).await?;
-        let (reply, _pass) = self.commit(pass, SessionOp::Create(parts), chunks, deadline).await?;
+        let lock = self.enter(&child, deadline).await?;
+        let (reply, _lock) = self.commit(lock, SessionOp::Create(parts), chunks, deadline).await?;
         if reply.verdict == Verdict::Conflict {
             return Err(Error::Conflict(format!("{child} exists, with other blocks")));
         }

@@ -1,71 +1,63 @@
-//! The bytes behind this node's copies of sessions: those that are here, and those on their way.
+//! This node's copies of sessions, and their references to chunks in the store.
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, SessionId};
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::Time;
-use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
-use tensorkeel_protocol::state::Holder;
+use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
+use tensorkeel_protocol::residency::Class;
+use tensorkeel_protocol::state::{Holder, Reply, SessionOp};
+use tokio::sync::Notify;
 
 use super::LocalCopy;
-use super::turnstile::Turnstile;
 use crate::clock::Clock;
-use crate::fetch::{Arrival, FetchError, Fetcher, Purpose, Want};
+use crate::session_lock::SessionLocks;
+use crate::store::{Arrival, Cached, Purpose, Store, Want};
 
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
-/// An engine that has kept a view for this long is not about to let go of it.
-const LINGER: Duration = Duration::from_secs(5);
 
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
 /// Every local copy of a session.
 pub(crate) struct Holdings {
-    pub(super) copies: RefCell<Copies<Bytes>>,
-    pub(super) turnstile: Turnstile,
+    pub(super) copies: RefCell<Copies<Cached>>,
+    pub(super) locks: SessionLocks,
     pub(super) clock: Clock,
-    /// The spares that are kept on purpose, and not just left over.
-    pub(super) earmarks: RefCell<HashMap<SessionId, Earmark>>,
+    pub(super) store: Rc<Store>,
     pub(super) watcher: OnceCell<Watcher>,
-    users: RefCell<HashMap<SessionId, Users>>,
-    pub(super) fetcher: Rc<Fetcher>,
+    /// Some copy has changed.
+    pub(super) change: Notify,
+    /// How many first chunks of each spare are kept on purpose, and not just left over.
+    replicas: RefCell<HashMap<SessionId, usize>>,
+    users: RefCell<HashMap<SessionId, usize>>,
 }
 
-/// A copy's reference to one chunk.
-#[derive(Clone)]
+/// A chunk that was asked for.
 pub(crate) enum Bytes {
     Here(Chunk),
     Coming(Arrival),
 }
 
-/// The part of a spare that is kept on purpose.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Earmark {
-    pub(super) chunks: usize,
-    /// The higher, the sooner it goes.
-    pub(super) rank: usize,
+/// Where absent chunks are taken from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tiers {
+    All,
+    /// What is only on disk stays there.
+    Memory,
 }
 
-/// Those who use one session.
-#[derive(Default)]
-struct Users {
-    count: usize,
-    /// The most that one of them has pinned, which outlasts the copy.
-    pinned_bytes: u64,
-    pinned_at: Time,
-}
-
-/// Keeps a session from being evicted while it is being fetched or read, which would free nothing.
+/// Keeps a session from ending its lifetime while it is being fetched or read.
 pub(crate) struct InUse {
     holdings: Rc<Holdings>,
     session: SessionId,
 }
 
-/// The first blocks of a copy as it stood at one moment.
+/// Some chunks of a copy as it stood at one moment. Those that are here are pinned.
 pub(crate) struct Gathered {
     /// How many blocks were left out before the parts.
     pub(super) start: u32,
@@ -73,42 +65,53 @@ pub(crate) struct Gathered {
     /// The holders that the copy knew of then, if anything had to be fetched.
     pub(super) sources: Vec<Holder>,
     pub(super) in_use: InUse,
-    /// The copy's own are passive, since it keeps them after its caller has given up.
-    _arrivals: Vec<Arrival>,
 }
 
 impl Holdings {
-    pub(super) fn new(copies: Copies<Bytes>, clock: Clock, fetcher: Rc<Fetcher>) -> Self {
-        Self {
-            copies: RefCell::new(copies),
-            turnstile: Turnstile::default(),
-            clock,
-            earmarks: RefCell::default(),
-            watcher: OnceCell::new(),
-            users: RefCell::default(),
-            fetcher,
-        }
+    pub(super) fn new(copies: Copies<Cached>, clock: Clock, store: Rc<Store>) -> Self {
+        let (locks, watcher, change, replicas, users) = Default::default();
+        Self { copies: RefCell::new(copies), locks, clock, store, watcher, change, replicas, users }
     }
 
     /// Looks at the copy of a session, if there is one.
     pub(crate) fn with_copy<T>(
         &self,
         session: &SessionId,
-        look: impl FnOnce(&SessionCopy<Bytes>) -> T,
+        look: impl FnOnce(&SessionCopy<Cached>) -> T,
     ) -> Option<T> {
         self.copies.borrow().get(session).map(look)
     }
 
+    /// Applies the reply to `op`, which has brought `chunks`.
+    pub(super) fn replied(&self, session: &SessionId, op: &SessionOp, reply: &Reply, chunks: &[Chunk]) {
+        let (memory, listed) = (self.store.memory(), op.chunks());
+        let owner = (!listed.is_empty()).then(|| Arc::new(session.clone()));
+        let refer = |owner| listed.iter().map(move |chunk| memory.refer(owner, *chunk, Class::Primary));
+        let references = owner.iter().flat_map(refer).collect();
+        self.copies.borrow_mut().replied(self.clock.now(), session, op, reply, references);
+        chunks.iter().for_each(|chunk| memory.admit(chunk));
+        self.changed(session);
+    }
+
     /// Call this after any change to which blocks a copy has, or to its role.
     pub(super) fn changed(&self, session: &SessionId) {
+        let copies = self.copies.borrow();
+        let copy = copies.get(session);
+        copy.into_iter().for_each(|copy| self.classify(session, copy));
+        self.change.notify_waiters();
         if let Some(watcher) = self.watcher.get() {
-            watcher(session, self.copies.borrow().get(session).map(LocalCopy));
+            watcher(session, copy.map(LocalCopy));
         }
+    }
+
+    pub(super) fn remove(&self, session: &SessionId) {
+        self.copies.borrow_mut().remove(session);
+        self.changed(session);
     }
 
     /// Takes the first `blocks` blocks of the local copy, and starts to fetch those that are not here.
     pub(crate) fn gather(self: &Rc<Self>, session: &SessionId, blocks: u32, purpose: Purpose) -> Gathered {
-        self.gather_from(session, 0, blocks, purpose)
+        self.gather_from(session, 0, blocks, purpose, Tiers::All)
     }
 
     /// As [`Self::gather`], leaving out the chunks before `first_chunk`.
@@ -118,117 +121,117 @@ impl Holdings {
         first_chunk: usize,
         blocks: u32,
         purpose: Purpose,
+        tiers: Tiers,
     ) -> Gathered {
-        let in_use = InUse::new(self, session);
-        // The fetcher may evict, so no borrow of the copies is held while it runs.
-        let (indices, wants) =
-            self.with_copy(session, |copy| wants(copy, first_chunk, blocks)).unwrap_or_default();
-        let (sources, arrivals): (_, Vec<_>) = if wants.is_empty() {
-            Default::default()
-        } else {
-            let sources = self.with_copy(session, |copy| copy.holders().to_vec()).unwrap_or_default();
-            (sources, self.fetcher.fetch(&session.namespace, wants, purpose))
+        let (mut gathered, count) =
+            (self.fetch(session, blocks, |index, _| index >= first_chunk, purpose, tiers), first_chunk);
+        let count = count + gathered.parts.len();
+        self.touch(session, |index, _| index < count);
+        let left_out = |copy: &SessionCopy<Cached>| {
+            copy.prefix(blocks).take(first_chunk).map(|chunk| chunk.blocks).sum()
         };
-        let parts = self.copies.borrow_mut().edit(session, |copy| {
-            copy.touch(self.clock.now());
-            for (index, arrival) in indices.into_iter().zip(&arrivals) {
-                copy.set_bytes(index, Some(arrival.passive().into()));
-            }
-            let bytes = copy.chunks().iter().skip(first_chunk).map_while(|held| held.bytes.clone());
-            let start = copy.prefix(blocks).take(first_chunk).map(|chunk| chunk.blocks).sum();
-            (start, copy.prefix(blocks).skip(first_chunk).zip(bytes).collect())
-        });
-        let (start, parts) = parts.unwrap_or_default();
-        Gathered { start, parts, sources, in_use, _arrivals: arrivals }
+        gathered.start = if first_chunk > 0 { self.with_copy(session, left_out).unwrap_or(0) } else { 0 };
+        gathered
     }
 
-    /// Lets go of the fetches that have ended. Returns whether all of the copy is here.
-    pub(super) fn tidy(&self, session: &SessionId) -> bool {
-        let whole = self.copies.borrow_mut().edit(session, |copy| {
-            for index in 0..copy.chunks().len() {
-                if let Some(Bytes::Coming(arrival)) = &copy.chunks()[index].bytes
-                    && let Some(outcome) = arrival.peek()
-                {
-                    copy.set_bytes(index, outcome.ok().map(Bytes::Here));
+    /// Takes the chunks among the first `blocks` blocks that are `wanted`, by index. That does not count as a use.
+    pub(super) fn fetch(
+        self: &Rc<Self>,
+        session: &SessionId,
+        blocks: u32,
+        mut wanted: impl FnMut(usize, &ChunkRef) -> bool,
+        purpose: Purpose,
+        tiers: Tiers,
+    ) -> Gathered {
+        let (mut parts, mut wants, mut sources) = (Vec::new(), Vec::new(), Vec::new());
+        self.copies.borrow_mut().edit(session, |copy| {
+            let (mut unreferenced, mut end) = (Vec::new(), 0);
+            for (index, (chunk, held)) in copy.prefix(blocks).zip(copy.chunks()).enumerate() {
+                end += chunk.blocks;
+                if wanted(index, &chunk) {
+                    let here = held.bytes.as_ref().and_then(Cached::get);
+                    wants.extend(here.is_none().then(|| want(copy, chunk, end - chunk.blocks, tiers)));
+                    unreferenced.extend(held.bytes.is_none().then_some((index, chunk)));
+                    parts.push((chunk, here));
                 }
             }
-            copy.chunks().iter().all(|held| matches!(held.bytes, Some(Bytes::Here(_))))
+            if !wants.is_empty() {
+                sources = copy.holders().to_vec();
+                let (owner, class) = (Arc::new(session.clone()), self.classes(session, copy));
+                for (index, chunk) in unreferenced {
+                    copy.set_bytes(index, Some(self.store.memory().refer(&owner, chunk, class(index))));
+                }
+            }
         });
-        self.changed(session);
-        whole.unwrap_or(false)
+        let mut arrivals = self.store.fetch(&session.namespace, wants, purpose).into_iter();
+        let mut coming = || Bytes::Coming(arrivals.next().expect("each absent chunk was wanted"));
+        let parts =
+            parts.into_iter().map(|(chunk, here)| (chunk, here.map_or_else(&mut coming, Bytes::Here)));
+        Gathered { start: 0, parts: parts.collect(), sources, in_use: InUse::new(self, session) }
     }
 
-    /// Replaces the spares that are kept on purpose, dearest first, each with how many of its first bytes.
-    pub(super) fn earmark(&self, spares: Vec<(SessionId, u64)>) {
-        let chunks = |(rank, (session, bytes)): (usize, (SessionId, u64))| {
-            let chunks = self.with_copy(&session, |copy| {
-                covering(copy.chunks().iter().map(|held| held.chunk), bytes).count()
-            });
-            Some((session, Earmark { chunks: chunks?, rank }))
-        };
-        self.earmarks.replace(spares.into_iter().enumerate().filter_map(chunks).collect());
-    }
-
-    /// The chunks that are awaited for the sessions in use.
-    pub(super) fn incoming_bytes(&self) -> u64 {
-        let (users, copies) = (self.users.borrow(), self.copies.borrow());
-        let chunks = users.keys().filter_map(|session| copies.get(session)).flat_map(SessionCopy::chunks);
-        let awaited =
-            chunks.filter(|held| matches!(&held.bytes, Some(Bytes::Coming(it)) if it.peek().is_none()));
-        awaited.map(|held| u64::from(held.chunk.bytes)).sum()
-    }
-
-    /// What engines have pinned of sessions that are no longer at home here, and that no other node needs from here.
-    pub(super) fn leaving_bytes(&self) -> u64 {
-        let (users, copies, now) = (self.users.borrow(), self.copies.borrow(), self.clock.now());
-        let leaving = users.iter().filter(|(id, users)| {
-            now.since(users.pinned_at) < LINGER
-                && copies.get(id).is_none_or(|copy| copy.role() == Role::Spare)
+    /// An engine has used the copy, and in it the chunks that are `used`, by index.
+    pub(super) fn touch(&self, session: &SessionId, used: impl Fn(usize, &ChunkRef) -> bool) {
+        self.copies.borrow_mut().edit(session, |copy| {
+            copy.touch(self.clock.now());
+            let chunks = copy.chunks().iter().enumerate().filter(|(index, held)| used(*index, &held.chunk));
+            self.store.memory().touch(session, chunks.filter_map(|(_, held)| held.bytes.as_ref()));
         });
-        leaving.map(|(_, users)| users.pinned_bytes).sum()
+    }
+
+    /// Replaces the spares that are kept on purpose, each with how many of its first bytes.
+    pub(super) fn keep_replicas(&self, replicas: Vec<(SessionId, u64)>) {
+        let copies = self.copies.borrow();
+        let counted = replicas.into_iter().filter_map(|(session, bytes)| {
+            let count = covering(copies.get(&session)?.chunks().iter().map(|held| held.chunk), bytes).count();
+            Some((session, count))
+        });
+        let old = self.replicas.replace(counted.collect());
+        let new = self.replicas.borrow();
+        for session in old.keys().chain(new.keys()).filter(|session| old.get(session) != new.get(session)) {
+            copies.get(session).into_iter().for_each(|copy| self.classify(session, copy));
+        }
     }
 
     pub(super) fn is_in_use(&self, session: &SessionId) -> bool {
-        self.users.borrow().contains_key(session) || self.turnstile.is_busy(session)
+        self.users.borrow().contains_key(session) || self.locks.is_busy(session)
     }
-}
 
-impl Bytes {
-    /// The chunk or the reason why it will not come; `None` while it may.
-    pub(super) fn peek(&self) -> Option<Result<Chunk, FetchError>> {
-        match self {
-            Self::Here(chunk) => Some(Ok(chunk.clone())),
-            Self::Coming(arrival) => arrival.peek(),
+    /// Whether a chunk is here or on its way.
+    pub(super) fn may_have(&self, held: &Held<Cached>) -> bool {
+        is_resident(held) || self.store.is_fetching(held.chunk.id)
+    }
+
+    /// Whether anything is here or on its way for `copy`, apart from what it inherited and others refer to as well.
+    pub(super) fn holds_any(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> bool {
+        let (inherited, own) = copy.chunks().split_at(first_own_chunk(session, copy));
+        let is_alone = |held: &&Held<Cached>| held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared());
+        let inherited = inherited.iter().filter(|held| own.is_empty() || is_alone(held));
+        own.iter().chain(inherited).any(|held| self.may_have(held))
+    }
+
+    /// Tells the store why each chunk of `copy` is wanted.
+    fn classify(&self, session: &SessionId, copy: &SessionCopy<Cached>) {
+        let class = self.classes(session, copy);
+        for (index, held) in copy.chunks().iter().enumerate() {
+            held.bytes.iter().for_each(|bytes| bytes.set_class(class(index)));
         }
     }
 
-    /// The chunk, if it is here and sound.
-    pub(super) fn run(&self) -> Option<Chunk> {
-        self.peek()?.ok().filter(|chunk| !chunk.is_damaged())
-    }
-}
-
-impl From<Arrival> for Bytes {
-    fn from(arrival: Arrival) -> Self {
-        match arrival.peek() {
-            Some(Ok(chunk)) => Self::Here(chunk),
-            _ => Self::Coming(arrival),
-        }
+    fn classes(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> impl Fn(usize) -> Class + use<> {
+        let (replicas, rest) = match (copy.role(), copy.retention()) {
+            (Role::Spare, _) => (self.replicas.borrow().get(session).copied().unwrap_or(0), Class::Spare),
+            (_, Retention::Pinned) => (0, Class::Pinned),
+            _ => (0, Class::Primary),
+        };
+        move |index| if index < replicas { Class::Replica } else { rest }
     }
 }
 
 impl InUse {
-    pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
-        holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
+    fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
+        *holdings.users.borrow_mut().entry(session.clone()).or_default() += 1;
         Self { holdings: holdings.clone(), session: session.clone() }
-    }
-
-    /// This user is an engine, which keeps `bytes` of the session until it lets go.
-    pub(super) fn pins(&self, bytes: u64) {
-        if let Some(users) = self.holdings.users.borrow_mut().get_mut(&self.session) {
-            users.pinned_bytes = users.pinned_bytes.max(bytes);
-            users.pinned_at = self.holdings.clock.now();
-        }
     }
 }
 
@@ -236,26 +239,37 @@ impl Drop for InUse {
     fn drop(&mut self) {
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some(Users { count: count @ 2.., .. }) => *count -= 1,
+            Some(count @ 2..) => *count -= 1,
             _ => drop(users.remove(&self.session)),
         }
     }
 }
 
-/// The chunks among the first `blocks` blocks that are not here, each with its index. Those on their way are
-/// included: the fetcher shares them, and raises their urgency.
-fn wants(copy: &SessionCopy<Bytes>, first_chunk: usize, blocks: u32) -> (Vec<usize>, Vec<Want>) {
-    let mut end = 0;
-    let chunks = copy.prefix(blocks).zip(copy.chunks()).enumerate();
-    chunks
-        .filter_map(|(index, (chunk, held))| {
-            end += chunk.blocks;
-            let is_here = matches!(&held.bytes, Some(Bytes::Here(chunk)) if !chunk.is_damaged());
-            // A holder has the whole chunk if it has any block of it.
-            let sources = || copy.sources(end - chunk.blocks + 1).take(MAX_SOURCES).collect();
-            (!is_here && index >= first_chunk).then(|| (index, Want { chunk, sources: sources() }))
-        })
-        .unzip()
+/// The chunk, pinned, if it is here and sound.
+pub(super) fn resident(held: &Held<Cached>) -> Option<Chunk> {
+    held.bytes.as_ref()?.get()
+}
+
+pub(super) fn is_resident(held: &Held<Cached>) -> bool {
+    held.bytes.as_ref().is_some_and(Cached::is_resident)
+}
+
+/// Where to look for the chunk of `copy` that begins at `position`.
+pub(super) fn want(copy: &SessionCopy<Cached>, chunk: ChunkRef, position: u32, tiers: Tiers) -> Want {
+    let chunk = ChunkRef { stripe: chunk.stripe.filter(|_| tiers == Tiers::All), ..chunk };
+    // A holder has the whole chunk if it has any block of it.
+    Want { chunk, sources: copy.sources(position + 1).take(MAX_SOURCES).collect() }
+}
+
+/// The index of the first chunk that `copy` did not inherit.
+pub(super) fn first_own_chunk(session: &SessionId, copy: &SessionCopy<Cached>) -> usize {
+    let is_head =
+        |held: &Held<Cached>| Some(held.chunk.first_key.within(&session.namespace)) == session.as_chain();
+    match session.as_chain() {
+        // A chain is created with its first put.
+        Some(_) => copy.chunks().iter().position(is_head).unwrap_or(0),
+        None => copy.prefix(copy.inherited()).count(),
+    }
 }
 
 /// The chunks that hold the first `bytes` bytes of `chunks`.

@@ -1,21 +1,19 @@
-//! Serves engines' requests about sessions, by joining the directory, the local copies and the fetcher.
+//! Serves engines' requests about sessions, by joining the directory, the local copies and the store.
 //!
 //! Only `resolve` is answered from the local copy and its holders alone, if they suffice. Everything else is confirmed by the session's
 //! owner and a backup, and the reply is applied to the local copy before anything that arrived after it.
 
 mod append;
 mod by_key;
-mod eviction;
+mod chains;
 mod fork;
 mod holdings;
 mod moves;
-mod packer;
 mod prefix;
 mod retention;
 mod sources;
 mod spares;
 mod testimony;
-mod turnstile;
 mod upkeep;
 
 use std::convert::identity;
@@ -24,13 +22,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use by_key::{LocalCopy, Part};
-use holdings::{Bytes, Holdings, InUse};
+pub(crate) use chains::Lineage;
+pub(crate) use holdings::InUse;
+use holdings::{Holdings, resident};
 pub(crate) use moves::Moves;
-pub(crate) use packer::Packer;
 pub use spares::SpareCopies;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
-use tensorkeel_core::{Error, Name, NodeId, Result, SessionId, Version};
+use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Version};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
@@ -38,14 +37,13 @@ use tensorkeel_protocol::sessions::free_again;
 use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
-use turnstile::Pass;
 use upkeep::Doubts;
 
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::engines::Engine;
-use crate::fetch::{Fetcher, Purpose};
-use crate::room::Room;
+use crate::session_lock::SessionLock;
+use crate::store::{Purpose, Store};
 
 /// How long a `read` that has a local copy waits for the directory, before it serves that copy as stale.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(1);
@@ -58,29 +56,38 @@ pub(crate) struct Sessions {
     doubts: Doubts,
 }
 
+/// The copies on this node.
+#[derive(Default)]
+pub(crate) struct Counts {
+    /// Named sessions that are at home here.
+    pub(crate) homes: u64,
+    /// Chains that are.
+    pub(crate) chains: u64,
+    pub(crate) spares: u64,
+}
+
 impl Sessions {
-    pub(crate) fn start(
-        me: NodeId,
-        clock: Clock,
-        directory: Rc<Directory>,
-        fetcher: Rc<Fetcher>,
-        room: &Room,
-    ) -> Rc<Self> {
-        let holdings = Rc::new(Holdings::new(Copies::new(me), clock, fetcher));
-        room.add_evictor(&holdings);
+    pub(crate) fn start(me: NodeId, clock: Clock, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
+        let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
         let this = Rc::new(Self { me, directory, holdings, doubts: Doubts::default() });
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().sweep());
-        spawn_local(this.clone().end_lifetimes());
+        spawn_local(this.clone().clear_away());
         this
     }
 
-    /// How many sessions are at home here, and how many others have a copy.
-    pub(crate) fn counts(&self) -> (u64, u64) {
-        let copies = self.holdings.copies.borrow();
-        let homes = copies.iter().filter(|(_, copy)| copy.role() == Role::Home).count();
-        (homes as u64, (copies.iter().count() - homes) as u64)
+    /// Counts the copies here. One that is not at home counts only while something is left of it.
+    pub(crate) fn counts(&self) -> Counts {
+        let mut counts = Counts::default();
+        for (id, copy) in self.holdings.copies.borrow().iter() {
+            match (copy.role(), id.as_chain()) {
+                (Role::Home, None) => counts.homes += 1,
+                (Role::Home, Some(_)) => counts.chains += 1,
+                _ => counts.spares += u64::from(self.holdings.holds_any(id, copy)),
+            }
+        }
+        counts
     }
 
     /// What the copy here is to `session`, if there is one.
@@ -93,44 +100,10 @@ impl Sessions {
         self.holdings.with_copy(session, SessionCopy::listed_bytes).unwrap_or(0)
     }
 
-    /// How much is on its way here for turns and moves. A fetch reserves memory only as it goes.
-    pub(crate) fn incoming_bytes(&self) -> u64 {
-        self.holdings.incoming_bytes()
-    }
-
-    /// How much memory is about to come free, because only views of sessions that have left or were freed hold it.
-    pub(crate) fn leaving_bytes(&self) -> u64 {
-        self.holdings.leaving_bytes()
-    }
-
-    /// `make_way` is told how many bytes are absent, and is waited for before they are fetched.
-    pub(crate) async fn open<F: Future<Output = ()>>(
-        self: &Rc<Self>,
-        session: &SessionId,
-        make_way: impl FnOnce(u64) -> F,
-        deadline: Instant,
-    ) -> Result<Handle> {
-        let pass = self.enter(session, deadline).await?;
-        let (reply, _pass) = self.commit(pass, SessionOp::Open, Vec::new(), deadline).await?;
-        make_way(self.absent_bytes(session)).await;
+    pub(crate) async fn open(self: &Rc<Self>, session: &SessionId, deadline: Instant) -> Result<Handle> {
+        let lock = self.enter(session, deadline).await?;
+        let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
         self.opened(session, &reply)
-    }
-
-    /// Keeps the local copy from eviction.
-    pub(crate) fn keep(&self, session: &SessionId) -> InUse {
-        InUse::new(&self.holdings, session)
-    }
-
-    /// How much of the local copy is neither here nor on its way.
-    fn absent_bytes(&self, session: &SessionId) -> u64 {
-        let absent = self.holdings.with_copy(session, |copy| {
-            copy.chunks()
-                .iter()
-                .filter(|held| held.bytes.is_none())
-                .map(|held| u64::from(held.chunk.bytes))
-                .sum()
-        });
-        absent.unwrap_or(0)
     }
 
     /// The handle that the reply to an open or a fork gives.
@@ -138,7 +111,7 @@ impl Sessions {
         let handle = reply.handle_for(self.me);
         let handle = handle
             .ok_or_else(|| Error::Unconfirmed(format!("{id} was opened, and at once taken away or freed")))?;
-        self.bring_home(id, handle.len);
+        self.settle_after(id, self.holdings.gather(id, handle.len, Purpose::Turn));
         Ok(handle)
     }
 
@@ -205,11 +178,11 @@ impl Sessions {
     }
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {
-        let mut pass = self.enter(session, deadline).await?;
+        let mut lock = self.enter(session, deadline).await?;
         let mut op = SessionOp::Free(self.holdings.with_copy(session, |copy| copy.handle().incarnation));
         loop {
             let reply;
-            (reply, pass) = self.commit(pass, op, Vec::new(), deadline).await?;
+            (reply, lock) = self.commit(lock, op, Vec::new(), deadline).await?;
             op = match free_again(&reply) {
                 None => return Ok(()),
                 // After a pause, this may be a successor that the caller never meant.
@@ -221,7 +194,7 @@ impl Sessions {
         }
     }
 
-    /// It leaves the local copy alone, and so passes no turnstile, where the session would count as in use.
+    /// It leaves the local copy alone, and so takes no lock, with which the session would count as in use.
     pub(crate) async fn home(&self, session: &SessionId, deadline: Instant) -> Result<Name> {
         let read = Command::Session(session.clone(), SessionOp::Read { hold: false });
         let home =
@@ -241,32 +214,43 @@ impl Sessions {
     }
 
     async fn read_record(&self, session: &SessionId, hold: bool, deadline: Instant) -> Result<Arc<Session>> {
-        let pass = self.enter(session, deadline).await?;
-        let (reply, _pass) = self.commit(pass, SessionOp::Read { hold }, Vec::new(), deadline).await?;
-        record(session, reply)
+        record(session, self.read_reply(session, hold, deadline).await?)
+    }
+
+    pub(crate) async fn read_reply(
+        &self,
+        session: &SessionId,
+        hold: bool,
+        deadline: Instant,
+    ) -> Result<Reply> {
+        let lock = self.enter(session, deadline).await?;
+        Ok(self.commit(lock, SessionOp::Read { hold }, Vec::new(), deadline).await?.0)
     }
 
     /// The versions of the local copy's first blocks, as far as their bytes are here.
     fn local_versions(&self, session: &SessionId) -> Vec<Version> {
         let versions = self.holdings.with_copy(session, |copy| {
-            prefix::versions(
-                copy.chunks().iter().map_while(|held| Some((held.chunk, held.bytes.as_ref()?.run()?))),
-            )
-            .collect()
+            prefix::versions(copy.chunks().iter().map_while(|held| Some((held.chunk, resident(held)?))))
+                .collect()
         });
         versions.unwrap_or_default()
     }
 
-    fn now(&self) -> Time {
+    /// How new chunks are listed in the directory.
+    fn listing_of(&self, chunks: &[Chunk]) -> Vec<ChunkRef> {
+        chunks.iter().map(Chunk::whole).collect()
+    }
+
+    pub(crate) fn now(&self) -> Time {
         self.holdings.clock.now()
     }
 
-    async fn enter(&self, session: &SessionId, deadline: Instant) -> Result<Pass> {
-        if let Some(pass) = self.holdings.turnstile.try_enter(session) {
-            return Ok(pass);
+    async fn enter(&self, session: &SessionId, deadline: Instant) -> Result<SessionLock> {
+        if let Some(lock) = self.holdings.locks.try_enter(session) {
+            return Ok(lock);
         }
-        // The one ahead may be an unconfirmed write, which keeps its pass for as long as its shard is down.
-        let (slot, turn) = (session.slot(), self.holdings.turnstile.queue(session));
+        // The one ahead may be an unconfirmed write, which keeps its lock for as long as its shard is down.
+        let (slot, turn) = (session.slot(), self.holdings.locks.queue(session));
         self.directory.wait_on(slot, deadline, turn).await.and_then(Result::ok).ok_or_else(|| {
             let trouble = self.directory.trouble_at(slot);
             Error::Unavailable(format!("an earlier request about {session} is still open: {trouble}"))
@@ -274,21 +258,19 @@ impl Sessions {
     }
 
     /// Commits `op` and applies the reply to the local copy. `chunks` are the bytes that it brings. They and the
-    /// pass are kept until the outcome is known, however long after `deadline` that is.
+    /// lock are kept until the outcome is known, however long after `deadline` that is.
     async fn commit(
         &self,
-        pass: Pass,
+        lock: SessionLock,
         op: SessionOp,
         chunks: Vec<Chunk>,
         deadline: Instant,
-    ) -> Result<(Reply, Pass)> {
-        let (slot, holdings) = (pass.session().slot(), self.holdings.clone());
-        let command = Command::Session(pass.session().clone(), op.clone());
+    ) -> Result<(Reply, SessionLock)> {
+        let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
+        let command = Command::Session(lock.session().clone(), op.clone());
         let apply = move |reply| {
-            let bytes = chunks.into_iter().map(Bytes::Here).collect();
-            holdings.copies.borrow_mut().replied(holdings.clock.now(), pass.session(), &op, &reply, bytes);
-            holdings.changed(pass.session());
-            (reply, pass)
+            holdings.replied(lock.session(), &op, &reply, &chunks);
+            (reply, lock)
         };
         self.directory.commit(slot, command, deadline, apply).await
     }

@@ -6,42 +6,40 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result, SessionId};
-use tensorkeel_protocol::sessions::{Bequest, MoveFailure, MoveStep, Moving};
+use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId};
+use tensorkeel_protocol::sessions::{Handoff, MoveFailure, MoveStep, Moving};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp};
-use tensorkeel_transport::{Channel, Links, Urgency};
+use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
 use super::Sessions;
+use super::holdings::Tiers;
 use super::prefix::Prefix;
-use crate::fetch::Purpose;
 use crate::history::Note;
 use crate::peer_calls::Calls;
-use crate::room::Room;
+use crate::store::Purpose;
 
 const ABORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Asks for moves and prefetches, and carries out those whose target is this node.
 pub(crate) struct Moves {
     sessions: Rc<Sessions>,
-    room: Rc<Room>,
     calls: Rc<Calls<Errand, bool>>,
     arriving: RefCell<HashSet<SessionId>>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Errand {
-    Move(SessionId, Option<Bequest>),
+    Move(SessionId, Option<Handoff>),
     Prefetch(SessionId),
     /// Is a move of this session to you under way?
     IsArriving(SessionId),
 }
 
 impl Moves {
-    pub(crate) fn start(sessions: Rc<Sessions>, room: Rc<Room>, links: Rc<Links>) -> Rc<Self> {
+    pub(crate) fn start(sessions: Rc<Sessions>, links: Rc<Links>) -> Rc<Self> {
         let this = Rc::new(Self {
             sessions,
-            room,
             calls: Calls::new(links, Channel::Moves),
             arriving: RefCell::default(),
         });
@@ -59,11 +57,11 @@ impl Moves {
         answer.ok_or_else(|| silent(target, Error::Unconfirmed))?.map(drop)
     }
 
-    /// Makes this node the session's home, once it holds all of it or as much as `bequest` says.
+    /// Makes this node the session's home, once it holds all of it or as much as `handoff` says.
     pub(crate) async fn move_here(
         self: &Rc<Self>,
         session: SessionId,
-        bequest: Option<Bequest>,
+        handoff: Option<Handoff>,
         deadline: Instant,
     ) -> Result<()> {
         if self
@@ -76,7 +74,7 @@ impl Moves {
         {
             return Err(Error::Unavailable("the target is being drained".into()));
         }
-        self.clone().run(Errand::Move(session, bequest), deadline).await.map(drop)
+        self.clone().run(Errand::Move(session, handoff), deadline).await.map(drop)
     }
 
     /// Returns once `target` has a spare copy of the session.
@@ -103,7 +101,8 @@ impl Moves {
             Errand::IsArriving(id) => return Ok(self.arriving.borrow().contains(&id)),
             Errand::Prefetch(id) => {
                 let session = self.sessions.list(&id, deadline).await?;
-                let blocks = self.copy(&id, &session, Purpose::Background, deadline).await?.blocks;
+                let blocks =
+                    self.copy(&id, &session, Purpose::Background, Tiers::All, deadline).await?.blocks;
                 if blocks < session.len {
                     return Err(explain(MoveFailure::Lacking { blocks, of: session.len }, &id));
                 }
@@ -111,8 +110,8 @@ impl Moves {
             Errand::Move(id, _) if !self.arriving.borrow_mut().insert(id.clone()) => {
                 return Err(explain(MoveFailure::Rival, &id));
             }
-            Errand::Move(id, bequest) => {
-                let moved = self.receive(&id, bequest, deadline).await;
+            Errand::Move(id, handoff) => {
+                let moved = self.receive(&id, handoff, deadline).await;
                 self.arriving.borrow_mut().remove(&id);
                 moved?;
             }
@@ -120,16 +119,24 @@ impl Moves {
         Ok(true)
     }
 
-    async fn receive(&self, id: &SessionId, bequest: Option<Bequest>, deadline: Instant) -> Result<()> {
-        let mut moving = Moving::new(self.sessions.me, bequest, self.sessions.holdings.clock.time(deadline));
-        let outcome = self.drive(id, &mut moving, deadline).await;
+    async fn receive(&self, id: &SessionId, handoff: Option<Handoff>, deadline: Instant) -> Result<()> {
+        let mut moving = Moving::new(self.sessions.me, handoff, self.sessions.holdings.clock.time(deadline));
+        // A node that makes way for others hands over only what it has in memory.
+        let tiers = if handoff.is_some() { Tiers::Memory } else { Tiers::All };
+        let outcome = self.drive(id, &mut moving, tiers, deadline).await;
         if let Some(abort) = moving.abort() {
             drop(self.ask(id, abort, Instant::now() + ABORT_PATIENCE).await);
         }
         outcome
     }
 
-    async fn drive(&self, id: &SessionId, moving: &mut Moving, deadline: Instant) -> Result<()> {
+    async fn drive(
+        &self,
+        id: &SessionId,
+        moving: &mut Moving,
+        tiers: Tiers,
+        deadline: Instant,
+    ) -> Result<()> {
         let (mut step, mut held) = (MoveStep::Ask(SessionOp::BeginMove), None);
         loop {
             step = match step {
@@ -142,7 +149,7 @@ impl Moves {
                 }
                 MoveStep::Copy { session, is_urgent } => {
                     let purpose = if is_urgent { Purpose::Handover } else { Purpose::Background };
-                    let blocks = held.insert(self.copy(id, &session, purpose, deadline).await?).blocks;
+                    let blocks = held.insert(self.copy(id, &session, purpose, tiers, deadline).await?).blocks;
                     moving.copied(self.sessions.now(), blocks)
                 }
                 MoveStep::Moved(from) => {
@@ -162,19 +169,28 @@ impl Moves {
         id: &SessionId,
         session: &Session,
         purpose: Purpose,
+        tiers: Tiers,
         deadline: Instant,
     ) -> Result<Prefix> {
-        let absent = session.chunks.iter().filter(|chunk| self.room.store().get(chunk.id).is_none());
+        let holdings = &self.sessions.holdings;
+        let memory = holdings.store.memory();
+        let may_come = |chunk: &&ChunkRef| tiers == Tiers::All || chunk.stripe.is_none();
+        let absent =
+            session.chunks.iter().filter(may_come).filter(|chunk| memory.arena().get(chunk.id).is_none());
         let lacking = absent.map(|chunk| u64::from(chunk.bytes)).sum();
-        if !self.room.could_make(lacking, Urgency::Background.into()) {
+        if !memory.could_spare(lacking) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
-        self.sessions.holdings.gather(id, session.len, purpose).wait(id, session.len, deadline).await
+        let gathered = holdings.gather_from(id, 0, session.len, purpose, tiers);
+        match id.as_chain() {
+            Some(_) => gathered.wait_for_any(id, deadline).await,
+            None => gathered.wait(id, session.len, deadline).await,
+        }
     }
 
     async fn ask(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Reply> {
-        let pass = self.sessions.enter(id, deadline).await?;
-        Ok(self.sessions.commit(pass, op, Vec::new(), deadline).await?.0)
+        let lock = self.sessions.enter(id, deadline).await?;
+        Ok(self.sessions.commit(lock, op, Vec::new(), deadline).await?.0)
     }
 }
 

@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::holdings::{Bytes, Gathered, InUse, MAX_SOURCES};
 use crate::engines::Engine;
-use crate::fetch::FetchError;
+use crate::store::FetchError;
 
 /// Consecutive blocks from a session's start, all in local memory unless they were left out.
 pub(crate) struct Prefix {
@@ -24,36 +24,32 @@ pub(crate) struct Prefix {
 impl Gathered {
     /// Waits until `at_least` blocks are here or one is known to be missing, and takes all that are here then.
     pub(crate) async fn wait(self, session: &SessionId, at_least: u32, deadline: Instant) -> Result<Prefix> {
-        let chunks = Vec::with_capacity(self.parts.len());
-        let mut prefix =
-            Prefix { chunks, blocks: self.start, continues: false, asked_in_vain: None, in_use: self.in_use };
+        let mut prefix = Prefix::new(self.start, self.in_use);
+        prefix.chunks.reserve_exact(self.parts.len());
         for (part, bytes) in self.parts {
-            let outcome = match bytes {
-                Bytes::Here(chunk) => Some(Ok(chunk)),
-                Bytes::Coming(arrival) if prefix.blocks >= at_least => arrival.peek(),
-                Bytes::Coming(arrival) => Some(timeout_at(deadline, arrival).await.map_err(|_| {
-                    Error::Unavailable(format!("only {} blocks of {session} arrived in time", prefix.blocks))
-                })?),
-            };
-            match outcome {
-                Some(Ok(chunk)) => {
-                    prefix.blocks += part.blocks;
-                    prefix.chunks.push((part, chunk));
-                }
-                // Not a miss: that would make the caller truncate blocks which still exist.
-                Some(Err(FetchError::Full)) => {
-                    return Err(Error::Full(format!("there is no room here for {session}")));
-                }
-                Some(Err(FetchError::Missing)) => {
-                    let listed = self.sources.iter().filter(|holder| holder.blocks > prefix.blocks);
-                    prefix.asked_in_vain = Some(listed.map(|holder| holder.node).take(MAX_SOURCES).collect());
-                    break;
-                }
-                None => {
-                    prefix.continues = true;
-                    break;
-                }
+            if prefix.blocks >= at_least
+                && matches!(&bytes, Bytes::Coming(arrival) if arrival.peek().is_none())
+            {
+                prefix.continues = true;
+                break;
             }
+            let Some(chunk) = prefix.arrival(session, bytes, deadline).await? else {
+                let listed = self.sources.iter().filter(|holder| holder.blocks > prefix.blocks);
+                prefix.asked_in_vain = Some(listed.map(|holder| holder.node).take(MAX_SOURCES).collect());
+                break;
+            };
+            prefix.blocks += part.blocks;
+            prefix.chunks.push((part, chunk));
+        }
+        Ok(prefix)
+    }
+
+    /// Waits for every chunk that can be had, and counts the others as if they had come too.
+    pub(super) async fn wait_for_any(self, session: &SessionId, deadline: Instant) -> Result<Prefix> {
+        let mut prefix = Prefix::new(self.start, self.in_use);
+        for (part, bytes) in self.parts {
+            prefix.blocks += part.blocks;
+            prefix.chunks.extend(prefix.arrival(session, bytes, deadline).await?.map(|chunk| (part, chunk)));
         }
         Ok(prefix)
     }
@@ -70,11 +66,28 @@ impl Gathered {
 }
 
 impl Prefix {
+    fn new(start: u32, in_use: InUse) -> Self {
+        Self { chunks: Vec::new(), blocks: start, continues: false, asked_in_vain: None, in_use }
+    }
+
+    /// Waits for the next chunk; `None` if it is missing.
+    async fn arrival(&self, session: &SessionId, bytes: Bytes, deadline: Instant) -> Result<Option<Chunk>> {
+        let late =
+            |_| Error::Unavailable(format!("only {} blocks of {session} arrived in time", self.blocks));
+        match bytes {
+            Bytes::Here(chunk) => Ok(Some(chunk)),
+            Bytes::Coming(arrival) => match timeout_at(deadline, arrival).await.map_err(late)? {
+                // Not a miss: that would make the caller truncate blocks which still exist.
+                Err(FetchError::Full) => Err(Error::Full(format!("there is no room here for {session}"))),
+                outcome => Ok(outcome.ok()),
+            },
+        }
+    }
+
     /// Pins it for `engine`, which wanted `wanted` blocks.
     pub(super) fn into_view(self, engine: &Engine, wanted: u32) -> Result<View> {
         let rest = wanted.saturating_sub(self.blocks);
         let (missed, arriving) = if self.continues { (0, rest) } else { (rest, 0) };
-        self.in_use.pins(self.chunks.iter().map(|(part, _)| u64::from(part.bytes)).sum());
         let parts = self.chunks.into_iter().map(|(part, chunk)| (chunk, 0..part.blocks));
         Ok(View { missed, arriving, ..engine.view(parts, self.in_use)? })
     }

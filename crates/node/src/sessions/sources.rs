@@ -96,7 +96,7 @@ impl Sessions {
         (!patience.is_zero()).then(|| now + patience.min(deadline.saturating_duration_since(now) / 2))
     }
 
-    /// It takes nothing but hints from the reply, and so need not wait at the turnstile.
+    /// It takes nothing but hints from the reply, and so need not wait for the session's lock.
     fn refresh_sources(&self, session: SessionId) -> impl Future<Output = bool> + use<> {
         let (me, directory, holdings) = (self.me, self.directory.clone(), self.holdings.clone());
         let (slot, read) =

@@ -17,10 +17,9 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::holdings::{Bytes, covering};
-use crate::fetch::Purpose;
+use super::holdings::{Tiers, covering, is_resident};
 use crate::processors::lull;
-use crate::room::Room;
+use crate::store::{Cached, Purpose};
 
 /// Offers are weighed at most this often.
 const ROUND: Duration = Duration::from_millis(100);
@@ -49,7 +48,6 @@ pub enum SpareCopies {
 pub(crate) struct Spares {
     when: SpareCopies,
     sessions: Rc<Sessions>,
-    room: Rc<Room>,
     links: Rc<Links>,
     outreach: RefCell<Outreach>,
     /// How many sessions the outreach may track before those that have left are weeded out.
@@ -78,17 +76,11 @@ impl SpareCopies {
 }
 
 impl Spares {
-    pub(crate) fn start(
-        when: SpareCopies,
-        sessions: Rc<Sessions>,
-        room: Rc<Room>,
-        links: Rc<Links>,
-    ) -> Rc<Self> {
+    pub(crate) fn start(when: SpareCopies, sessions: Rc<Sessions>, links: Rc<Links>) -> Rc<Self> {
         let quick_bytes = quick_bytes(links.bytes_per_s());
         let this = Rc::new(Self {
             when,
             sessions,
-            room,
             links,
             outreach: RefCell::new(Outreach::new(quick_bytes)),
             ward_limit: Cell::new(MIN_WARDS),
@@ -134,7 +126,7 @@ impl Spares {
             Message::Decline(session) => self.ask_another(&session, from),
             Message::Offer(offer) => {
                 if self.outreach.borrow().has_heads(offer.bytes, || self.peers().len()) {
-                    self.sessions.holdings.fetcher.expect_from(from);
+                    self.sessions.holdings.store.peers().expect_from(from);
                 }
                 self.weigh(from, offer);
             }
@@ -176,7 +168,7 @@ impl Spares {
             |session: &SessionId| holdings.with_copy(session, holding).unwrap_or(Some(Holding::default()));
         let seems_down = |home| self.sessions.directory.machine().topology().is_deposed(home);
         let plan = self.intake.borrow_mut().plan(budget, holding, seems_down);
-        holdings.earmark(plan.keep);
+        holdings.keep_replicas(plan.keep);
         for (home, session) in plan.decline {
             self.links.send(home, Channel::Spares, &Message::Decline(session));
         }
@@ -186,13 +178,10 @@ impl Spares {
 
     /// The memory that nothing but spares has a claim to.
     fn budget(&self) -> Budget {
-        let (usage, copies) = (self.room.store().usage(), self.sessions.holdings.copies.borrow());
-        let spares =
-            copies.least_recently_used(Role::Spare).filter_map(|session| holding(copies.get(session)?));
-        let in_spares: u64 = spares.map(|held| held.bytes - held.shared_bytes).sum();
-        let up_to = |share: f64| {
-            (in_spares + (usage.capacity_bytes as f64 * share) as u64).saturating_sub(usage.used_bytes)
-        };
+        let memory = self.sessions.holdings.store.memory();
+        let capacity_bytes = memory.arena().usage().capacity_bytes;
+        let taken_bytes = capacity_bytes.saturating_sub(memory.available_bytes());
+        let up_to = |share: f64| ((capacity_bytes as f64 * share) as u64).saturating_sub(taken_bytes);
         let bytes = up_to(1.0 - SLACK);
         Budget { bytes, grace_bytes: up_to(1.0 - SLACK + GRACE) - bytes }
     }
@@ -224,7 +213,8 @@ impl Spares {
     /// Extends the copy step by step. It pins nothing, so that a turn which needs the room can take it at once.
     async fn fetch(&self, session: &SessionId, bytes: u64) -> Result<()> {
         let holdings = &self.sessions.holdings;
-        let step = MAX_STEP_BYTES.min((self.room.capacity_bytes() as f64 * SLACK) as u64);
+        let step = MAX_STEP_BYTES
+            .min((holdings.store.memory().arena().usage().capacity_bytes as f64 * SLACK) as u64);
         self.await_leisure().await;
         let listing = self.sessions.list(session, Instant::now() + LIST_PATIENCE).await?;
         let chunks = |bytes| covering(listing.chunks.iter().copied(), bytes);
@@ -233,10 +223,10 @@ impl Spares {
         {
             let blocks = chunks(bytes.min(before + step.max(1))).map(|chunk| chunk.blocks).sum();
             holdings
-                .gather_from(session, chunks(before).count(), blocks, Purpose::Background)
+                .gather_from(session, chunks(before).count(), blocks, Purpose::Background, Tiers::Memory)
                 .unpinned()
                 .await;
-            holdings.tidy(session);
+            holdings.changed(session);
             if self.held_bytes(session) <= before {
                 return Err(Error::Miss(format!("no more of {session} can be had")));
             }
@@ -262,12 +252,12 @@ impl Spares {
 }
 
 /// What is here of a copy, unless the session is at home here.
-fn holding(copy: &SessionCopy<Bytes>) -> Option<Holding> {
+fn holding(copy: &SessionCopy<Cached>) -> Option<Holding> {
     let mut holding = Holding::default();
     let mut is_shared = true;
     for held in copy.chunks() {
-        let Some(Bytes::Here(chunk)) = &held.bytes else { break };
-        is_shared &= chunk.is_shared();
+        let Some(bytes) = held.bytes.as_ref().filter(|_| is_resident(held)) else { break };
+        is_shared &= bytes.is_shared();
         holding.bytes += u64::from(held.chunk.bytes);
         holding.shared_bytes += if is_shared { u64::from(held.chunk.bytes) } else { 0 };
     }

@@ -9,15 +9,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::{Result, SessionId};
-use tensorkeel_protocol::copies::SessionCopy;
-use tensorkeel_protocol::sessions::{Finding, Inquiry, SWEEP};
+use tensorkeel_protocol::copies::{Role, SessionCopy};
+use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
 use tensorkeel_protocol::state::Command;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
+use super::holdings::{Gathered, first_own_chunk, is_resident};
 use crate::directory::News;
-use crate::fetch::Purpose;
+use crate::store::Cached;
 
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
@@ -57,13 +58,12 @@ impl Sessions {
         }
     }
 
-    /// Fetches all of a session that has just become at home here, and then releases its former homes.
-    pub(super) fn bring_home(self: &Rc<Self>, session: &SessionId, len: u32) {
-        let gathered = self.holdings.gather(session, len, Purpose::Turn);
+    /// Releases the former homes of a session that has just become at home here, once it has been `gathered`.
+    pub(super) fn settle_after(self: &Rc<Self>, session: &SessionId, gathered: Gathered) {
         let (this, session) = (self.clone(), session.clone());
         spawn_local(async move {
             gathered.finish().await;
-            this.holdings.tidy(&session);
+            this.holdings.changed(&session);
             if this.holdings.with_copy(&session, SessionCopy::owes_settlement) == Some(true) {
                 sleep(SETTLEMENT_RIDE).await;
             }
@@ -73,11 +73,39 @@ impl Sessions {
 
     /// The home may hold everything now: its fetch has ended, or what was missing has been cut off.
     pub(super) fn settle_if_whole(self: &Rc<Self>, session: &SessionId) {
-        if self.holdings.with_copy(session, SessionCopy::owes_settlement) == Some(true)
-            && self.holdings.tidy(session)
-        {
+        let is_due = |copy: &SessionCopy<Cached>| copy.owes_settlement() && self.is_whole(session, copy);
+        if self.holdings.with_copy(session, is_due) == Some(true) {
+            self.holdings.changed(session);
             self.doubt([session]);
         }
+    }
+
+    fn is_whole(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> bool {
+        match session.as_chain() {
+            Some(_) => !copy.chunks().iter().any(|held| self.holdings.store.is_fetching(held.chunk.id)),
+            None => copy.chunks().iter().all(is_resident),
+        }
+    }
+
+    /// A home that has nothing left asks whether anybody else has, since the session may then be freed.
+    async fn presence(&self, session: &SessionId) -> Option<Presence> {
+        let holdings = &self.holdings;
+        let local = || {
+            holdings.with_copy(session, |copy| {
+                match copy.chunks().is_empty() || holdings.holds_any(session, copy) {
+                    true if self.is_whole(session, copy) => Presence::Whole,
+                    false if copy.role() == Role::Home => Presence::Lost,
+                    _ => Presence::Partial,
+                }
+            })
+        };
+        if local()? != Presence::Lost {
+            return local();
+        }
+        let first = holdings
+            .with_copy(session, |copy| first_own_chunk(session, copy).min(copy.chunks().len() - 1))?;
+        let found = holdings.store.describe(&self.locate(session, |index, _| index == first)).await;
+        if found.iter().any(Option::is_some) { Some(Presence::Partial) } else { local() }
     }
 
     pub(super) fn doubt<'a>(self: &Rc<Self>, sessions: impl IntoIterator<Item = &'a SessionId>) {
@@ -100,10 +128,11 @@ impl Sessions {
     }
 
     async fn check(&self, session: &SessionId) -> Result<Finding> {
-        let deadline = Instant::now() + PATIENCE;
-        let (is_whole, is_in_use) = (self.holdings.tidy(session), self.holdings.is_in_use(session));
-        let first =
-            self.holdings.with_copy(session, |copy| Inquiry::about(self.now(), copy, is_whole, is_in_use));
+        let Some(presence) = self.presence(session).await else { return Ok(Finding::Resolved) };
+        let (deadline, is_in_use) = (Instant::now() + PATIENCE, self.holdings.is_in_use(session));
+        let about =
+            |copy: &SessionCopy<Cached>| Inquiry::about(self.now(), session, copy, presence, is_in_use);
+        let first = self.holdings.with_copy(session, about);
         let mut finding = first.map_or(Finding::Resolved, Finding::FollowUp);
         while let Finding::FollowUp(inquiry) = finding {
             finding = self.inquire(session, inquiry, deadline).await?;
@@ -112,17 +141,17 @@ impl Sessions {
     }
 
     async fn inquire(&self, session: &SessionId, inquiry: Inquiry, deadline: Instant) -> Result<Finding> {
-        let pass = match inquiry.is_exclusive().then(|| self.holdings.turnstile.try_enter(session)) {
+        let lock = match inquiry.is_exclusive().then(|| self.holdings.locks.try_enter(session)) {
             Some(None) => return Ok(Finding::Overlapped),
-            pass => pass,
+            lock => lock,
         };
         let (holdings, id) = (self.holdings.clone(), session.clone());
         let command = Command::Session(id.clone(), inquiry.op().clone());
         let apply = move |reply| {
-            let (now, is_busy) = (holdings.clock.now(), holdings.turnstile.is_busy(&id));
+            let (now, is_busy) = (holdings.clock.now(), holdings.locks.is_busy(&id));
             let finding = inquiry.replied(now, &id, &reply, &mut holdings.copies.borrow_mut(), is_busy);
             holdings.changed(&id);
-            drop(pass);
+            drop(lock);
             finding
         };
         self.directory.commit(session.slot(), command, deadline, apply).await

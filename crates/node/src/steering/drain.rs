@@ -1,6 +1,6 @@
 //! Empties this node while it is marked as draining, or has been told to stop.
 //!
-//! Engines are refused anything new, and shards, sessions and only copies of put blocks are handed to the nodes
+//! Engines are refused anything new, and shards, sessions and chains are handed to the nodes
 //! that stay. Owners replace a draining backup by themselves, and [`crate::saves`] hands over saved weights. Whatever
 //! fails stays whole here and is tried again.
 
@@ -16,7 +16,6 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::Remains;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
-use tensorkeel_protocol::state::KeyId;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
@@ -24,9 +23,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::directory::{Directory, News};
 use crate::saves::Saves;
 use crate::sessions::Sessions;
-use crate::sharing::Sharing;
 use crate::steering::orders::{Order, Orders};
-use crate::steering::survey::{Survey, Vacancy};
+use crate::steering::survey::Survey;
 
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -44,7 +42,6 @@ pub(crate) struct Drain {
     me: NodeId,
     directory: Rc<Directory>,
     sessions: Rc<Sessions>,
-    sharing: Rc<Sharing>,
     saves: Rc<Saves>,
     orders: Rc<Orders>,
     survey: Rc<Survey>,
@@ -52,8 +49,6 @@ pub(crate) struct Drain {
     changed: Notify,
     /// Who has not answered in this pass.
     silent: RefCell<HashSet<NodeId>>,
-    /// The put blocks that another node has taken.
-    handed: RefCell<HashSet<KeyId>>,
     obstacle: RefCell<Option<String>>,
 }
 
@@ -62,24 +57,21 @@ impl Drain {
         me: NodeId,
         directory: Rc<Directory>,
         sessions: Rc<Sessions>,
-        sharing: Rc<Sharing>,
         saves: Rc<Saves>,
         orders: Rc<Orders>,
         survey: Rc<Survey>,
     ) -> Rc<Self> {
-        let (stopping, changed, silent, handed, obstacle) = Default::default();
+        let (stopping, changed, silent, obstacle) = Default::default();
         let this = Rc::new(Self {
             me,
             directory,
             sessions,
-            sharing,
             saves,
             orders,
             survey,
             stopping,
             changed,
             silent,
-            handed,
             obstacle,
         });
         let drain = this.clone();
@@ -94,7 +86,7 @@ impl Drain {
 
     /// Fails if an engine's next session or block should go to another node.
     pub(crate) fn admit(&self) -> Result<()> {
-        if self.is_draining() && !self.survey.heirs().is_empty() {
+        if self.is_draining() && !self.survey.targets().is_empty() {
             return Err(Error::Unavailable("this node is being drained: use another".into()));
         }
         Ok(())
@@ -123,12 +115,6 @@ impl Drain {
         Remains {
             draining: self.is_draining(),
             sessions: self.sessions.irreplaceable().len() as u64,
-            put_blocks: self
-                .sharing
-                .only_copies(&self.handed.borrow())
-                .iter()
-                .map(|batch| batch.keys().len() as u64)
-                .sum(),
             shards: self.owned().len() as u64,
             backup_seats: directory.topology().shards().filter(backs_up).count() as u64,
             saved_shards: self.saves.tally().saved_shards,
@@ -151,7 +137,7 @@ impl Drain {
         };
         let emptied = async {
             let (mut least, mut since) = (u64::MAX, Instant::now());
-            while least > 0 && since.elapsed() < STOP_PATIENCE && !self.survey.heirs().is_empty() {
+            while least > 0 && since.elapsed() < STOP_PATIENCE && !self.survey.targets().is_empty() {
                 sleep(PAUSE).await;
                 let left = self.remains().in_memory();
                 if left < least {
@@ -173,15 +159,13 @@ impl Drain {
             self.changed.notified().await;
             while self.is_draining() {
                 self.silent.take();
-                let (shards, sessions, blocks) =
-                    tokio::join!(self.hand_over_shards(), self.hand_over_sessions(), self.hand_over_blocks());
-                let failure = sessions.and(blocks).and(shards).err();
+                let (shards, sessions) = tokio::join!(self.hand_over_shards(), self.hand_over_sessions());
+                let failure = sessions.and(shards).err();
                 self.obstacle.replace(failure.as_ref().map(Error::to_string));
                 let is_idle = failure.is_some() || self.remains().in_memory() == 0;
                 sleep(if is_idle { PAUSE_AFTER_FAILURE } else { PAUSE }).await;
             }
             self.obstacle.take();
-            self.handed.take();
         }
     }
 
@@ -193,13 +177,13 @@ impl Drain {
             *owned.entry(config.owner).or_default() += slots(config);
         }
         let handovers = self.owned().into_iter().map(|config| {
-            let mut heirs = self.survey.heirs();
-            heirs.sort_by_key(|heir| owned.get(heir).copied());
+            let mut targets = self.survey.targets();
+            targets.sort_by_key(|target| owned.get(target).copied());
             // A dead member owns the least of all, so it may come first. The next are then tried.
-            heirs.first().inspect(|heir| *owned.entry(**heir).or_default() += slots(&config));
-            self.offer(heirs, move || Order::Adopt(config.clone()))
+            targets.first().inspect(|target| *owned.entry(**target).or_default() += slots(&config));
+            self.offer(targets, move || Order::Adopt(config.clone()))
         });
-        join_all(handovers).await.into_iter().try_for_each(|heir| heir.map(drop))
+        join_all(handovers).await.into_iter().try_for_each(|target| target.map(drop))
     }
 
     async fn hand_over_sessions(&self) -> Result<()> {
@@ -221,50 +205,39 @@ impl Drain {
             let holder = session.holders.iter().find(|holder| holder.node == *node);
             (*node == session.home, holder.map(|holder| holder.blocks))
         };
-        let mut heirs = self.survey.heirs();
-        heirs.sort_by_key(|heir| std::cmp::Reverse(held(heir)));
+        let mut targets = self.survey.targets();
+        targets.sort_by_key(|target| std::cmp::Reverse(held(target)));
         if session.home == self.me {
-            self.prefer_room(&mut heirs, self.sessions.bytes(&id)).await;
+            self.prefer_capacity(&mut targets, self.sessions.bytes(&id)).await;
         }
-        self.offer(heirs, || Order::Inherit(id.clone(), self.sessions.bequest(&id))).await?;
+        self.offer(targets, || Order::TakeOver(id.clone(), self.sessions.handoff(&id))).await?;
         self.sessions.relinquish(&id).await;
         Ok(())
     }
 
-    /// Puts first the earliest heir that has ample room for `bytes`, or else the roomiest.
-    async fn prefer_room(&self, heirs: &mut [NodeId], bytes: u64) {
-        let rooms = self.survey.ask(heirs).await;
-        let Some(&(roomiest, Vacancy { bytes: most, .. })) = rooms.first() else { return };
+    /// Puts first the earliest target that has ample room for `bytes`, or else the roomiest.
+    async fn prefer_capacity(&self, targets: &mut [NodeId], bytes: u64) {
+        let rooms = self.survey.ask(targets).await;
+        let Some(&(roomiest, most)) = rooms.first() else { return };
         // Its sessions would soon have to leave again if it had much less left than another has.
         let is_ample =
-            |heir: &&NodeId| rooms.iter().any(|(node, room)| node == *heir && room.bytes >= bytes + most / 2);
-        let best = *heirs.iter().find(is_ample).unwrap_or(&roomiest);
-        heirs.sort_by_key(|heir| *heir != best);
+            |target: &&NodeId| rooms.iter().any(|(node, room)| node == *target && *room >= bytes + most / 2);
+        let best = *targets.iter().find(is_ample).unwrap_or(&roomiest);
+        targets.sort_by_key(|target| *target != best);
     }
 
-    async fn hand_over_blocks(&self) -> Result<()> {
-        let batches = self.sharing.only_copies(&self.handed.borrow());
-        for batch in batches {
-            if self.is_draining() {
-                self.offer(self.survey.heirs(), || Order::Keep(self.me, batch.clone())).await?;
-                self.handed.borrow_mut().extend(batch.keys());
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives an order to one of `heirs` after the other, and returns the first that has carried it out.
-    async fn offer(&self, heirs: Vec<NodeId>, order: impl Fn() -> Order) -> Result<NodeId> {
+    /// Gives an order to one of `targets` after the other, and returns the first that has carried it out.
+    async fn offer(&self, targets: Vec<NodeId>, order: impl Fn() -> Order) -> Result<NodeId> {
         let mut outcome = Err(Error::Unavailable("no other node answers and is not draining".into()));
         let mut tries = 0;
-        for heir in heirs {
+        for target in targets {
             if outcome.is_ok() || tries == MAX_TRIES {
                 break;
             }
-            if !self.silent.borrow().contains(&heir) {
-                match self.orders.give(heir, order(), Instant::now() + ORDER_PATIENCE).await {
-                    Some(answer) => (outcome, tries) = (answer.map(|()| heir), tries + 1),
-                    None => _ = self.silent.borrow_mut().insert(heir),
+            if !self.silent.borrow().contains(&target) {
+                match self.orders.give(target, order(), Instant::now() + ORDER_PATIENCE).await {
+                    Some(answer) => (outcome, tries) = (answer.map(|()| target), tries + 1),
+                    None => _ = self.silent.borrow_mut().insert(target),
                 }
             }
         }

@@ -1,20 +1,18 @@
 //! Everything that changes where sessions and shards live without an engine asking: policies, drains, operators'
-//! rules, and the clearing away of what dead hosts left. None of it adds protocol. A turn meets only `admission`,
-//! and waits there only on a nearly full node.
+//! rules, and the clearing away of what dead hosts left. None of it adds protocol.
 
-mod admission;
 mod drain;
 mod gauges;
+mod migration;
 mod operator;
 mod orders;
 mod orphans;
 mod policies;
-mod relief;
 mod rules;
 mod shutdown;
 mod survey;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,7 +20,6 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 
-pub(crate) use self::admission::{Admission, Grant, Need};
 use self::drain::Drain;
 pub(crate) use self::gauges::Gauges;
 use self::operator::Operator;
@@ -30,17 +27,16 @@ use self::orders::Orders;
 use self::orphans::Orphans;
 pub(crate) use self::policies::Policies;
 use self::policies::WEIGHTS;
-pub(crate) use self::relief::Relief;
 pub(crate) use self::rules::Rulebook;
 pub(crate) use self::shutdown::Shutdown;
 use self::survey::Survey;
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
-use crate::room::Room;
+use crate::prefixes::Prefixes;
 use crate::saves::Saves;
-use crate::sessions::{Moves, Packer, Sessions};
-use crate::sharing::Sharing;
+use crate::sessions::{Moves, Sessions};
+use crate::store::Store;
 use crate::weights::Weights;
 
 /// The parts that steer, once they are running.
@@ -51,71 +47,54 @@ pub(crate) struct Steering {
     pub(crate) policies: Rc<Policies>,
     pub(crate) operator: Rc<Operator>,
     pub(crate) drain: Rc<Drain>,
-    pub(crate) relief: Rc<Relief>,
-    pub(crate) admission: Rc<Admission>,
 }
 
 /// The parts that are steered.
 pub(crate) struct Steered<'a> {
     pub(crate) links: &'a Rc<Links>,
     pub(crate) catalog: &'a Catalog,
-    pub(crate) room: &'a Rc<Room>,
+    pub(crate) store: &'a Rc<Store>,
     pub(crate) directory: &'a Rc<Directory>,
     pub(crate) sessions: &'a Rc<Sessions>,
     pub(crate) moves: &'a Rc<Moves>,
-    pub(crate) sharing: &'a Rc<Sharing>,
+    pub(crate) prefixes: &'a Rc<Prefixes>,
     pub(crate) saves: &'a Rc<Saves>,
     pub(crate) weights: &'a Rc<Weights>,
 }
 
 impl Steering {
     pub(crate) fn start(node: Steered, clock: Clock, forget_lost_after: Duration) -> Self {
-        let Steered { links, catalog, room, directory, sessions, moves, sharing, saves, weights } = node;
+        let Steered { links, catalog, store, directory, sessions, moves, prefixes, saves, weights } = node;
         let me = links.id();
-        let rules = Rc::new(Rulebook::new(catalog.clone(), room.clone()));
+        let rules = Rc::new(Rulebook::new(catalog.clone(), store.memory().clone()));
         let gauges = Rc::new(Gauges {
             meter: RefCell::default(),
-            uncounted_bytes: Cell::new(0),
             clock,
             directory: directory.clone(),
             sessions: sessions.clone(),
-            sharing: sharing.clone(),
-            room: room.clone(),
+            prefixes: prefixes.clone(),
+            store: store.clone(),
         });
         let orders = Orders {
             me,
             clock,
             directory: directory.clone(),
             sessions: sessions.clone(),
-            sharing: sharing.clone(),
             moves: moves.clone(),
             gauges: gauges.clone(),
             calls: Calls::new(links.clone(), Channel::Orders),
         }
         .start();
-        let packer = Packer::new(sessions, room.clone());
-        let survey =
-            Survey::start(links.clone(), directory.clone(), sessions.clone(), room.clone(), packer.clone());
-        let relief =
-            Relief::start(room.clone(), packer.clone(), orders.clone(), survey.clone(), rules.clone());
-        let admission = Admission::new(sessions.clone(), relief.clone(), packer);
-        room.set_rescuer(&admission);
-        let drain = Drain::start(
-            me,
-            directory.clone(),
-            sessions.clone(),
-            sharing.clone(),
-            saves.clone(),
-            orders.clone(),
-            survey,
-        );
+        let survey = Survey::start(links.clone(), directory.clone(), store.clone());
+        spawn_local(migration::migrate(store.memory().clone(), survey.clone(), orders.clone()));
+        let drain =
+            Drain::start(me, directory.clone(), sessions.clone(), saves.clone(), orders.clone(), survey);
         let operator = Operator {
             calls: Calls::new(links.clone(), Channel::Operator),
             catalog: catalog.clone(),
-            store: room.store().clone(),
+            arena: store.memory().arena().clone(),
             directory: directory.clone(),
             sessions: sessions.clone(),
-            sharing: sharing.clone(),
             rules: rules.clone(),
             drain: drain.clone(),
         }
@@ -136,6 +115,6 @@ impl Steering {
             allowed.until_allowed(WEIGHTS).await;
             restore.await;
         });
-        Self { rules, gauges, policies, operator, drain, relief, admission }
+        Self { rules, gauges, policies, operator, drain }
     }
 }

@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep};
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
 use crate::sessions::Sessions;
-use crate::sharing::Sharing;
 use crate::steering::drain::Drain;
 use crate::steering::rules::Rulebook;
 
@@ -29,10 +28,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Operator {
     pub(crate) calls: Rc<Calls<Question, OperatorResponse>>,
     pub(crate) catalog: Catalog,
-    pub(crate) store: Arena,
+    pub(crate) arena: Arena,
     pub(crate) directory: Rc<Directory>,
     pub(crate) sessions: Rc<Sessions>,
-    pub(crate) sharing: Rc<Sharing>,
     pub(crate) rules: Rc<Rulebook>,
     pub(crate) drain: Rc<Drain>,
 }
@@ -43,7 +41,6 @@ pub(crate) enum Question {
     Sessions(ShardConfig, Option<Namespace>),
     Retain(SessionId, Retention),
     Namespaces,
-    DropPutBlocks(Namespace),
     Remains,
 }
 
@@ -63,7 +60,7 @@ impl Operator {
     ) -> Result<OperatorResponse> {
         match request {
             OperatorRequest::Sessions(namespace) => {
-                self.list(namespace.as_ref(), deadline).await.map(OperatorResponse::Sessions)
+                self.list(namespace.as_ref(), deadline).await.map(named).map(OperatorResponse::Sessions)
             }
             OperatorRequest::Retain(session, retention) => self.retain(&session, retention, deadline).await,
             OperatorRequest::Namespaces => Ok(OperatorResponse::Namespaces(self.namespaces(deadline).await)),
@@ -107,17 +104,13 @@ impl Operator {
                     most_bytes: bytes,
                     quota_bytes: None,
                 };
-                Ok(OperatorResponse::Namespaces(self.store.namespaces().into_iter().map(info).collect()))
-            }
-            Question::DropPutBlocks(namespace) => {
-                self.sharing.drop_namespace(&namespace);
-                Ok(OperatorResponse::Done)
+                Ok(OperatorResponse::Namespaces(self.arena.namespaces().into_iter().map(info).collect()))
             }
             Question::Remains => Ok(OperatorResponse::Remains(self.drain.confirmed_remains(deadline).await)),
         }
     }
 
-    /// Every session that exists throughout the call, and perhaps some that come or go meanwhile.
+    /// Every session and chain that exists throughout the call, and perhaps some that come or go meanwhile.
     async fn list(&self, namespace: Option<&Namespace>, deadline: Instant) -> Result<Vec<SessionInfo>> {
         let shards: Vec<_> = self.directory.machine().topology().shards().cloned().collect();
         let lists = stream::iter(&shards).map(|config| self.list_range(config, namespace, deadline));
@@ -218,14 +211,13 @@ impl Operator {
         totals.into_values().collect()
     }
 
-    /// A node that does not answer keeps its put blocks until it needs the room. They are still right.
+    /// Frees chains too. A node that does not hear of that serves its blocks by key until it does.
     async fn drop(&self, namespace: &Namespace, deadline: Instant) -> Result<u64> {
         let sessions = self.list(Some(namespace), deadline).await?;
         let frees = stream::iter(&sessions).map(|info| self.sessions.free(&info.session, deadline));
         let partly = |error| Error::Unconfirmed(format!("{namespace} is partly dropped: {error}"));
         frees.buffer_unordered(AT_ONCE).try_collect::<()>().await.map_err(partly)?;
-        self.ask_all(Question::DropPutBlocks(namespace.clone()), deadline).await;
-        Ok(sessions.len() as u64)
+        Ok(named(sessions).len() as u64)
     }
 
     /// The answers of all the members that give one.
@@ -235,6 +227,11 @@ impl Operator {
         let answers = stream::iter(members).map(|node| self.calls.call(node, question.clone(), deadline));
         answers.buffer_unordered(AT_ONCE).filter_map(async |answer| answer?.ok()).collect().await
     }
+}
+
+fn named(mut sessions: Vec<SessionInfo>) -> Vec<SessionInfo> {
+    sessions.retain(|info| info.session.as_chain().is_none());
+    sessions
 }
 
 fn unknown(name: &Name) -> Error {

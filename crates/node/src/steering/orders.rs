@@ -9,14 +9,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::policy::Action;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig, ShardId};
-use tensorkeel_protocol::sessions::Bequest;
+use tensorkeel_protocol::sessions::Handoff;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
 use crate::sessions::{Moves, Sessions};
-use crate::sharing::{PutBatch, Sharing};
 use crate::steering::gauges::Gauges;
 
 /// A handover takes milliseconds unless the metadata store is down.
@@ -29,7 +28,6 @@ pub(crate) struct Orders {
     pub(crate) clock: Clock,
     pub(crate) directory: Rc<Directory>,
     pub(crate) sessions: Rc<Sessions>,
-    pub(crate) sharing: Rc<Sharing>,
     pub(crate) moves: Rc<Moves>,
     pub(crate) gauges: Rc<Gauges>,
     pub(crate) calls: Rc<Calls<Order, ()>>,
@@ -45,9 +43,7 @@ pub(crate) enum Order {
     /// Become the home of this session, which has so many turns a second.
     Receive(SessionId, f64),
     /// Become the home of this session, in place of a node that is leaving or nearly full.
-    Inherit(SessionId, Bequest),
-    /// Keep these put blocks, which this node has.
-    Keep(NodeId, PutBatch),
+    TakeOver(SessionId, Handoff),
     /// Answer `Miss` if you have nothing of this session.
     Vouch(SessionId),
     /// Only answer.
@@ -77,12 +73,7 @@ impl Orders {
                 self.gauges.received(session, turns_per_s);
                 Ok(())
             }
-            Order::Inherit(session, bequest) => {
-                self.moves.move_here(session.clone(), Some(bequest), deadline).await?;
-                self.gauges.housed(&session);
-                Ok(())
-            }
-            Order::Keep(source, batch) => self.sharing.keep(source, batch, deadline).await,
+            Order::TakeOver(session, handoff) => self.moves.move_here(session, Some(handoff), deadline).await,
             Order::Vouch(session) if !self.sessions.holds(&session) => {
                 Err(Error::Miss(format!("nothing of {session} is here")))
             }

@@ -1,7 +1,7 @@
 //! Frees the sessions of dead homes once nothing is left of them, so that they do not fill the directory.
 //!
 //! The owner waits a good while first. An engine that opens such a session soon after the crash must be told that
-//! its blocks were missed, and not find it empty.
+//! its blocks were missed, and not find it empty. No engine opens a chain, so one that is not on disk is judged at once.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -12,13 +12,16 @@ use futures::stream::{self, StreamExt};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{Error, NodeId, SessionId};
 use tensorkeel_protocol::state::Session;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
-use crate::directory::Directory;
+use crate::directory::{Directory, News};
 use crate::sessions::Sessions;
 use crate::steering::orders::{Order, Orders};
 
 const SWEEPS_PER_GRACE: u32 = 4;
+/// After members have changed, the next sweep comes this soon, and each further one twice as late.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(5);
 const AT_ONCE: usize = 8;
 
@@ -33,16 +36,30 @@ pub(crate) struct Orphans {
 
 impl Orphans {
     pub(crate) async fn sweep(self) {
-        let mut first_seen = BTreeMap::new();
+        let (changed, longest_pause) = (Rc::new(Notify::new()), self.grace / SWEEPS_PER_GRACE);
+        let wake = changed.clone();
+        self.directory.listen(move |news| {
+            if matches!(news, News::Members) {
+                wake.notify_one();
+            }
+        });
+        let (mut first_seen, mut pause) = (BTreeMap::new(), longest_pause);
         loop {
-            sleep(self.grace / SWEEPS_PER_GRACE).await;
+            pause = match timeout(pause, changed.notified()).await {
+                Ok(()) => FIRST_PAUSE.min(longest_pause),
+                Err(_) => longest_pause.min(2 * pause),
+            };
             let before = std::mem::take(&mut first_seen);
             let mut due = Vec::new();
             for (id, session) in self.find() {
                 let orphan = (id.clone(), session.epoch);
                 let since = before.get(&orphan).copied().unwrap_or_else(Instant::now);
                 first_seen.insert(orphan, since);
-                due.extend((since.elapsed() >= self.grace).then_some((id, session, since)));
+                let is_in_memory_only =
+                    id.as_chain().is_some() && session.chunks.iter().all(|chunk| chunk.stripe.is_none());
+                due.extend(
+                    (is_in_memory_only || since.elapsed() >= self.grace).then_some((id, session, since)),
+                );
             }
             let judge =
                 async |(id, session, since): (_, Arc<_>, Instant)| self.judge(&id, &session, since).await;

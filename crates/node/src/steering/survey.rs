@@ -8,17 +8,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Member, NodeId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
-use crate::room::Room;
-use crate::sessions::{Packer, Sessions};
+use crate::store::Store;
 
-/// However large the cluster is, one of so many has room if much of it does.
+/// However large the cluster is, one of so many has capacity if much of it does.
 const MAX_ASKED: usize = 8;
 const PATIENCE: Duration = Duration::from_millis(200);
 /// A node that did not answer is not asked for this long, or it would hold up every session of a drain.
@@ -28,51 +26,28 @@ const PASSED_OVER: Duration = Duration::from_secs(1);
 pub(crate) struct Survey {
     me: NodeId,
     directory: Rc<Directory>,
-    calls: Rc<Calls<(), Vacancy>>,
+    calls: Rc<Calls<(), u64>>,
     silent_since: RefCell<HashMap<NodeId, Instant>>,
 }
 
-/// One node's answer.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Vacancy {
-    /// What it could take now.
-    pub(crate) bytes: u64,
-    /// What it could take besides, once the sessions that have left it are let go of.
-    pub(crate) leaving_bytes: u64,
-}
-
 impl Survey {
-    pub(crate) fn start(
-        links: Rc<Links>,
-        directory: Rc<Directory>,
-        sessions: Rc<Sessions>,
-        room: Rc<Room>,
-        packer: Rc<Packer>,
-    ) -> Rc<Self> {
+    pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links, Channel::Survey));
-        calls.serve(move |(), _| {
-            let (sessions, room, packer) = (sessions.clone(), room.clone(), packer.clone());
-            async move {
-                packer.catch_up().await;
-                let bytes =
-                    room.vacant_bytes(room.capacity_bytes()).saturating_sub(sessions.incoming_bytes());
-                Ok(Vacancy { bytes, leaving_bytes: sessions.leaving_bytes() })
-            }
-        });
+        calls.serve(move |(), _| std::future::ready(Ok(store.available_bytes())));
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })
     }
 
     /// The other nodes that are neither draining nor stopping, in a random order.
-    pub(crate) fn heirs(&self) -> Vec<NodeId> {
+    pub(crate) fn targets(&self) -> Vec<NodeId> {
         let stays = |member: &&Member| !member.draining && !member.stopping && member.id.key != self.me.key;
-        let mut heirs: Vec<_> =
+        let mut targets: Vec<_> =
             self.directory.machine().topology().members().filter(stays).map(|member| member.id).collect();
-        heirs.shuffle(&mut rand::rng());
-        heirs
+        targets.shuffle(&mut rand::rng());
+        targets
     }
 
-    /// Those of the first few of `nodes` that answer, each with its room, the roomiest first.
-    pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, Vacancy)> {
+    /// Those of the first few of `nodes` that answer, each with its free capacity, the largest first.
+    pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, u64)> {
         let deadline = Instant::now() + PATIENCE;
         self.silent_since.borrow_mut().retain(|_, since| since.elapsed() < PASSED_OVER);
         let asked =
@@ -84,7 +59,7 @@ impl Survey {
         };
         let answers = join_all(asked.map(ask)).await;
         let mut rooms: Vec<_> = answers.into_iter().flatten().collect();
-        rooms.sort_by_key(|(_, room)| Reverse(room.bytes));
+        rooms.sort_by_key(|(_, bytes)| Reverse(*bytes));
         rooms
     }
 }

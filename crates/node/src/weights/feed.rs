@@ -19,8 +19,8 @@ use tensorkeel_protocol::saving::Safeguard;
 use tensorkeel_transport::{Canceller, Service, Stream, Streams};
 use tokio::sync::oneshot;
 
+use super::cache::Resident;
 use super::relay::{PACKED, Part, Tag, URGENCY, Wish};
-use super::shelf::Resident;
 use crate::saves::Disk;
 
 /// A little under what one thread receives and hashes.

@@ -6,12 +6,13 @@
 //!
 //! Saving, repairing and deleting versions is [`crate::saves`].
 
+mod cache;
 mod declared;
 mod feed;
+mod holds;
 mod relay;
 mod rollout;
 mod scrub;
-mod shelf;
 mod spread;
 
 use std::cell::RefCell;
@@ -28,27 +29,28 @@ use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
 use tokio::time::{Instant, timeout_at};
 
+use self::cache::WeightCache;
 use self::declared::Declared;
+use self::holds::Holds;
 use self::relay::Relay;
 use self::rollout::Order;
-use self::shelf::Shelf;
 use self::spread::{Load, Spread};
 use crate::Config;
 use crate::clock::Clock;
 use crate::engines::Engine;
 use crate::peer_calls::Calls;
-use crate::room::{Claim, Evictor, Room, Tier};
 use crate::saves::Saves;
+use crate::store::Memory;
 
 /// This node's weights in memory.
 pub(crate) struct Weights {
     links: Rc<Links>,
     streams: Streams,
-    room: Rc<Room>,
+    holds: Rc<Holds>,
     saves: Rc<Saves>,
     clock: Clock,
     members: RefCell<HashMap<NodeKey, NodeId>>,
-    shelf: Arc<Shelf>,
+    cache: Arc<WeightCache>,
     tracker: RefCell<Tracker>,
     spreads: RefCell<HashMap<Topic, Weak<Spread>>>,
     declared: Declared,
@@ -78,27 +80,26 @@ impl Weights {
         config: &Config,
         clock: Clock,
         Transport { links, streams, .. }: &Transport,
-        room: Rc<Room>,
+        memory: Rc<Memory>,
         saves: Rc<Saves>,
     ) -> Rc<Self> {
-        let shelf = Arc::<Shelf>::default();
-        let relay = Relay { shelf: shelf.clone(), disk: saves.disk().clone() };
+        let cache = Arc::<WeightCache>::default();
+        let relay = Relay { cache: cache.clone(), disk: saves.disk().clone() };
         streams.serve(Service::Weights, move |_, stream| relay.serve(stream));
 
         let weights = Rc::new(Self {
             tracker: RefCell::new(Tracker::new(links.id())),
             links: links.clone(),
             streams: streams.clone(),
-            room,
+            holds: Holds::new(cache.clone(), memory),
             saves,
             clock,
             members: RefCell::default(),
-            shelf,
+            cache,
             spreads: RefCell::default(),
             declared: Declared::new(&config.data_dir),
             orders: Calls::new(links.clone(), Channel::Rollouts),
         });
-        weights.room.add_evictor(&weights);
         let this = weights.clone();
         weights.links.subscribe(Channel::Weights, move |from, message| this.handle_message(from, message));
         let this = weights.clone();
@@ -177,12 +178,12 @@ impl Weights {
         let mut places = vec![Vec::new(); blobs.len()];
         // From the last, so that this thread is woken once and not for every shard.
         for (blob, place) in blobs.iter().zip(&mut places).rev() {
-            let resident = self.shelf.get(blob).filter(|resident| resident.is_held());
+            let resident = self.cache.get(blob).filter(|resident| resident.is_held());
             let resident =
                 resident.ok_or_else(|| Error::Invalid("a shard is awaited but not open".into()))?;
             *place = timeout_at(deadline, resident.completion()).await.map_err(|_| {
                 let loaded: u64 =
-                    blobs.iter().filter_map(|blob| Some(self.shelf.get(blob)?.loaded_bytes())).sum();
+                    blobs.iter().filter_map(|blob| Some(self.cache.get(blob)?.loaded_bytes())).sum();
                 let total: u64 = blobs.iter().map(|blob| blob.len).sum();
                 Error::Unavailable(format!("only {loaded} of {total} bytes of weights arrived in time"))
             })?;
@@ -231,17 +232,6 @@ impl Weights {
 
     fn send(&self, to: NodeId, message: &Message) {
         self.links.send(to, Channel::Weights, message);
-    }
-}
-
-/// Shards that nobody uses are saved elsewhere, so they count as spare copies.
-impl Evictor for Weights {
-    fn evictable_bytes(&self, tier: Tier, _: Claim, enough: u64) -> u64 {
-        if tier == Tier::Spare { self.shelf.idle_bytes(enough) } else { 0 }
-    }
-
-    fn evict(&self, tier: Tier, _: Claim) -> bool {
-        tier == Tier::Spare && self.shelf.evict()
     }
 }
 

@@ -13,7 +13,7 @@ use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ChunkHashes};
 use tensorkeel_protocol::fanout::{KEEPALIVE, Topic};
 use tensorkeel_transport::{Stream, Urgency};
 
-use super::shelf::{Resident, Shelf};
+use super::cache::{Resident, WeightCache};
 use crate::saves::Disk;
 
 /// Weights yield to turns on every link.
@@ -24,7 +24,7 @@ pub(super) const PACKED: u8 = 0x80;
 
 /// Serves feeds, on the transport's threads.
 pub(super) struct Relay {
-    pub(super) shelf: Arc<Shelf>,
+    pub(super) cache: Arc<WeightCache>,
     pub(super) disk: Arc<Disk>,
 }
 
@@ -69,7 +69,7 @@ impl Relay {
         let Wish { topic, express, parts } = stream.receive(URGENCY)?;
         stream.set_express(express);
         for part in parts {
-            let sent = match self.shelf.get(&part.blob) {
+            let sent = match self.cache.get(&part.blob) {
                 Some(resident) if resident.is_complete() || !self.disk.has(&part.blob) => {
                     send_from_memory(stream, topic, &resident, &part)?
                 }

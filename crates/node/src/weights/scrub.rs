@@ -23,7 +23,7 @@ impl Weights {
         let pass = scrub_interval * SCRUB_INTERVALS_PER_PASS;
         loop {
             sleep(pause(pass, 0, 0)).await;
-            let blobs = self.shelf.blobs();
+            let blobs = self.cache.blobs();
             let chunks: usize = blobs.iter().map(Blob::chunks).sum();
             let all = blobs.iter().flat_map(|blob| (0..blob.chunks()).map(|index| (*blob, index)));
             let mut all = all.peekable();
@@ -38,15 +38,15 @@ impl Weights {
 
     /// Returns whether these chunks were sound.
     async fn scrub_slice(&self, mut chunks: Vec<(Blob, usize)>) -> bool {
-        let shelf = self.shelf.clone();
+        let cache = self.cache.clone();
         let rotten = spawn_blocking(move || {
-            chunks.retain(|(blob, index)| shelf.get(blob).is_some_and(|shard| shard.is_rotten(*index)));
+            chunks.retain(|(blob, index)| cache.get(blob).is_some_and(|shard| shard.is_rotten(*index)));
             chunks
         });
         let rotten = rotten.await.unwrap_or_default();
         for (blob, index) in &rotten {
             tracing::error!(?blob, chunk = index, "weights have rotted in memory, and are loaded again");
-            self.shelf.get(blob).inspect(|shard| shard.give_up(*index));
+            self.cache.get(blob).inspect(|shard| shard.give_up(*index));
             self.spreads().iter().for_each(|spread| spread.reload(blob));
         }
         rotten.is_empty()

@@ -18,13 +18,13 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
 };
-use tensorkeel_transport::Urgency;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::cache::Resident;
 use super::feed::{Intake, Source, Transfer};
-use super::shelf::{Hold, Resident};
+use super::holds::Hold;
 use super::{Message, Weights};
 
 /// When nothing has arrived for this long, the holders are looked up again: they may have been replaced.
@@ -97,7 +97,7 @@ impl Spread {
         Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, running })
     }
 
-    /// Finds room for `shards` of the version `located`, and starts to load those that are lacking.
+    /// Reserves memory for `shards` of the version `located`, and starts to load those that are lacking.
     pub(super) async fn load(
         self: Rc<Self>,
         located: &Located,
@@ -105,10 +105,7 @@ impl Spread {
         deadline: Instant,
     ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
-        let Weights { shelf, room, .. } = &*self.weights;
-        let bytes = shelf.absent_bytes(&blobs);
-        let hold = |claim| shelf.hold(room, claim, self.topic, &blobs);
-        let hold = room.patiently(bytes, Urgency::Turn.into(), || Instant::now() < deadline, hold).await?;
+        let hold = self.weights.holds.hold(self.topic, &blobs, deadline).await?;
         let want =
             Rc::new(Want { name: (located.upload.model.clone(), located.upload.version.clone()), shards });
         self.wants.borrow_mut().push(want.clone());
@@ -282,7 +279,7 @@ impl Spread {
         for turn in 0.. {
             sleep(STALL).await;
             let Some(this) = this.upgrade() else { return };
-            let residents = this.blobs.iter().filter_map(|blob| this.weights.shelf.get(blob));
+            let residents = this.blobs.iter().filter_map(|blob| this.weights.cache.get(blob));
             let loaded_bytes = residents.map(|resident| resident.loaded_bytes()).sum();
             if std::mem::replace(&mut before, loaded_bytes) == loaded_bytes {
                 // The versions take turns, since any of them may have been deleted or have lost its holders.
@@ -296,7 +293,7 @@ impl Spread {
     }
 
     fn resident(&self, shard: u32) -> Arc<Resident> {
-        self.weights.shelf.get(&self.blobs[shard as usize]).expect("a wanted shard is held")
+        self.weights.cache.get(&self.blobs[shard as usize]).expect("a wanted shard is held")
     }
 
     fn trackers(&self) -> Vec<NodeId> {

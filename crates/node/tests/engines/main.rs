@@ -8,13 +8,12 @@ mod raw;
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::rc::Rc;
 
 use socket2::{Domain, SockAddr, Socket, Type};
 use tensorkeel_core::engine::{Payload, Request};
 use tensorkeel_memory::Arena;
 use tensorkeel_node::engines::{Access, Engines};
-use tensorkeel_node::room::Room;
+use tensorkeel_node::store::Memory;
 
 use crate::node::Node;
 use crate::raw::{RawEngine, append, info};
@@ -44,9 +43,9 @@ fn blocks_arrive_inline_or_in_place_and_stay_pinned_until_released() {
 #[tokio::test]
 async fn a_socket_is_private_and_replaces_only_an_abandoned_one() {
     let dir = tempfile::tempdir().unwrap();
-    let room = Rc::new(Room::new(Arena::new(4096).unwrap()));
+    let memory = Memory::new(Arena::new(4096).unwrap(), Memory::RELEASE_WAIT);
     let bind = |name, group| {
-        Engines::bind(&dir.path().join(name), Access { group, ..Access::default() }, room.clone())
+        Engines::bind(&dir.path().join(name), Access { group, ..Access::default() }, memory.clone())
     };
     let mode = |name| fs::metadata(dir.path().join(name)).unwrap().permissions().mode() & 0o777;
 

@@ -12,7 +12,7 @@ use tensorkeel_core::engine::{NodeStatus, Request, Response, SessionRequest, Wel
 use tensorkeel_core::{Incarnation, Name, NodeId, NodeKey, Result};
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::engines::{Access, Engine, Engines, Service};
-use tensorkeel_node::room::Room;
+use tensorkeel_node::store::Memory;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::Instant;
@@ -39,7 +39,8 @@ impl Node {
         thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             LocalSet::new().block_on(&runtime, async {
-                let engines = Engines::bind(&socket, access, Rc::new(Room::new(store))).unwrap();
+                let engines =
+                    Engines::bind(&socket, access, Memory::new(store, Memory::RELEASE_WAIT)).unwrap();
                 bound.send(()).unwrap();
                 let list =
                     List { engines: engines.clone(), chunks: RefCell::default(), freed: Notify::new() };

@@ -20,8 +20,6 @@ pub struct SessionCopy<B> {
     len: u32,
     inherited: u32,
     chunks: Vec<Held<B>>,
-    /// How many of the chunks have bytes.
-    holding: usize,
     /// Where the others may be, best first.
     sources: Vec<Holder>,
     pub(super) others_needed: bool,
@@ -36,11 +34,11 @@ pub struct SessionCopy<B> {
 pub struct Held<B> {
     /// What the directory lists.
     pub chunk: ChunkRef,
-    /// Its bytes, unless they were evicted or have not been asked for.
+    /// A reference to its bytes, unless they have not been asked for.
     pub bytes: Option<B>,
 }
 
-/// What a copy is to its session. The order is that of eviction.
+/// What a copy is to its session.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
     /// The home has everything, so this only saves a fetch or softens a crash.
@@ -64,7 +62,6 @@ impl<B> SessionCopy<B> {
             len: 0,
             inherited: 0,
             chunks: Vec::new(),
-            holding: 0,
             sources: Vec::new(),
             others_needed: false,
             used: Time::default(),
@@ -125,11 +122,6 @@ impl<B> SessionCopy<B> {
         self.chunks.iter().map(|held| u64::from(held.chunk.bytes)).sum()
     }
 
-    /// How many of its chunks have bytes.
-    pub fn chunks_held(&self) -> usize {
-        self.holding
-    }
-
     /// The chunks that make up its first `blocks` blocks.
     pub fn prefix(&self, blocks: u32) -> impl Iterator<Item = ChunkRef> {
         prefix(self.chunks.iter().map(|held| held.chunk), blocks)
@@ -185,27 +177,13 @@ impl<B> SessionCopy<B> {
 
     /// Gives the chunk at `index` its bytes, or takes them away.
     pub fn set_bytes(&mut self, index: usize, bytes: Option<B>) {
-        self.holding += usize::from(bytes.is_some());
-        self.holding -= usize::from(std::mem::replace(&mut self.chunks[index].bytes, bytes).is_some());
-    }
-
-    /// Takes away the bytes of the last chunk that has any. Returns whether none are left.
-    pub fn drop_last_bytes(&mut self) -> bool {
-        if let Some(last) = self.chunks.iter().rposition(|held| held.bytes.is_some()) {
-            self.set_bytes(last, None);
-        }
-        self.holding == 0
-    }
-
-    pub(super) fn rank(&self) -> Option<(Role, Time)> {
-        let is_pinned = self.retention == Retention::Pinned && self.role != Role::Spare;
-        (self.holding > 0 && !is_pinned).then_some((self.role, self.used))
+        self.chunks[index].bytes = bytes;
     }
 
     /// Takes on the list of `session`, keeping the bytes of the chunks that it still begins with.
     pub(super) fn adopt(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
         let common = self.common_chunks(session);
-        self.keep_chunks(common);
+        self.chunks.truncate(common);
         self.chunks.iter_mut().zip(&session.chunks).for_each(|(held, chunk)| held.chunk = *chunk);
         make_room(&mut self.chunks, session.chunks.len() - common);
         self.chunks.extend(session.chunks[common..].iter().map(|&chunk| Held { chunk, bytes: None }));
@@ -238,7 +216,6 @@ impl<B> SessionCopy<B> {
             self.truncate(at);
         }
         self.len += chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
-        self.holding += bytes.len();
         make_room(&mut self.chunks, chunks.len());
         self.chunks
             .extend(chunks.iter().zip(bytes).map(|(&chunk, bytes)| Held { chunk, bytes: Some(bytes) }));
@@ -288,17 +265,13 @@ impl<B> SessionCopy<B> {
         for chunk in self.prefix(len) {
             (kept, last) = (kept + 1, Some(chunk));
         }
-        self.keep_chunks(kept);
+        self.chunks.truncate(kept);
         if let Some(last) = last {
             self.chunks[kept - 1].chunk = last;
         }
         self.len = self.len.min(len);
         self.inherited = self.inherited.min(len);
         self.sources.iter_mut().for_each(|holder| holder.blocks = holder.blocks.min(len));
-    }
-
-    fn keep_chunks(&mut self, count: usize) {
-        self.holding -= self.chunks.drain(count..).filter(|held| held.bytes.is_some()).count();
     }
 }
 

@@ -9,7 +9,7 @@
 
 mod copy;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub use copy::{Held, Role, SessionCopy};
 use tensorkeel_core::{NodeId, SessionId, Slot};
@@ -17,19 +17,17 @@ use tensorkeel_core::{NodeId, SessionId, Slot};
 use crate::state::{Change, Notice, Reply, SessionOp, Verdict};
 use crate::{Safeguard, Time};
 
-/// Every copy on one node, and the order in which they may be evicted.
+/// Every copy on one node.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Copies<B> {
     me: NodeId,
     copies: BTreeMap<SessionId, SessionCopy<B>>,
-    /// The copies that hold any bytes and are not pinned, the most dispensable first.
-    evictable: BTreeSet<(Role, Time, SessionId)>,
 }
 
 impl<B> Copies<B> {
     /// None yet.
     pub fn new(me: NodeId) -> Self {
-        Self { me, copies: BTreeMap::new(), evictable: BTreeSet::new() }
+        Self { me, copies: BTreeMap::new() }
     }
 
     /// The copy of a session.
@@ -45,14 +43,6 @@ impl<B> Copies<B> {
     /// The sessions with a copy here whose slots are `wanted`.
     pub fn in_slots(&self, wanted: impl Fn(Slot) -> bool) -> impl Iterator<Item = &SessionId> {
         self.copies.keys().filter(move |id| wanted(id.slot()))
-    }
-
-    /// The copies in `role` that hold any bytes and are not pinned, the least recently used first.
-    pub fn least_recently_used(&self, role: Role) -> impl Iterator<Item = &SessionId> {
-        self.evictable
-            .iter()
-            .skip_while(move |(other, ..)| *other < role)
-            .map_while(move |(other, _, id)| (*other == role).then_some(id))
     }
 
     /// Applies the reply to `op`. `bytes` are those of the chunks that `op` brought, in order.
@@ -111,23 +101,11 @@ impl<B> Copies<B> {
 
     /// Changes a copy, if there is one.
     pub fn edit<T>(&mut self, id: &SessionId, change: impl FnOnce(&mut SessionCopy<B>) -> T) -> Option<T> {
-        let copy = self.copies.get_mut(id)?;
-        let before = copy.rank();
-        let result = change(copy);
-        let after = copy.rank();
-        if before != after {
-            if let Some((role, used)) = before {
-                self.evictable.remove(&(role, used, id.clone()));
-            }
-            self.evictable.extend(after.map(|(role, used)| (role, used, id.clone())));
-        }
-        Some(result)
+        self.copies.get_mut(id).map(change)
     }
 
     /// Forgets a copy. The directory may go on naming this node as a holder, which is only a hint.
     pub fn remove(&mut self, id: &SessionId) {
-        if let Some((role, used)) = self.copies.remove(id).and_then(|copy| copy.rank()) {
-            self.evictable.remove(&(role, used, id.clone()));
-        }
+        self.copies.remove(id);
     }
 }

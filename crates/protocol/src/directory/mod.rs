@@ -37,7 +37,7 @@ use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 pub use topology::Topology;
 
 use crate::Time;
-use crate::state::{Command, Entry, Keys, RequestId, ShardState};
+use crate::state::{Command, Entry, RequestId, ShardState};
 
 /// The [`Settings::hedge`] of a node: many round trips in a data centre, and little for a turn to lose.
 pub const HEDGE: Duration = Duration::from_millis(2);
@@ -329,19 +329,9 @@ impl Directory {
         self.replicas.get(config.into()).map(|replica| &replica.state)
     }
 
-    /// The committed keys of the shard of `slot`, if this node is in its group. They may be a moment behind.
-    pub fn keys_at(&self, slot: Slot) -> Option<&Keys> {
-        Some(self.replicas.get(self.topology.shard_at(slot)?.into())?.state.keys())
-    }
-
-    /// A process that is proved dead, and a slot of a shard that this node owns and that lists it for some key.
-    pub fn dead_key_holder(&self) -> Option<(Slot, NodeId)> {
-        let mut owned =
-            self.replicas.issued(&self.topology).filter(|replica| replica.config.owner == self.settings.me);
-        owned.find_map(|replica| {
-            let dead = replica.state.keys().holders().find(|node| self.topology.is_proved_dead(*node))?;
-            Some((replica.config.shard.0, dead))
-        })
+    /// The committed state of the shard of `slot`, if this node is in its group. It may be a moment behind.
+    pub fn state_at(&self, slot: Slot) -> Option<&ShardState> {
+        self.state_of(self.topology.shard_at(slot)?)
     }
 
     /// How many requests this node has logged as an owner.

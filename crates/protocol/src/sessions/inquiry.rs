@@ -23,6 +23,17 @@ pub struct Inquiry {
     last_reply: Stamp,
 }
 
+/// How much of a copy's bytes there is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    /// All are here.
+    Whole,
+    /// Some are here, or can be had.
+    Partial,
+    /// None are left.
+    Lost,
+}
+
 /// What an [`Inquiry`] has shown.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Finding {
@@ -35,15 +46,22 @@ pub enum Finding {
 }
 
 impl Inquiry {
-    /// What to tell or ask the directory about `copy`. It `is_whole` if every chunk has arrived, and `is_in_use`
-    /// while an engine reads it or has a request about it open.
-    pub fn about<B>(now: Time, copy: &SessionCopy<B>, is_whole: bool, is_in_use: bool) -> Self {
-        let is_abandoned = !is_whole
-            && copy.chunks_held() == 0
-            && now.since(copy.used()) >= SWEEP
-            && copy.retention() != Retention::Pinned;
+    /// What to tell or ask the directory about `copy`. It `is_in_use` while an engine reads it or has a request
+    /// about it open.
+    pub fn about<B>(
+        now: Time,
+        id: &SessionId,
+        copy: &SessionCopy<B>,
+        presence: Presence,
+        is_in_use: bool,
+    ) -> Self {
+        // An engine that comes back soon must be told that its blocks were missed. Nobody comes back for a chain.
+        let has_waited = id.as_chain().is_some() || now.since(copy.used()) >= SWEEP;
+        let is_abandoned = presence == Presence::Lost && has_waited && copy.retention() != Retention::Pinned;
         let op = match copy.role() {
-            Role::Home if is_whole && copy.owes_settlement() => SessionOp::Settle(copy.handle().epoch),
+            Role::Home if presence == Presence::Whole && copy.owes_settlement() => {
+                SessionOp::Settle(copy.handle().epoch)
+            }
             Role::Home if is_abandoned || (copy.has_outlived(now) && !is_in_use) => {
                 SessionOp::Expire(copy.handle().epoch)
             }

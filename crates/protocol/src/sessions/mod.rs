@@ -8,8 +8,8 @@ mod inquiry;
 mod moving;
 
 pub use append::{AppendStep, Appending};
-pub use inquiry::{Finding, Inquiry, SWEEP};
-pub use moving::{Bequest, MoveFailure, MoveStep, Moving};
+pub use inquiry::{Finding, Inquiry, Presence, SWEEP};
+pub use moving::{Handoff, MoveFailure, MoveStep, Moving};
 
 use crate::state::{Reply, SessionOp, Verdict};
 

@@ -25,14 +25,14 @@ const MAX_ROUNDS: u8 = 8;
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Moving {
     me: NodeId,
-    bequest: Option<Bequest>,
+    handoff: Option<Handoff>,
     deadline: Time,
     phase: Phase,
 }
 
 /// The terms on which a node that is leaving hands a session over.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Bequest {
+pub struct Handoff {
     /// A session that has found another home meanwhile stays there, and is only copied.
     pub from: NodeId,
     /// So many of its blocks will do, if the rest cannot be had.
@@ -111,8 +111,8 @@ enum Task {
 
 impl Moving {
     /// A move to `me`, which stops trying to begin at `deadline`.
-    pub fn new(me: NodeId, bequest: Option<Bequest>, deadline: Time) -> Self {
-        Self { me, bequest, deadline, phase: Phase::Beginning }
+    pub fn new(me: NodeId, handoff: Option<Handoff>, deadline: Time) -> Self {
+        Self { me, handoff, deadline, phase: Phase::Beginning }
     }
 
     /// The directory has answered the last request.
@@ -157,7 +157,7 @@ impl Moving {
 
     /// The first `blocks` blocks are here, and the next, if any, cannot be had.
     pub fn copied(&mut self, now: Time, blocks: u32) -> MoveStep {
-        let enough = self.bequest.map_or(u32::MAX, |bequest| bequest.enough);
+        let enough = self.handoff.map_or(u32::MAX, |handoff| handoff.enough);
         let Phase::Begun { id, task, .. } = &mut self.phase else { unreachable!("nothing was copied") };
         match *task {
             Task::Copy(of) | Task::LastCopy(of)
@@ -191,7 +191,7 @@ impl Moving {
         match session.moving {
             Some(Move { id, target, .. }) if target == self.me && verdict == Verdict::Applied => {
                 let from = session.home;
-                let stays = from == self.me || self.bequest.is_some_and(|bequest| bequest.from != from);
+                let stays = from == self.me || self.handoff.is_some_and(|handoff| handoff.from != from);
                 let task =
                     if stays { Task::Copy(session.len) } else { Task::Round { number: 0, began: now } };
                 self.phase = Phase::Begun { id, from, task };
@@ -213,7 +213,7 @@ impl Moving {
     }
 }
 
-impl Bequest {
+impl Handoff {
     /// The terms for a copy on `from` whose first `here` blocks can be had. A whole home gives all, however it grows.
     pub fn of<B>(from: NodeId, copy: &SessionCopy<B>, here: u32) -> Self {
         let is_whole_home = here == copy.handle().len && copy.role() == Role::Home;

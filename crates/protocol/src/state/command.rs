@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stamp};
 
-use super::{KeyOp, Session, Standing};
+use super::{Link, LinkOp, Session};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,8 +30,8 @@ pub struct RequestId(pub u64);
 pub enum Command {
     /// About one session.
     Session(SessionId, SessionOp),
-    /// About blocks that were stored without a session.
-    Keys(KeyOp),
+    /// About the links of keys in one namespace.
+    Link(Namespace, LinkOp),
     /// Sent in place of a write whose caller has given up. It yields the write's verdict if that has
     /// landed, and otherwise makes sure that it never will. It lists the session that the write would have.
     Cancel(Option<SessionId>),
@@ -47,7 +47,7 @@ impl Command {
     pub fn cancellation(&self) -> Self {
         match self {
             Self::Session(id, _) => Self::Cancel(Some(id.clone())),
-            Self::Keys(_) => Self::Cancel(None),
+            Self::Link(..) => Self::Cancel(None),
             Self::Cancel(_) => self.clone(),
         }
     }
@@ -56,7 +56,7 @@ impl Command {
 /// A request about a session, on behalf of the node that sends it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SessionOp {
-    /// Creates it or raises its epoch, makes the sender its home and aborts any move.
+    /// Creates it, unless it is a chain, or raises its epoch, makes the sender its home and aborts any move.
     Open,
     /// Creates it with these chunks, which the sender holds. Opens it if it has exactly these already.
     Create(Vec<ChunkRef>),
@@ -95,6 +95,14 @@ pub enum SessionOp {
 }
 
 impl SessionOp {
+    /// The chunks that it brings.
+    pub fn chunks(&self) -> &[ChunkRef] {
+        match self {
+            Self::Create(chunks) | Self::Append { chunks, .. } => chunks,
+            _ => &[],
+        }
+    }
+
     /// Whether the reply carries the session. The common turn's does not, so it is small however long the session.
     pub(super) fn lists(&self, verdict: Verdict) -> bool {
         match self {
@@ -114,8 +122,8 @@ pub struct Reply {
     pub as_of: Stamp,
     /// The session at that time, if the request lists it and it exists.
     pub session: Option<Arc<Session>>,
-    /// How the keys that it changes stood at that time.
-    pub keys: Vec<Standing>,
+    /// The link of the key that it claims, or after which it names a new chain, at that time.
+    pub link: Option<Link>,
 }
 
 impl Reply {

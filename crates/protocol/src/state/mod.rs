@@ -4,7 +4,7 @@
 //! says so. Only committed entries are ever applied, so everything in here is visible.
 
 mod command;
-mod keys;
+mod links;
 mod receipts;
 mod session;
 mod sessions;
@@ -12,20 +12,22 @@ mod sessions;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{NodeId, SessionId, ShardConfig, Stamp};
+use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
 pub use command::{Change, Command, Entry, Notice, Reply, RequestId, SessionOp, Verdict};
-pub use keys::{Holding, KeyChange, KeyClaim, KeyId, KeyOp, Keys, Record, Standing, Ticket};
+pub use links::{Link, LinkOp, Links};
 use receipts::Receipts;
 pub use session::{Holder, Move, Session, prefix};
 use sessions::Sessions;
+
+use crate::Safeguard;
 
 /// The contents of one shard after some number of entries. Cloning shares the sessions' lists.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardState {
     stamp: Stamp,
     sessions: Sessions,
-    keys: Keys,
+    links: Links,
     receipts: Receipts,
 }
 
@@ -35,7 +37,7 @@ impl ShardState {
         Self {
             stamp: Stamp { generation, index: 0 },
             sessions: Sessions::default(),
-            keys: Keys::new(),
+            links: Links::default(),
             receipts: Receipts::default(),
         }
     }
@@ -47,7 +49,7 @@ impl ShardState {
 
     /// How many names are listed.
     pub fn entries(&self) -> usize {
-        self.sessions.len() + self.keys.len()
+        self.sessions.len() + self.links.len()
     }
 
     /// Every session.
@@ -55,9 +57,25 @@ impl ShardState {
         self.sessions.iter()
     }
 
-    /// The blocks that were stored without a session.
-    pub fn keys(&self) -> &Keys {
-        &self.keys
+    /// One session.
+    pub fn session(&self, id: &SessionId) -> Option<&Arc<Session>> {
+        self.sessions.get(id)
+    }
+
+    /// The links of its keys.
+    pub fn links(&self) -> &Links {
+        &self.links
+    }
+
+    /// The chain that has the put which began at `key`, or is about to have it.
+    pub fn chain_of(&self, namespace: &Namespace, key: KeyId) -> Option<KeyId> {
+        let named = || self.sessions.get(&SessionId::chain(namespace, key)).map(|_| key);
+        self.links.get(namespace, key).map(|link| link.chain).or_else(named)
+    }
+
+    /// The position of its last entry.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
     }
 
     /// Applies the next entry. What holders should hear of it goes to `notify`.
@@ -77,24 +95,40 @@ impl ShardState {
             Command::Cancel(Some(id)) => self.sessions.get(id).cloned(),
             _ => None,
         };
-        let keys = match &entry.command {
-            Command::Keys(KeyOp::Change(changes)) => {
-                changes.iter().map(|change| self.keys.standing(entry.from, change)).collect()
-            }
-            _ => Vec::new(),
+        let link = match &entry.command {
+            Command::Session(id, SessionOp::Create(_)) => self.link_at(id),
+            Command::Link(namespace, LinkOp::Claim(key, _)) => self.links.get(namespace, *key),
+            _ => None,
         };
-        Reply { verdict, as_of: self.stamp, session, keys }
+        Reply { verdict, as_of: self.stamp, session, link }
     }
 
     fn execute(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
         match &entry.command {
+            Command::Session(id, SessionOp::Create(_))
+                if self.link_at(id).is_some() && Safeguard::LinkExcludesChain.is_on() =>
+            {
+                Verdict::Conflict
+            }
             Command::Session(id, op) => self.sessions.apply(self.stamp, entry.from, id, op, notify),
-            Command::Keys(op) => {
-                self.keys.apply(entry.from, op);
+            Command::Link(namespace, LinkOp::Claim(key, link)) => match self.chain_of(namespace, *key) {
+                Some(_) => Verdict::Conflict,
+                None => {
+                    self.links.insert(namespace, *key, *link);
+                    Verdict::Applied
+                }
+            },
+            Command::Link(namespace, LinkOp::Remove(links)) => {
+                links.iter().for_each(|(key, link)| self.links.remove(namespace, *key, *link));
                 Verdict::Applied
             }
             Command::Cancel(_) => Verdict::Cancelled,
         }
+    }
+
+    /// The link of the key after which a chain is named.
+    fn link_at(&self, chain: &SessionId) -> Option<Link> {
+        self.links.get(&chain.namespace, chain.as_chain()?)
     }
 
     /// The part that belongs to `config`. Both halves of a split keep all receipts, so that a retry is
@@ -105,7 +139,7 @@ impl ShardState {
         Self {
             stamp: self.stamp,
             sessions,
-            keys: self.keys.part_for(config),
+            links: self.links.part_for(config),
             receipts: self.receipts.clone(),
         }
     }

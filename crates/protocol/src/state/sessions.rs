@@ -49,7 +49,7 @@ impl Sessions {
     ) -> Verdict {
         let Some(session) = self.0.get_mut(id) else {
             let chunks = match op {
-                SessionOp::Open => Vec::new(),
+                SessionOp::Open if id.as_chain().is_none() => Vec::new(),
                 SessionOp::Create(chunks) => chunks.clone(),
                 _ => return Verdict::Missing,
             };

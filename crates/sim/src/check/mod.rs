@@ -3,7 +3,6 @@
 mod fencing;
 mod history;
 mod kept;
-mod keys;
 mod linearize;
 mod reference;
 mod survival;
@@ -13,10 +12,8 @@ use std::fmt;
 
 use fencing::Fencing;
 use history::History;
-pub(crate) use keys::check_records;
 pub(crate) use survival::Survival;
 use tensorkeel_core::{ChunkId, NodeId, SessionId, Swap};
-use tensorkeel_protocol::state::KeyId;
 
 use crate::host::{Host, Report};
 use crate::store::Store;
@@ -28,8 +25,6 @@ pub(crate) struct Checks {
     dead: BTreeSet<NodeId>,
     /// Chunks that a process held when it died, and that may therefore be lost.
     excused: BTreeSet<ChunkId>,
-    /// Holders that may have lost a key without knowing.
-    ousted: BTreeSet<(NodeId, KeyId)>,
     first: Option<Violation>,
 }
 
@@ -54,10 +49,6 @@ pub enum Promise {
     Survives,
     /// The last copy of a listed block is never called a spare.
     Kept,
-    /// The first version that is put keeps its key for as long as anybody holds it.
-    FirstVersionWins,
-    /// Once the faults end, the directory lists every block that is held by key.
-    Findable,
     /// Once the faults end, groups become whole and calls succeed.
     Progress,
     /// Once everything is freed, nothing is left.
@@ -91,7 +82,6 @@ impl Checks {
             Report::Asked(id, session, op) => return self.history.asked(node, *id, session, op),
             Report::Withdrawn(id) => return self.history.withdrawn(node, *id),
             Report::Cut(replica, cut) => return self.fencing.offered(*replica, *cut),
-            Report::Ousting(holder, key) => return self.ousted.extend([(*holder, *key)]),
             Report::Finished(..) | Report::Reached(_) => return,
             Report::Answered(id, reply) => self.history.answered(node, *id, reply),
             Report::Exposed(replica, index) => self.fencing.exposed(*replica, *index),
@@ -132,12 +122,7 @@ impl Checks {
         store: &Store,
         sessions: &[SessionId],
     ) -> Result<(), Violation> {
-        keys::check_versions(hosts, &self.ousted)?;
         sessions.iter().try_for_each(|session| kept::check(hosts, store, session, &self.excused))
-    }
-
-    pub(crate) fn ousted(&self) -> impl Iterator<Item = (NodeId, KeyId)> {
-        self.ousted.iter().copied()
     }
 
     /// The first violation that the running checks have seen.

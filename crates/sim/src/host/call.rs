@@ -2,7 +2,7 @@
 
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
-use tensorkeel_protocol::sessions::Bequest;
+use tensorkeel_protocol::sessions::Handoff;
 use tensorkeel_protocol::state::Verdict;
 
 /// An engine's call about one session.
@@ -35,7 +35,7 @@ pub enum Call {
     /// Moves it to the node.
     Move,
     /// Moves it to the node, in place of one that is being drained.
-    Inherit(Bequest),
+    Inherit(Handoff),
     /// Aborts its move at once.
     Unfreeze,
     /// Says for how long it is kept.
@@ -43,8 +43,8 @@ pub enum Call {
 }
 
 impl Call {
-    pub(super) fn bequest(&self) -> Option<Bequest> {
-        if let Self::Inherit(bequest) = self { Some(*bequest) } else { None }
+    pub(super) fn handoff(&self) -> Option<Handoff> {
+        if let Self::Inherit(handoff) = self { Some(*handoff) } else { None }
     }
 }
 

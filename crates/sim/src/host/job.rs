@@ -168,7 +168,7 @@ impl Job {
             MoveStep::Ask(SessionOp::Read { .. }) => reach(Interleaving::SecondRoundOfMove),
             MoveStep::Failed(MoveFailure::Missing) => reach(Interleaving::FreeDuringMove),
             MoveStep::Stayed if matches!(self.call, Call::Inherit(_)) => {
-                reach(Interleaving::BequestComesLate)
+                reach(Interleaving::HandoffComesLate)
             }
             _ => {}
         }

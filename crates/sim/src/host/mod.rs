@@ -5,7 +5,6 @@
 mod call;
 mod engine;
 mod job;
-mod puts;
 mod sessions;
 mod upkeep;
 
@@ -13,13 +12,11 @@ use std::sync::Arc;
 
 pub(crate) use call::{Block, Ticket, blocks_of};
 pub use call::{Call, Outcome};
-pub(crate) use puts::KeyCall;
-use puts::Puts;
 use sessions::Sessions;
 use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
-use tensorkeel_protocol::state::{KeyId, Reply, RequestId, SessionOp};
+use tensorkeel_protocol::state::{Reply, RequestId, SessionOp};
 
 use crate::Interleaving;
 
@@ -28,7 +25,6 @@ pub(crate) struct Host {
     pub(crate) id: NodeId,
     pub(crate) directory: Directory,
     pub(crate) sessions: Sessions,
-    pub(crate) puts: Puts,
 }
 
 /// What can happen to a host.
@@ -43,14 +39,13 @@ pub(crate) enum Input {
     IntentFinished(Option<Vec<ShardConfig>>),
     SwapFinished(Vec<ShardConfig>),
     Call(Ticket, SessionId, Call),
-    Keys(KeyCall),
     Adopt(ShardId),
     Split(ShardId),
     /// Memory is short, so the bytes of spare copies go.
     EvictSpares,
     /// Open calls let go of their bytes, which only a flawed driver would allow.
     Unpin,
-    /// Ask about every copy and look for dead holders of keys, as a node's sweeps do in time.
+    /// Ask about every copy, as a node's sweeps do in time.
     Audit,
     /// The process is about to end, and takes its checkpoints.
     Stop,
@@ -102,8 +97,6 @@ pub(crate) enum Report {
         session: SessionId,
         lacking: Vec<ChunkId>,
     },
-    /// A put is about to oust this holder of this key.
-    Ousting(NodeId, KeyId),
     /// An owner has made this many entries visible.
     Exposed(ReplicaId, u64),
     /// A configuration that is about to be swapped in begins with this many entries.
@@ -122,12 +115,7 @@ impl Host {
     /// A host that has up to `inquiries` questions of its own open about one session. A node has up to eight.
     pub(crate) fn new(settings: Settings, inquiries: usize) -> Self {
         let directory = Directory::new(Time::default(), settings);
-        Self {
-            id: settings.me,
-            directory,
-            sessions: Sessions::new(settings.me, inquiries),
-            puts: Puts::default(),
-        }
+        Self { id: settings.me, directory, sessions: Sessions::new(settings.me, inquiries) }
     }
 
     pub(crate) fn handle(&mut self, now: Time, input: Input) -> Output {
@@ -152,21 +140,16 @@ impl Host {
             Input::Tick => {
                 directory.handle_timeout(now);
                 sessions.tick(now, directory, &mut out);
-                self.puts.tick(now, directory);
             }
             Input::Hedge => directory.handle_hedge(now),
             Input::Reset(peer) => directory.handle_reset(peer),
             Input::Gone(peer) => directory.handle_gone(now, peer),
             Input::Update(update) => {
                 directory.handle_update(now, update.members.clone(), &update.forgotten, &update.shards);
-                if !update.members.is_empty() || !update.forgotten.is_empty() {
-                    self.puts.purge();
-                }
             }
             Input::IntentFinished(records) => directory.intent_finished(now, records.as_deref()),
             Input::SwapFinished(records) => directory.swap_finished(now, &records),
             Input::Call(ticket, session, call) => sessions.call(now, ticket, session, call, &mut out),
-            Input::Keys(call) => self.puts.call(call),
             Input::Adopt(shard) => directory.adopt(shard),
             Input::Split(shard) => directory.split(shard),
             Input::EvictSpares => sessions.evict_spares(&mut out),
@@ -174,7 +157,6 @@ impl Host {
             Input::Stop => directory.stop(now),
             Input::Audit => {
                 sessions.recheck(|_| true);
-                self.puts.purge();
             }
         }
         self.carry_out_actions(now, &mut out);
@@ -185,7 +167,6 @@ impl Host {
         let mut has_replied = false;
         loop {
             self.sessions.advance(now, &mut self.directory, out);
-            self.puts.advance(now, &mut self.directory);
             let Some(action) = self.directory.poll_action() else { break };
             has_replied |= matches!(action, Action::Answer(..) | Action::Send(_, Message::Reply { .. }));
             match action {
@@ -199,12 +180,10 @@ impl Host {
                     );
                     out.effects.push(Effect::Swap(swaps));
                 }
-                Action::Answer(id, reply) if self.puts.answered(id, &reply, out) => {}
                 Action::Answer(id, reply) => self.sessions.answered(now, id, reply, out),
                 Action::Notice(notice) => self.sessions.notified(&notice, out),
                 Action::Recheck(config) => {
                     self.sessions.recheck(|slot| config.covers(slot));
-                    self.puts.recheck(&config, config.owner == self.id);
                 }
             }
         }

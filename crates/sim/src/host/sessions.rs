@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Slot};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::copies::{Copies, Role};
+use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Appending, MoveStep, Moving, free_again};
 use tensorkeel_protocol::state::{Change, Command, Notice, Reply, RequestId, SessionOp, Verdict, prefix};
@@ -91,7 +91,9 @@ impl Sessions {
     }
 
     pub(super) fn evict_spares(&mut self, out: &mut Output) {
-        for id in self.copies.least_recently_used(Role::Spare).cloned().collect::<Vec<_>>() {
+        let holds_any = |copy: &SessionCopy<_>| copy.chunks().iter().any(|held| held.bytes.is_some());
+        let spares = self.copies.iter().filter(|(_, copy)| copy.role() == Role::Spare && holds_any(copy));
+        for id in Vec::from_iter(spares.map(|(id, _)| id.clone())) {
             if self.jobs.iter().all(|job| job.session != id) {
                 self.copies.remove(&id);
             }
@@ -250,7 +252,7 @@ impl Sessions {
             Call::Expire => SessionOp::Expire(handle?.epoch),
             Call::Retain(retention) => SessionOp::Retain(handle?.epoch, *retention),
             Call::Move | Call::Inherit(_) => {
-                job.machine = Machine::Move(Moving::new(self.me, job.call.bequest(), job.deadline));
+                job.machine = Machine::Move(Moving::new(self.me, job.call.handoff(), job.deadline));
                 SessionOp::BeginMove
             }
             Call::Unfreeze => SessionOp::Read { hold: false },
@@ -306,7 +308,7 @@ impl Sessions {
         if let Some(session) = reply.session.as_ref().filter(|session| session.home == self.me) {
             job.listed.clone_from(&session.chunks);
         }
-        let enough = job.call.bequest().map_or(u32::MAX, |bequest| bequest.enough);
+        let enough = job.call.handoff().map_or(u32::MAX, |handoff| handoff.enough);
         let due = prefix(job.listed.iter().copied(), enough).map(|chunk| chunk.id);
         let lacking = due.filter(|chunk| !job.pins.contains(chunk) && !self.holds(*chunk)).collect();
         out.reports.push(Report::Moved { session: job.session.clone(), lacking });

@@ -6,7 +6,7 @@ use tensorkeel_core::{ChunkId, SessionId};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
-use tensorkeel_protocol::sessions::{Finding, Inquiry};
+use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence};
 use tensorkeel_protocol::state::{Command, Reply, RequestId, Verdict};
 
 use super::job::Job;
@@ -43,7 +43,8 @@ impl Upkeep {
     }
 
     pub(super) fn settle_if_whole(&mut self, session: &SessionId, copies: &Copies<ChunkId>) {
-        if copies.get(session).is_some_and(|copy| copy.owes_settlement() && is_whole(copy)) {
+        if copies.get(session).is_some_and(|copy| copy.owes_settlement() && presence(copy) == Presence::Whole)
+        {
             self.doubt(session);
         }
     }
@@ -63,7 +64,8 @@ impl Upkeep {
         for (session, follow_up) in std::mem::take(&mut self.due) {
             let Some(copy) = copies.get(&session) else { continue };
             let is_in_use = jobs.iter().any(|job| job.session == session);
-            let inquiry = follow_up.unwrap_or_else(|| Inquiry::about(now, copy, is_whole(copy), is_in_use));
+            let inquiry =
+                follow_up.unwrap_or_else(|| Inquiry::about(now, &session, copy, presence(copy), is_in_use));
             let is_crowded = self.open.values().filter(|(id, _)| *id == session).count() >= self.most_open;
             if is_crowded || (inquiry.is_exclusive() && self.is_busy(&session, jobs)) {
                 self.postponed.insert(session);
@@ -106,6 +108,10 @@ impl Upkeep {
     }
 }
 
-fn is_whole(copy: &SessionCopy<ChunkId>) -> bool {
-    copy.chunks_held() == copy.chunks().len()
+fn presence(copy: &SessionCopy<ChunkId>) -> Presence {
+    match copy.chunks().iter().filter(|held| held.bytes.is_some()).count() {
+        held if held == copy.chunks().len() => Presence::Whole,
+        0 => Presence::Lost,
+        _ => Presence::Partial,
+    }
 }

@@ -3,7 +3,6 @@
 mod campaign;
 mod handovers;
 mod hedging;
-mod keys;
 mod models;
 mod safeguards;
 mod sessions;

@@ -54,8 +54,6 @@ without! {
     replacing_whatever_an_append_overlaps: OverlapMustAgree breaks RightBytes,
     believing_an_overlapped_reply: InquiriesYield breaks Kept,
     committing_a_partial_copy: CopyBeforeCommit breaks Moved,
-    listing_a_second_version: OneVersionForEachKey breaks FirstVersionWins,
-    releasing_without_a_ticket: ReleasesNameTickets breaks Findable,
 }
 
 #[test]

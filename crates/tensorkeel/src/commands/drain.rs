@@ -70,9 +70,9 @@ async fn wait(client: &Client, node: &str, patience: Duration) -> anyhow::Result
 }
 
 fn describe(remains: &Remains) -> String {
-    let Remains { sessions, put_blocks, shards, backup_seats, saved_shards, obstacle, .. } = remains;
+    let Remains { sessions, shards, backup_seats, saved_shards, obstacle, .. } = remains;
     format!(
-        "{sessions} sessions, {put_blocks} put blocks, {shards} shards, {backup_seats} backup seats and \
+        "{sessions} sessions and chains, {shards} shards, {backup_seats} backup seats and \
          {saved_shards} saved weight shards{}",
         obstacle.as_ref().map_or(String::new(), |obstacle| format!(" ({obstacle})"))
     )

@@ -32,7 +32,7 @@ async fn the_promises_hold_under_faults_and_a_doctored_record_fails() -> Result<
     Ok(())
 }
 
-/// So short a chunk gets through a quarter of the faults. This seed begins with five that the first does not reach.
+/// So short a run gets through a quarter of the faults. This seed begins with five that the first does not reach.
 #[tokio::test]
 async fn the_promises_hold_under_a_double_kill_a_rotten_disk_and_faults_of_etcd() -> Result<()> {
     let record = tempfile::NamedTempFile::new()?;

@@ -30,9 +30,9 @@ impl Fixture {
     }
 
     /// A cluster whose nodes hold only what the test has asked them for, so that it can count bytes and misses.
-    pub(crate) async fn without_spares(options: ClusterOptions) -> Result<Self> {
-        let cluster =
-            Self::with(ClusterOptions { node_args: vec!["--spare-copies=never".into()], ..options }).await?;
+    pub(crate) async fn without_spares(mut options: ClusterOptions) -> Result<Self> {
+        options.node_args.push("--spare-copies=never".into());
+        let cluster = Self::with(options).await?;
         cluster.switch_relief(false).await?;
         Ok(cluster)
     }
@@ -86,6 +86,8 @@ impl Fixture {
                 let status = self.status(host).await?;
                 Ok(status.used_bytes
                     + status.home_sessions
+                    + status.home_chains
+                    + status.indexed_keys
                     + status.spare_sessions
                     + status.directory_entries
                     + status.anchors

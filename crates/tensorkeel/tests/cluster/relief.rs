@@ -1,11 +1,8 @@
 //! A nearly full host among hosts that have room.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use tensorkeel_client::{Error, Source};
 use tensorkeel_cluster::ClusterOptions;
-use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 
@@ -275,8 +272,8 @@ async fn a_host_that_once_found_the_others_full_asks_again_before_it_evicts() ->
     let cluster = crowded(3).await?;
     publish(&cluster, "1", 6).await?;
     cluster.caches[0].open("busy").await?.append(blocks(50..53, MIB)).await?;
-    // Long enough for it to look at the others, and to stop looking.
-    sleep(Duration::from_secs(2)).await;
+    eventually("it has asked the others", async || Ok(cluster.status(0).await?.capacity_surveys > 0)).await?;
+    assert!(!has_left(&cluster, "idle-0-0").await?, "they were full");
     for number in 0..7 {
         cluster.caches[1].free(&format!("idle-1-{number}")).await?;
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use tensorkeel_client::{Bytes, Error, Key, NodeStatus, Version};
+use tensorkeel_client::{Bytes, Cache, Error, Key, NodeStatus, Version};
 use tensorkeel_cluster::{ClusterOptions, Disk};
 use tokio::time::sleep;
 
@@ -37,6 +37,12 @@ async fn cramped(hosts: usize) -> Result<Fixture> {
 
 const SMALL: usize = 32 << 10;
 
+/// Puts blocks of [`SMALL`] bytes after the one with the number before theirs.
+async fn put_in_chain(cache: &Cache, numbers: Range<u32>) -> Result<Vec<Version>, Error> {
+    let after = numbers.start.checked_sub(1).map(|last| keys(last..last + 1).remove(0));
+    cache.put_after(after, blocks(numbers, SMALL)).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_that_was_put_is_found_from_any_host_alone_or_in_a_prefix() -> Result<()> {
     let cluster = Fixture::start(4).await?;
@@ -46,7 +52,9 @@ async fn a_key_that_was_put_is_found_from_any_host_alone_or_in_a_prefix() -> Res
 
     assert_eq!(cluster.caches[2].prefix_len(&keys(0..25)).await?, 20);
     assert_eq!(cluster.status(2).await?.used_bytes, 0, "a length moves no payload");
-    assert_eq!(numbers(&cluster.caches[2].resolve(&keys(7..8)).await?), [7]);
+    assert_eq!(numbers(&cluster.caches[0].resolve(&keys(7..8)).await?), [7], "its own host finds it at once");
+    let is_found_alone = async || Ok(numbers(&cluster.caches[2].resolve(&keys(7..8)).await?) == [7]);
+    eventually("a key from the middle of a put is found alone", is_found_alone).await?;
     let view = cluster.caches[3].resolve(&keys(0..25)).await?;
     assert_eq!((numbers(&view), view.missed()), ((0..20).collect(), 5));
     assert!(view.iter().take(10).map(|block| block.version()).eq(versions.iter().copied()));
@@ -121,7 +129,7 @@ async fn keys_of_a_dead_holder_miss_can_be_stored_again_and_do_not_leak() -> Res
 
     cluster.restart(0, Disk::Same).await?;
     eventually("only what is held is listed", async || {
-        Ok(total(&cluster, |status| status.directory_entries).await? == 10)
+        Ok(total(&cluster, |status| status.directory_entries).await? == 1)
     })
     .await
 }
@@ -146,7 +154,7 @@ async fn a_silent_holder_loses_its_keys_and_learns_so_when_it_returns() -> Resul
             cluster.resume(0).await?;
         }
 
-        let expected = [&new[..], &old[20..]].concat();
+        // The rest of the old put was one chunk with the keys that were replaced, and has gone with them.
         for cache in &cluster.caches {
             eventually("all hosts agree", async || {
                 Ok(cache
@@ -154,7 +162,7 @@ async fn a_silent_holder_loses_its_keys_and_learns_so_when_it_returns() -> Resul
                     .await?
                     .iter()
                     .map(|block| block.version())
-                    .eq(expected.iter().copied()))
+                    .eq(new.iter().copied()))
             })
             .await?;
         }
@@ -166,14 +174,18 @@ async fn a_silent_holder_loses_its_keys_and_learns_so_when_it_returns() -> Resul
 async fn a_chain_is_evicted_from_its_tail_and_its_keys_are_free_again() -> Result<()> {
     let cluster = cramped(1).await?;
     let cache = &cluster.caches[0];
-    let old = cache.put(blocks(0..20, SMALL)).await?;
+    let mut old = Vec::new();
+    for first in (0..20).step_by(4) {
+        old.extend(put_in_chain(cache, first..first + 4).await?);
+    }
     cache.put(blocks(100..120, SMALL)).await?;
 
     assert_eq!(cache.prefix_len(&keys(0..20)).await?, 12);
     assert_eq!(cluster.status(0).await?.evicted_bytes, 8 * SMALL as u64, "no more than is needed");
-    eventually("evicted keys are unlisted", async || Ok(cluster.status(0).await?.directory_entries == 32))
-        .await?;
-    assert_ne!(cache.put(signed(19..20, 1)).await?[0], old[19]);
+    for first in [19, 16, 12] {
+        assert_ne!(cache.put(signed(first..first + 1, 1)).await?[0], old[first as usize]);
+    }
+    assert_eq!(cache.prefix_len(&keys(0..20)).await?, 13);
     Ok(())
 }
 
@@ -220,18 +232,18 @@ async fn a_scan_displaces_neither_a_prefix_in_use_nor_a_session_nor_a_view() -> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_duplicate_goes_before_older_only_copies() -> Result<()> {
+async fn what_a_conversation_has_left_behind_goes_before_older_only_copies() -> Result<()> {
     let cluster = cramped(2).await?;
-    // Host 1 is too full of a session to keep anything for host 0.
-    cluster.caches[1].open("agent").await?.append(blocks(500..518, SMALL)).await?;
     cluster.caches[0].put(blocks(0..18, SMALL)).await?;
     cluster.caches[0].put(blocks(100..108, SMALL)).await?;
 
     assert_eq!(cluster.caches[1].resolve(&keys(100..108)).await?.len(), 8);
-    copies_are_listed(&cluster, 1).await?;
+    put_in_chain(&cluster.caches[1], 108..109).await?;
+    eventually("its chain has moved", async || Ok(cluster.status(0).await?.home_chains == 1)).await?;
+    settlement_is_heard(&cluster, 1).await?;
     cluster.caches[0].put(blocks(200..214, SMALL)).await?;
 
-    for range in [0..18, 100..108, 200..214] {
+    for range in [0..18, 100..109, 200..214] {
         assert_eq!(cluster.caches[1].prefix_len(&keys(range.clone())).await? as usize, range.len());
     }
     Ok(())
@@ -240,14 +252,9 @@ async fn a_duplicate_goes_before_older_only_copies() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_full_host_would_evict_goes_to_hosts_with_room() -> Result<()> {
     let cluster = cramped(4).await?;
+    cluster.switch_relief(true).await?;
     for first in (0..64).step_by(2) {
         cluster.caches[0].put(blocks(first..first + 2, SMALL)).await?;
-        // It makes sure of four blocks of slack.
-        eventually("the overflow has moved", async || {
-            let elsewhere = total(&cluster, |status| status.blocks).await? - cluster.status(0).await?.blocks;
-            Ok(elsewhere + 28 >= u64::from(first) + 2)
-        })
-        .await?;
     }
 
     assert_eq!(cluster.caches[0].prefix_len(&keys(0..64)).await?, 64);
@@ -255,9 +262,9 @@ async fn what_a_full_host_would_evict_goes_to_hosts_with_room() -> Result<()> {
     Ok(())
 }
 
-/// A host lists its copies in the background, and then tells the earlier holder. Links keep their order, so both
-/// have happened once it has had an answer from each owner twice.
-async fn copies_are_listed(cluster: &Fixture, host: usize) -> Result<()> {
+/// A new home reports that it has everything along with its append, and the owner then tells the former home. Links
+/// keep their order, so both have happened once it has had an answer from each owner twice.
+async fn settlement_is_heard(cluster: &Fixture, host: usize) -> Result<()> {
     for owner in (0..2).flat_map(|_| 0..cluster.hosts()) {
         let name = cluster.name_owned_by(owner, "absent").await?;
         assert!(cluster.caches[host].home(&name).await.is_err());

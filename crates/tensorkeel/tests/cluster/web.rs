@@ -207,7 +207,7 @@ async fn promtool(args: &[&str], input: &str) -> Result<()> {
     let mut command = Command::new(if unpacked.exists() { unpacked } else { "promtool".into() });
     command.args(args).current_dir(format!("{CHECKOUT}/deploy/monitoring"));
     let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
-    let mut child = child.context("there is no promtool: chunk tools/install-promtool")?;
+    let mut child = child.context("there is no promtool: run tools/install-promtool")?;
     child.stdin.take().unwrap().write_all(input.as_bytes()).await?;
     let output = child.wait_with_output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));

@@ -83,7 +83,7 @@ pub enum Channel {
     /// Saves and repairs of weights.
     Saves,
     /// Blocks that are found by their keys.
-    Sharing,
+    Prefixes,
     /// Load reports and proposals.
     Policy,
     /// Sessions that change their home.
@@ -104,6 +104,10 @@ pub enum Channel {
     Survey,
     /// Whether a node stays while others stop.
     Shutdown,
+    /// The keys and versions in chunks that are not fetched.
+    Manifests,
+    /// Which chains still exist.
+    Chains,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::clock::Clock;
 use crate::directory::Directory;
+use crate::steering::migration::{MEMORY, MEMORY_PURPOSE};
 use crate::steering::orders::{Order, Orders};
-use crate::steering::relief::{MEMORY, MEMORY_PURPOSE};
 use crate::steering::rules::Rulebook;
 
 /// The policy that each node runs for itself, since it needs to know nothing of the others.

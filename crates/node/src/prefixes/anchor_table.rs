@@ -1,0 +1,70 @@
+//! An owner's hints: which nodes have a session that is anchored at a key.
+//!
+//! They are neither logged nor replicated. A wrong one costs a question and a lost one a miss. A node's hints
+//! are dropped when its link breaks and a shard's when it changes hands, and in both cases they are sent again.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use tensorkeel_core::{KeyId, NodeId, ShardConfig};
+
+/// The most nodes that a lookup names. Any further one finds the anchor crowded.
+const MAX_NAMED: usize = 4;
+
+/// For each anchor its nodes, the earliest first.
+#[derive(Default)]
+pub(super) struct AnchorTable(BTreeMap<KeyId, SmallVec<[Hint; 1]>>);
+
+struct Hint {
+    node: NodeId,
+    /// The shard's epoch, as the node knew it.
+    epoch: u64,
+}
+
+impl AnchorTable {
+    /// Returns whether a lookup of `key` leaves `node` out.
+    pub(super) fn add(&mut self, key: KeyId, node: NodeId, epoch: u64) -> bool {
+        let hints = self.0.entry(key).or_default();
+        let rank = hints.iter().position(|hint| hint.node == node).unwrap_or_else(|| {
+            hints.push(Hint { node, epoch });
+            hints.len() - 1
+        });
+        hints[rank].epoch = epoch;
+        rank >= MAX_NAMED
+    }
+
+    pub(super) fn remove(&mut self, key: KeyId, node: NodeId) {
+        if let Some(hints) = self.0.get_mut(&key) {
+            hints.retain(|hint| hint.node != node);
+            if hints.is_empty() {
+                self.0.remove(&key);
+            }
+        }
+    }
+
+    /// The nodes to ask about `key`, and whether there are others.
+    pub(super) fn get(&self, key: KeyId) -> (SmallVec<[NodeId; 1]>, bool) {
+        let hints = self.0.get(&key).map_or(&[][..], |hints| hints);
+        (hints.iter().take(MAX_NAMED).map(|hint| hint.node).collect(), hints.len() > MAX_NAMED)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn forget_nodes(&mut self, is_lost: impl Fn(NodeId) -> bool) {
+        self.0.retain(|_, hints| {
+            hints.retain(|hint| !is_lost(hint.node));
+            !hints.is_empty()
+        });
+    }
+
+    /// Another node owns `shard`. AnchorTable for a later epoch stay, since their senders may know better.
+    pub(super) fn forget_shard(&mut self, shard: &ShardConfig) {
+        let is_emptied = |_: &KeyId, hints: &mut SmallVec<[Hint; 1]>| {
+            hints.retain(|hint| hint.epoch > shard.token.epoch);
+            hints.is_empty()
+        };
+        self.0.extract_if(KeyId::all_in(shard), is_emptied).for_each(drop);
+    }
+}

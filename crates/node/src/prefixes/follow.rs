@@ -1,0 +1,163 @@
+//! Finds the chains that continue a search, and fetches the chunks of them that it needs.
+//!
+//! The next key's shard knows the chain of a put that began there. The key index knows the chain of any key a moment
+//! later, and is also asked about some later keys. Those lead straight to the conversation's latest chain, which lists
+//! all that came before it. A chain lists each chunk's first key, so what is needed shows without asking a holder.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use futures::future::join_all;
+use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, KeyId, SessionId};
+use tokio::time::Instant;
+
+use super::key_index::KeyIndex;
+use super::message::Place;
+use super::search::Search;
+use crate::store::Arrival;
+
+/// Long enough for a shard to change hands.
+const LIST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Where chains are short, each round looks up four times as many keys as the last, up to this many.
+const MAX_WINDOW: usize = 256;
+
+/// What a search has tried of chains.
+#[derive(Default)]
+pub(super) struct Followed {
+    rounds: u32,
+    listed: HashSet<KeyId>,
+    /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
+    requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
+    /// Chunks that could not be had from a chain, or were not what the query accepts.
+    failed: HashSet<(KeyId, ChunkId)>,
+    /// The positions that chunks elsewhere have, if nothing is fetched.
+    described: HashSet<usize>,
+}
+
+/// A chain that may continue the search, with the indices of chunks that have a key in their middle.
+type Leads = Vec<(KeyId, HashMap<usize, usize>)>;
+
+impl Followed {
+    pub(super) fn is_described(&self, position: usize) -> bool {
+        self.described.contains(&position)
+    }
+}
+
+impl Search<'_> {
+    /// One round. Returns whether another may find more.
+    pub(super) async fn follow_chains(&mut self) -> bool {
+        let (start, leads) = (self.len, self.leads().await);
+        let chain = |head| SessionId::chain(&self.query.namespace, head);
+        let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));
+        let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
+        let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
+        // If the shard does not answer, an earlier copy here may still do.
+        join_all(unlisted.iter().map(|chain| self.prefixes.sessions.list(chain, deadline))).await;
+
+        let mut tried = Vec::new();
+        for (head, middles) in &leads {
+            tried.extend(self.request(*head, middles).await.into_iter().map(|chunk| (*head, chunk)));
+        }
+        self.walk();
+        while let Some((_, (_, arrival))) = self.followed.requested.range(start..=self.len).next_back()
+            && let Some(arrival) = arrival.clone().filter(|arrival| arrival.peek().is_none())
+        {
+            drop(arrival.await);
+            self.walk();
+        }
+        // What was asked for at the place where it has ended is of no use, but another chain's chunk may be.
+        let stuck = self.followed.requested.remove(&self.len).map(|(chunk, _)| chunk);
+        let failed = tried.into_iter().filter(|(_, chunk)| Some(*chunk) == stuck);
+        let known_failures = self.followed.failed.len();
+        self.followed.failed.extend(failed);
+        self.len > start || self.followed.failed.len() > known_failures
+    }
+
+    /// The chains to try, the deepest first.
+    async fn leads(&mut self) -> Leads {
+        let (next, prefixes, query) = (self.len, self.prefixes, self.query);
+        let window = MAX_WINDOW.min(1 << (2 * self.followed.rounds.saturating_sub(1)).min(16));
+        self.followed.rounds += 1;
+        let probes = self.probes();
+        let keys = probes.iter().map(|&at| self.key_at(at)).collect();
+        let head = self.head_to_look_up();
+        let near = (next..query.keys.len().min(next + window)).chain(head);
+        let (places, ()) = tokio::join!(prefixes.key_index.find(&query.namespace, keys), self.look_up(near));
+
+        let mut leads = Leads::new();
+        let mut add = |chain, middle: Option<(usize, usize)>| {
+            let known = leads.iter().position(|(known, _)| *known == chain).unwrap_or_else(|| {
+                leads.push((chain, HashMap::default()));
+                leads.len() - 1
+            });
+            leads[known].1.extend(middle);
+        };
+        for (position, place) in probes.into_iter().zip(places).rev() {
+            if let Some(Place { chain, index }) = place {
+                add(chain, (position == next).then_some((index as usize, next)));
+            }
+        }
+        self.listings
+            .range(next..)
+            .filter_map(|(_, listing)| listing.chain)
+            .for_each(|chain| add(chain, None));
+        self.last_chain().into_iter().for_each(|chain| add(chain, None));
+        leads
+    }
+
+    /// The next position, and some later ones that the same question can ask about, most of them near the end.
+    fn probes(&self) -> Vec<usize> {
+        let (next, mut probes) = (self.key_at(self.len), Vec::new());
+        let mut later = (self.len + 1..self.query.keys.len()).rev();
+        while let Some(position) = later.find(|&at| KeyIndex::are_neighbours(next, self.key_at(at))) {
+            probes.push(position);
+            later.nth((self.query.keys.len() - position) / 2);
+        }
+        probes.push(self.len);
+        probes.reverse();
+        probes
+    }
+
+    /// The chain of the last chunk that was found, if its copy here goes on with the next key.
+    fn last_chain(&self) -> Option<KeyId> {
+        let chain = self.prefixes.store.memory().last_user(self.parts.last()?.0.id())?;
+        let next = KeyHash::of(self.query.keys[self.len].as_bytes());
+        chain.as_chain().filter(|_| self.prefixes.sessions.lists(&chain, |chunk| chunk.first_key == next))
+    }
+
+    /// Fetches or describes the chunks of a chain that the query needs, and says which those were.
+    async fn request(&mut self, head: KeyId, middles: &HashMap<usize, usize>) -> Vec<ChunkId> {
+        let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
+        let mut positions = Vec::new();
+        let is_needed = |index, chunk: &ChunkRef| {
+            let position = self.position_of(chunk.first_key).or_else(|| middles.get(&index).copied());
+            // The same chunk is asked for again, since this chain may know other holders.
+            let is_open = |position: &usize| {
+                self.followed.requested.get(position).is_none_or(|(id, _)| *id == chunk.id)
+            };
+            let position =
+                position.filter(is_open).filter(|_| !self.followed.failed.contains(&(head, chunk.id)));
+            positions.extend(position);
+            position.is_some()
+        };
+        let requests: Vec<_> = if self.will_fetch {
+            let taken = prefixes.sessions.take_chunks(&chain, is_needed);
+            taken.into_iter().map(|(chunk, arrival)| (chunk.id, Some(arrival))).collect()
+        } else {
+            let wants = prefixes.sessions.locate(&chain, is_needed);
+            for block in
+                prefixes.store.describe(&wants).await.iter().flatten().flat_map(|blocks| blocks.iter())
+            {
+                let position = self.position_of(KeyHash::of(block.key.as_bytes()));
+                let position =
+                    position.filter(|&at| self.query.accepts(at, block.key.as_bytes(), block.version));
+                self.followed.described.extend(position);
+            }
+            wants.iter().map(|want| (want.chunk.id, None)).collect()
+        };
+        let chunks = requests.iter().map(|(chunk, _)| *chunk).collect();
+        self.followed.requested.extend(positions.into_iter().zip(requests));
+        chunks
+    }
+}

@@ -1,0 +1,194 @@
+//! Finds the named sessions that begin with a query's keys, by following hints to the nodes that have them.
+//!
+//! Hints and matches may be out of date. A session counts only once its own shard has confirmed it, so one
+//! whose free was acknowledged before the search began is never found.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use futures::future::join_all;
+use tensorkeel_core::engine::Query;
+use tensorkeel_core::{KeyId, NodeId, SessionId};
+use tokio::time::Instant;
+
+use super::Prefixes;
+use super::message::{Answer, Match, Question};
+use super::search::{Search, accepted};
+use crate::sessions::LocalCopy;
+
+/// The most sessions that a node proposes. The best may have been freed a moment ago.
+const MAX_MATCHES: usize = 3;
+/// The most nodes that are asked at once.
+const MAX_ASKED: usize = 8;
+/// The most matches that are tried for one stretch of a prefix.
+const MAX_CONFIRMATIONS: usize = 6;
+const NODE_PATIENCE: Duration = Duration::from_millis(500);
+/// Long enough for a shard to change hands.
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long a first key at which no session was anchored is not looked up again.
+const QUIET_TIME: Duration = Duration::from_secs(5);
+
+/// The first keys of queries that have lately been looked up in vain. Otherwise a popular prompt that was put would
+/// cost its owner a lookup for each request.
+#[derive(Default)]
+pub(super) struct QuietHeads {
+    heads: HashSet<KeyId>,
+    since: Option<Instant>,
+}
+
+impl Prefixes {
+    /// The best matches among the copies here. Of equals the shortest comes first: a prompt outlives its forks.
+    pub(super) fn local_matches(&self, query: &Query) -> Vec<Match> {
+        let Some(head) = query.keys.first() else { return Vec::new() };
+        // Forks share their chunks, so each is compared once.
+        let mut compared = HashMap::default();
+        let mut common_blocks = |copy: LocalCopy| {
+            let mut position = 0;
+            for part in copy.parts_from(0) {
+                let (id, len) = (part.0.id(), part.1.end);
+                let accepted = *compared
+                    .entry((id, position, len))
+                    .or_insert_with(|| accepted(query, position, &part.0, part.1.clone()));
+                position += accepted;
+                if accepted < len {
+                    break;
+                }
+            }
+            (Reverse(position), copy.len())
+        };
+        let candidates = self.anchors.sessions_from(KeyId::of(&query.namespace, head.as_bytes())).into_iter();
+        let rank =
+            |id: SessionId| Some((self.sessions.look_at(&id, |copy| copy.map(&mut common_blocks))?, id.name));
+        let mut ranked: Vec<_> = candidates.filter_map(rank).collect();
+        ranked.sort_unstable();
+        let best = ranked.into_iter().take(MAX_MATCHES);
+        best.map(|((Reverse(blocks), _), session)| Match { session, blocks }).collect()
+    }
+}
+
+impl Search<'_> {
+    /// Takes the longest of `matches` that goes further and still exists. Returns whether there was one.
+    pub(super) async fn follow_best(&mut self, mut matches: Vec<Match>) -> bool {
+        let from = self.len as u32;
+        matches.retain(|found| found.blocks > from);
+        matches.sort_by_key(|found| Reverse(found.blocks));
+        matches.dedup_by(|one, other| one.session == other.session);
+        let deadline = Instant::now() + CONFIRM_PATIENCE;
+        for Match { session, blocks } in matches.into_iter().take(MAX_CONFIRMATIONS) {
+            let session = SessionId { name: session, namespace: self.query.namespace.clone() };
+            let record = match self.will_fetch {
+                true => self.prefixes.sessions.list(&session, deadline).await,
+                false => self.prefixes.sessions.look_up(&session, deadline).await,
+            };
+            if let Ok(len) = record.map(|record| record.len)
+                && len > from
+            {
+                match self.will_fetch {
+                    true => self.take(&session, len.min(blocks)).await,
+                    false => self.len = len.min(blocks) as usize,
+                }
+                return self.len > from as usize;
+            }
+        }
+        false
+    }
+
+    /// Asks the nodes that the hints lead to.
+    pub(super) async fn remote_matches(&mut self) -> Vec<Match> {
+        let len = self.query.keys.len();
+        let (mut matches, mut asked) = (Vec::<Match>::new(), vec![self.prefixes.peers.me()]);
+        let start = self.first_lead();
+        let (mut position, mut is_crowded) = (start, false);
+        // A fork is anchored just where its parent's match ends.
+        while position < len {
+            self.look_up(position..position + 1).await;
+            let listing = &self.listings[&position];
+            if listing.nodes.is_empty() {
+                break;
+            }
+            is_crowded = listing.is_crowded;
+            let nodes = listing.nodes.clone();
+            matches.extend(self.ask(nodes, &mut asked).await);
+            let furthest = matches.iter().map(|found| found.blocks as usize).max();
+            match furthest.filter(|furthest| *furthest > position) {
+                Some(furthest) => position = furthest,
+                None => break,
+            }
+        }
+        // Those whom a crowded anchor leaves out have others further on.
+        if is_crowded && position < len {
+            self.look_up(start + 1..len).await;
+            let deepest_first =
+                self.listings.values().rev().flat_map(|listing| listing.nodes.iter().copied());
+            matches.extend(self.ask(deepest_first, &mut asked).await);
+        }
+        matches
+    }
+
+    /// The first position, if the search has passed it without a lookup and a session may be anchored there.
+    pub(super) fn head_to_look_up(&self) -> Option<usize> {
+        let is_open = self.len > 0 && !self.listings.contains_key(&0);
+        let has_sessions = || !self.sessions.is_empty();
+        (is_open && (has_sessions() || self.prefixes.quiet_heads.borrow_mut().try_insert(self.key_at(0))))
+            .then_some(0)
+    }
+
+    /// The position whose anchors to follow. A session that was written separately from what the search has passed
+    /// may be anchored only there.
+    fn first_lead(&self) -> usize {
+        if self.listings.get(&0).is_some_and(|head| !head.nodes.is_empty()) {
+            self.prefixes.quiet_heads.borrow_mut().forget(self.key_at(0));
+        }
+        let anchored = self.listings.range(..=self.len).rfind(|(_, listing)| !listing.nodes.is_empty());
+        anchored.map_or(self.len, |(position, _)| *position)
+    }
+
+    /// Takes the blocks of `session` up to `end`, for as long as they are what was asked for. The match may be old.
+    async fn take(&mut self, session: &SessionId, end: u32) {
+        let blocks = self.len as u32..end;
+        let Ok((parts, in_use)) = self.prefixes.sessions.take(session, blocks, self.deadline).await else {
+            return;
+        };
+        self.sessions.push(in_use);
+        for (chunk, blocks) in parts {
+            let end = blocks.start + accepted(self.query, self.len as u32, &chunk, blocks.clone());
+            self.len += (end - blocks.start) as usize;
+            self.parts.extend((end > blocks.start).then_some((chunk, blocks.start..end)));
+            if end < blocks.end {
+                return;
+            }
+        }
+    }
+
+    async fn ask(&self, nodes: impl IntoIterator<Item = NodeId>, asked: &mut Vec<NodeId>) -> Vec<Match> {
+        let known = asked.len();
+        for node in nodes {
+            if asked.len() < known + MAX_ASKED && !asked.contains(&node) {
+                asked.push(node);
+            }
+        }
+        let ask = |node: &NodeId| {
+            self.prefixes.peers.ask(*node, Question::Match(self.query.clone()), NODE_PATIENCE)
+        };
+        let answers = join_all(asked[known..].iter().map(ask)).await.into_iter();
+        answers
+            .flat_map(|answer| if let Ok(Answer::Matches(matches)) = answer { matches } else { Vec::new() })
+            .collect()
+    }
+}
+
+impl QuietHeads {
+    /// Whether `head` is worth a lookup. If so, it is not again for a while, unless it is [forgotten](Self::forget).
+    fn try_insert(&mut self, head: KeyId) -> bool {
+        if self.since.is_none_or(|since| since.elapsed() >= QUIET_TIME) {
+            *self = Self { heads: HashSet::default(), since: Some(Instant::now()) };
+        }
+        self.heads.insert(head)
+    }
+
+    fn forget(&mut self, head: KeyId) {
+        self.heads.remove(&head);
+    }
+}

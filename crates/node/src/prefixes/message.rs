@@ -1,0 +1,61 @@
+//! What nodes ask and tell each other about blocks that are found by key.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tensorkeel_core::engine::Query;
+use tensorkeel_core::{KeyId, Name, Namespace, NodeId};
+
+/// What one node can ask or tell another.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) enum Question {
+    /// To a member of these keys' shards: what do you list?
+    LookUp(Namespace, Vec<KeyId>),
+    /// To the keeper of these keys' part of the key index: where are they?
+    Find(Namespace, Vec<KeyId>),
+    /// To the same: they are here.
+    Index(Namespace, Vec<(KeyId, Place)>),
+    /// To the owner of these keys in this epoch: each has become an anchor here, or has ceased to be one.
+    Anchors { epoch: u64, keys: Vec<(KeyId, bool)> },
+    /// From an owner: a lookup of these anchors may not lead to you.
+    Crowded(Vec<KeyId>),
+    /// Which of your sessions begin with these keys?
+    Match(Query),
+    /// Its answer shows that all that was sent before it has arrived.
+    Ping,
+}
+
+/// The answer to a [`Question`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Answer {
+    /// `None` for a key whose shard the node does not keep.
+    Listings(Vec<Option<Listing>>),
+    Places(Vec<Option<Place>>),
+    Matches(Vec<Match>),
+    Noted,
+}
+
+/// What a shard knows of a key.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Listing {
+    /// The chain with the put that began at it.
+    pub(super) chain: Option<KeyId>,
+    /// Some nodes with a session that is anchored at it.
+    pub(super) nodes: SmallVec<[NodeId; 1]>,
+    /// There are more.
+    pub(super) is_crowded: bool,
+}
+
+/// A chunk of a chain. It is packed, because the key index has one for each block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C, packed(4))]
+pub(super) struct Place {
+    pub(super) chain: KeyId,
+    pub(super) index: u32,
+}
+
+/// A session that begins with the first `blocks` blocks of a query.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Match {
+    pub(super) session: Name,
+    pub(super) blocks: u32,
+}

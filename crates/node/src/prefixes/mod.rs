@@ -1,0 +1,195 @@
+//! Serves engines that know no sessions: blocks are stored and found by their keys.
+//!
+//! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
+//! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
+//! on, and `sweep` removes those once their chains have ended.
+//!
+//! What named sessions wrote is found through `anchors` on the node that has them, the `anchor_table` on the owners of
+//! their keys, and `matching` on the node that looks.
+
+mod anchor_table;
+mod anchors;
+mod follow;
+mod key_index;
+mod matching;
+mod message;
+mod peers;
+mod put;
+mod recent;
+mod search;
+mod sweep;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use anchor_table::AnchorTable;
+use anchors::Anchors;
+use key_index::KeyIndex;
+use matching::QuietHeads;
+use message::{Answer, Listing, Question};
+use peers::Peers;
+use recent::RecentResolves;
+use tensorkeel_core::engine::{KeyRequest, Response};
+use tensorkeel_core::{KeyId, Namespace, NodeId, Result, SessionId};
+use tensorkeel_transport::Links;
+use tokio::task::spawn_local;
+use tokio::time::Instant;
+
+use crate::directory::{Directory, News};
+use crate::engines::Engine;
+use crate::sessions::{Sessions, Spares};
+use crate::store::Store;
+
+/// This node's part in finding blocks by key.
+pub(crate) struct Prefixes {
+    directory: Rc<Directory>,
+    store: Rc<Store>,
+    sessions: Rc<Sessions>,
+    spares: Rc<Spares>,
+    peers: Rc<Peers>,
+    key_index: Rc<KeyIndex>,
+    recent: RefCell<RecentResolves>,
+    anchors: Anchors,
+    anchor_table: RefCell<AnchorTable>,
+    quiet_heads: RefCell<QuietHeads>,
+    lookups: Cell<u64>,
+}
+
+impl Prefixes {
+    pub(crate) fn start(
+        links: Rc<Links>,
+        directory: Rc<Directory>,
+        store: Rc<Store>,
+        sessions: Rc<Sessions>,
+        spares: Rc<Spares>,
+    ) -> Rc<Self> {
+        let peers = Peers::new(links.clone());
+        let key_index = KeyIndex::new(directory.clone(), sessions.clone(), peers.clone());
+        spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
+        let anchors = Anchors::new(directory.clone(), peers.clone());
+        let (recent, anchor_table, quiet_heads, lookups) = Default::default();
+        let this = Rc::new(Self {
+            directory,
+            store,
+            sessions,
+            spares,
+            peers,
+            key_index,
+            recent,
+            anchors,
+            anchor_table,
+            quiet_heads,
+            lookups,
+        });
+
+        let prefixes = this.clone();
+        this.peers.serve(move |from, question| prefixes.answer(from, question));
+        let prefixes = this.clone();
+        this.sessions.watch(move |session, copy| prefixes.anchors.update(session, copy));
+        let prefixes = this.clone();
+        this.directory.listen(move |news| prefixes.hear(news));
+        let prefixes = this.clone();
+        links.on_down(move |peer, _| prefixes.anchor_table.borrow_mut().forget_nodes(|node| node == peer));
+        this
+    }
+
+    pub(crate) async fn serve(
+        &self,
+        engine: &Engine,
+        request: KeyRequest,
+        deadline: Instant,
+    ) -> Result<Response> {
+        Ok(match request {
+            KeyRequest::Put(put) => Response::Versions(self.put(engine, put, deadline).await?),
+            KeyRequest::Resolve(query) => Response::View(self.resolve(engine, &query, deadline).await?),
+            KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
+        })
+    }
+
+    /// How many lookups this node has answered for the shards that it keeps. They are not logged.
+    pub(crate) fn lookups(&self) -> u64 {
+        self.lookups.get()
+    }
+
+    /// At how many keys other nodes' sessions are anchored here.
+    pub(crate) fn anchors(&self) -> u64 {
+        self.anchor_table.borrow().len() as u64
+    }
+
+    /// Returns once what has been appended to `session` can be found by its keys, or that takes too long.
+    pub(crate) async fn make_findable(&self, session: &SessionId) {
+        self.anchors.settle(session).await;
+    }
+
+    /// How many keys of chains this node keeps hints for.
+    pub(crate) fn indexed_keys(&self) -> u64 {
+        self.key_index.len() as u64
+    }
+
+    /// What this node knows about `key`, if it keeps that shard.
+    fn listing(&self, namespace: &Namespace, key: KeyId) -> Option<Listing> {
+        let chain = self.directory.machine().state_at(key.slot())?.chain_of(namespace, key);
+        let (nodes, is_crowded) = self.anchor_table.borrow().get(key);
+        Some(Listing { chain, nodes, is_crowded })
+    }
+
+    fn hear(&self, news: &News) {
+        match news {
+            News::Recheck(shard) => {
+                if shard.owner != self.peers.me() {
+                    self.anchor_table.borrow_mut().forget_shard(shard);
+                }
+                self.anchors.announce_again(shard);
+                self.key_index.recheck(shard);
+            }
+            News::Members => {
+                let directory = self.directory.machine();
+                self.anchor_table.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
+            }
+            News::Notice(_) => {}
+        }
+    }
+
+    fn take_anchors(&self, from: NodeId, epoch: u64, keys: Vec<(KeyId, bool)>) {
+        let (mut hints, directory, mut crowded) =
+            (self.anchor_table.borrow_mut(), self.directory.machine(), Vec::new());
+        for (key, is_anchor) in keys {
+            let shard = directory.topology().shard_at(key.slot());
+            let has_left =
+                shard.is_some_and(|shard| shard.owner != self.peers.me() && shard.token.epoch >= epoch);
+            if !is_anchor || has_left {
+                hints.remove(key, from);
+            } else if hints.add(key, from, epoch) {
+                crowded.push(key);
+            }
+        }
+        if !crowded.is_empty() {
+            self.peers.tell(from, Question::Crowded(crowded));
+        }
+    }
+
+    fn answer(self: &Rc<Self>, from: NodeId, question: Question) -> Answer {
+        match question {
+            Question::LookUp(namespace, keys) => {
+                self.lookups.update(|lookups| lookups + 1);
+                return Answer::Listings(keys.into_iter().map(|key| self.listing(&namespace, key)).collect());
+            }
+            Question::Find(namespace, keys) => {
+                self.lookups.update(|lookups| lookups + 1);
+                return Answer::Places(
+                    keys.into_iter().map(|key| self.key_index.get(&namespace, key)).collect(),
+                );
+            }
+            Question::Index(namespace, hints) => self.key_index.insert(&namespace, hints),
+            Question::Match(query) => return Answer::Matches(self.local_matches(&query)),
+            Question::Anchors { epoch, keys } => self.take_anchors(from, epoch, keys),
+            Question::Crowded(keys) => {
+                for session in self.anchors.crowded(&keys) {
+                    self.sessions.look_at(&session, |copy| self.anchors.update(&session, copy));
+                }
+            }
+            Question::Ping => {}
+        }
+        Answer::Noted
+    }
+}

@@ -1,0 +1,192 @@
+//! Stores blocks by key. [`Putting`] decides where they go, and who wins a key.
+//!
+//! Keys that have a version already keep it, and the rest of the call is then a put of its own.
+
+use std::convert::identity;
+use std::ops::Range;
+
+use foldhash::{HashMap, HashSet};
+use tensorkeel_core::engine::Put;
+use tensorkeel_core::{
+    BlockInfo, ChunkRef, Error, Key, KeyHash, KeyId, Namespace, Result, SessionId, Version,
+};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting};
+use tensorkeel_protocol::state::Command;
+use tokio::time::{Instant, sleep};
+
+use super::Prefixes;
+use super::recent::Found;
+use crate::engines::Engine;
+use crate::sessions::Lineage;
+use crate::store::Need;
+
+/// Consecutive blocks of one call, none of whose keys is repeated.
+struct Piece<'a> {
+    namespace: &'a Namespace,
+    after: Option<&'a Key>,
+    blocks: &'a [BlockInfo],
+    deadline: Instant,
+}
+
+impl Prefixes {
+    pub(super) async fn put(&self, engine: &Engine, put: Put, deadline: Instant) -> Result<Vec<Version>> {
+        let Put { namespace, after, new } = put;
+        let blocks = new.blocks.clone();
+        let chunks = engine.take_payload(&namespace, new, None, deadline).await?;
+        let repeats = earlier_places(&blocks);
+        let (mut versions, mut has_stored) = (Vec::with_capacity(blocks.len()), false);
+        while let start = versions.len()
+            && start < blocks.len()
+        {
+            if self.find_winners_here(&namespace, &blocks[start..], &mut versions) {
+                continue;
+            }
+            let end = (start..blocks.len()).find(|&at| repeats[at].is_some_and(|earlier| earlier >= start));
+            let range = start..end.unwrap_or(blocks.len());
+            let after = start.checked_sub(1).map_or(after.as_ref(), |last| Some(&blocks[last].key));
+            let piece = Piece { namespace: &namespace, after, blocks: &blocks[range.clone()], deadline };
+            let outcome = async { self.contend(&piece, &self.slice(&piece, &chunks, range).await?).await };
+            match outcome.await {
+                Ok(Some(winners)) => versions.extend(winners),
+                Ok(None) => {
+                    versions.extend(piece.blocks.iter().map(|block| block.version));
+                    has_stored = true;
+                }
+                Err(error) if has_stored && error.is_retryable() => {
+                    return Err(Error::Unconfirmed(error.to_string()));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Adds the versions that the first of `blocks` have in one resident chunk. Returns whether there were any.
+    fn find_winners_here(
+        &self,
+        namespace: &Namespace,
+        blocks: &[BlockInfo],
+        versions: &mut Vec<Version>,
+    ) -> bool {
+        let common = |chunk: &Chunk, first: u32| {
+            let pairs = (first as usize..chunk.len()).zip(blocks);
+            pairs.take_while(|(at, block)| chunk.key(*at) == block.key.as_bytes()).count() as u32
+        };
+        let found = self.store.memory().find_key(namespace, blocks[0].key.as_bytes(), common);
+        let add = |(chunk, first, count): (Chunk, u32, u32)| {
+            versions.extend((first..first + count).map(|block| chunk.version(block as usize)));
+        };
+        found.map(add).is_some()
+    }
+
+    /// Stores `new`, or else gives the versions that a rival has for its first keys.
+    async fn contend(&self, piece: &Piece<'_>, new: &[Chunk]) -> Result<Option<Vec<Version>>> {
+        let &Piece { namespace, deadline, .. } = piece;
+        let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
+        let key = first_key.within(namespace);
+        let Lineage { predecessor, chunks: before } = self.lineage(piece, key, &new[0]);
+        let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
+        let chain = |head| SessionId::chain(namespace, head);
+        loop {
+            let reply = match step {
+                PutStep::Stored(head) => {
+                    self.note_stored(&chain(head), &before, new);
+                    return Ok(None);
+                }
+                _ if Instant::now() >= deadline => {
+                    return Err(Error::Unavailable("other puts of these keys kept coming between".into()));
+                }
+                PutStep::Create(head) => sessions.create_chain(&chain(head), &before, new, deadline).await?,
+                PutStep::Open(head) => sessions.open_chain(&chain(head), deadline).await?,
+                PutStep::Link(op) => {
+                    self.directory
+                        .commit(key.slot(), Command::Link(namespace.clone(), op), deadline, identity)
+                        .await?
+                }
+                PutStep::Read(head, pause) => {
+                    if !pause.is_zero() {
+                        sleep(pause).await;
+                    }
+                    sessions.read_reply(&chain(head), true, deadline).await?
+                }
+                PutStep::Append(head, epoch) => {
+                    let has_landed =
+                        sessions.extend_chain(&chain(head), epoch, &putting, new, deadline).await?;
+                    step = putting.appended(has_landed);
+                    continue;
+                }
+                PutStep::Probe(head, chunk) => match self.probe(&chain(head), piece.blocks).await {
+                    winners if winners.is_empty() => {
+                        step = putting.unavailable(chunk);
+                        continue;
+                    }
+                    winners => return Ok(Some(winners)),
+                },
+            };
+            step = putting.replied(sessions.now(), &reply);
+        }
+    }
+
+    /// The chain of the block that `piece` follows, as its caller says or as the last resolve has shown.
+    fn lineage(&self, piece: &Piece, key: KeyId, first: &Chunk) -> Lineage {
+        let memory = self.store.memory();
+        let told = || {
+            let (chunk, block, _) = memory.find_key(piece.namespace, piece.after?.as_bytes(), |_, _| 1)?;
+            Some(Found { chunks: vec![chunk.id()], last_block: block })
+        };
+        let found = self.recent.borrow_mut().take(key).or_else(told);
+        let lineage = found.and_then(|Found { chunks, last_block }| {
+            let last = *chunks.last()?;
+            self.sessions.lineage(&*memory.last_user(last)?, (last, last_block), &chunks, first)
+        });
+        lineage.unwrap_or(Lineage { predecessor: Predecessor::None, chunks: Vec::new() })
+    }
+
+    /// The versions that `chain` can give for the first of `blocks`.
+    async fn probe(&self, chain: &SessionId, blocks: &[BlockInfo]) -> Vec<Version> {
+        let keys: HashSet<_> = blocks.iter().map(|block| KeyHash::of(block.key.as_bytes())).collect();
+        let wants = self.sessions.locate(chain, |_, chunk| keys.contains(&chunk.first_key));
+        let manifests = self.store.describe(&wants).await;
+        let winners = manifests.iter().flatten().flat_map(|manifest| manifest.iter());
+        let winners: HashMap<_, _> = winners.map(|block| (&block.key, block.version)).collect();
+        blocks.iter().map_while(|block| winners.get(&block.key).copied()).collect()
+    }
+
+    fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) {
+        if let Some(index) = self.sessions.note_put(chain, before, new) {
+            self.key_index.announce(chain, index, new);
+        }
+        self.spares.appended(chain, new.iter().map(|chunk| u64::from(chunk.bytes())).sum());
+    }
+
+    /// The blocks of `chunks` in `range`. A chunk that lies there only in part is copied.
+    async fn slice(&self, piece: &Piece<'_>, chunks: &[Chunk], range: Range<usize>) -> Result<Vec<Chunk>> {
+        let (mut slice, mut end) = (Vec::new(), 0);
+        for chunk in chunks {
+            let start = end;
+            end += chunk.len();
+            let part = range.start.max(start)..range.end.min(end);
+            if part.len() == chunk.len() {
+                slice.push(chunk.clone());
+            } else if !part.is_empty() {
+                let blocks = &piece.blocks[part.start - range.start..part.end - range.start];
+                let lens = Vec::from_iter(blocks.iter().map(|block| block.len));
+                let mut draft =
+                    self.store.memory().reserve(&lens, Need::of_call(None, piece.deadline)).await?;
+                draft
+                    .blocks_mut()
+                    .zip(part)
+                    .for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at - start)));
+                slice.push(draft.seal(piece.namespace, blocks)?);
+            }
+        }
+        Ok(slice)
+    }
+}
+
+/// For each block, the last place before it with the same key.
+fn earlier_places(blocks: &[BlockInfo]) -> Vec<Option<usize>> {
+    let mut last = HashMap::with_capacity_and_hasher(blocks.len(), Default::default());
+    blocks.iter().enumerate().map(|(at, block)| last.insert(&block.key, at)).collect()
+}

@@ -1,0 +1,189 @@
+//! Finds the longest prefix of some keys: its blocks, or only its length.
+//!
+//! It takes what is in memory here, which asks nobody. At the first key that is not, it looks for chains (`follow`)
+//! and then for named sessions (`matching`) that go on, and starts again from there. Whatever cannot be had is a
+//! miss and ends the prefix, be it for a dead holder, a silent shard or a full arena.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures::future::join_all;
+use tensorkeel_core::engine::{Query, View};
+use tensorkeel_core::{KeyHash, KeyId, NodeId, Result};
+use tensorkeel_memory::Chunk;
+use tokio::time::{Instant, timeout_at};
+
+use super::Prefixes;
+use super::follow::Followed;
+use super::message::{Answer, Listing, Question};
+use super::recent::Found;
+use crate::engines::Engine;
+use crate::sessions::{InUse, Part};
+
+/// The most keys that are looked up at once.
+pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
+/// How long each member of a shard's group is waited for.
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A search under way.
+pub(super) struct Search<'a> {
+    pub(super) prefixes: &'a Prefixes,
+    pub(super) query: &'a Query,
+    pub(super) deadline: Instant,
+    /// Otherwise the blocks are only counted.
+    pub(super) will_fetch: bool,
+    /// How many have been found.
+    pub(super) len: usize,
+    /// Those blocks, pinned, if they are fetched.
+    pub(super) parts: Vec<Part>,
+    /// The named sessions that some are from.
+    pub(super) sessions: Vec<InUse>,
+    /// What has been looked up, by position.
+    pub(super) listings: BTreeMap<usize, Listing>,
+    pub(super) followed: Followed,
+    /// The position of each key that was not here at first.
+    positions: OnceCell<HashMap<KeyHash, usize>>,
+}
+
+impl Prefixes {
+    pub(super) async fn resolve(&self, engine: &Engine, query: &Query, deadline: Instant) -> Result<View> {
+        let Search { len, parts, sessions, .. } = self.search(query, true, deadline).await;
+        let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
+        self.store.memory().touch_read(chunks());
+        if let Some((missed, (_, last))) = query.keys.get(len).zip(parts.last()) {
+            let found = Found { chunks: chunks().collect(), last_block: last.end - 1 };
+            self.recent.borrow_mut().insert(KeyId::of(&query.namespace, missed.as_bytes()), found);
+        }
+        Ok(View { missed: (query.keys.len() - len) as u32, ..engine.view(parts, sessions)? })
+    }
+
+    pub(super) async fn prefix_len(&self, query: &Query, deadline: Instant) -> u32 {
+        self.search(query, false, deadline).await.len as u32
+    }
+
+    /// Whatever has been found by `deadline` is still a prefix.
+    async fn search<'a>(&'a self, query: &'a Query, will_fetch: bool, deadline: Instant) -> Search<'a> {
+        let (parts, sessions, listings, followed, positions) = Default::default();
+        let mut search = Search {
+            prefixes: self,
+            query,
+            deadline,
+            will_fetch,
+            len: 0,
+            parts,
+            sessions,
+            listings,
+            followed,
+            positions,
+        };
+        search.walk();
+        if !search.is_done() && timeout_at(deadline, Box::pin(search.look_elsewhere())).await.is_err() {
+            search.walk();
+        }
+        search
+    }
+
+    /// One question for each node concerned. A key that nobody answers for counts as absent.
+    ///
+    /// Lookups are answered from a replica's committed state and are not logged. The owner is asked, and its backups
+    /// if it is silent, so a shard that is changing hands can still be read.
+    pub(super) async fn look_up(&self, query: &Query, positions: &[usize]) -> Vec<Listing> {
+        let keys = Vec::from_iter(
+            positions.iter().map(|&at| KeyId::of(&query.namespace, query.keys[at].as_bytes())),
+        );
+        let mut listings = vec![None; keys.len()];
+        for seat in 0.. {
+            let mut by_member: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+            for place in (0..keys.len()).filter(|place| listings[*place].is_none()) {
+                let machine = self.directory.machine();
+                let shard = machine.topology().shard_at(keys[place].slot());
+                if let Some(member) = shard.and_then(|config| config.members().nth(seat)) {
+                    by_member.entry(member).or_default().push(place);
+                }
+            }
+            if by_member.is_empty() {
+                break;
+            }
+            let questions = by_member.into_iter().map(|(member, places)| {
+                let keys = places.iter().map(|place| keys[*place]).collect();
+                let question = Question::LookUp(query.namespace.clone(), keys);
+                async move { (places, self.peers.ask(member, question, MEMBER_TIMEOUT).await) }
+            });
+            for (places, answer) in join_all(questions).await {
+                if let Ok(Answer::Listings(found)) = answer {
+                    places.into_iter().zip(found).for_each(|(place, listing)| listings[place] = listing);
+                }
+            }
+        }
+        listings.into_iter().map(Option::unwrap_or_default).collect()
+    }
+}
+
+impl Search<'_> {
+    async fn look_elsewhere(&mut self) {
+        let matches = self.prefixes.local_matches(self.query);
+        self.follow_best(matches).await;
+        self.walk();
+        while !self.is_done() {
+            if !self.follow_chains().await {
+                let matches = self.remote_matches().await;
+                if !self.follow_best(matches).await {
+                    return;
+                }
+            }
+            self.walk();
+        }
+    }
+
+    /// Goes on through the blocks of chains that are here or have been described.
+    pub(super) fn walk(&mut self) {
+        let (query, memory) = (self.query, self.prefixes.store.memory());
+        while let Some(key) = query.keys.get(self.len) {
+            let score = |chunk: &_, first| accepted(query, self.len as u32, chunk, first..u32::MAX);
+            if let Some((chunk, first, count)) = memory.find_key(&query.namespace, key.as_bytes(), score) {
+                self.parts.push((chunk, first..first + count));
+                self.len += count as usize;
+            } else if self.followed.is_described(self.len) {
+                self.len += 1;
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.len == self.query.keys.len()
+    }
+
+    pub(super) fn key_at(&self, position: usize) -> KeyId {
+        KeyId::of(&self.query.namespace, self.query.keys[position].as_bytes())
+    }
+
+    /// Where the query has a key that has not been found yet.
+    pub(super) fn position_of(&self, key: KeyHash) -> Option<usize> {
+        let rest = || self.query.keys.iter().enumerate().skip(self.len);
+        let positions = self
+            .positions
+            .get_or_init(|| rest().map(|(at, key)| (KeyHash::of(key.as_bytes()), at)).collect());
+        positions.get(&key).copied().filter(|position| *position >= self.len)
+    }
+
+    /// Looks up those of `positions` that have not been looked up.
+    pub(super) async fn look_up(&mut self, positions: impl Iterator<Item = usize>) {
+        let open =
+            Vec::from_iter(positions.filter(|at| !self.listings.contains_key(at)).take(MAX_LOOKUP_KEYS));
+        let found = self.prefixes.look_up(self.query, &open).await;
+        self.listings.extend(open.into_iter().zip(found));
+    }
+}
+
+/// How many of the first of these blocks of `chunk` the query accepts, from `position` on.
+pub(super) fn accepted(query: &Query, position: u32, chunk: &Chunk, blocks: Range<u32>) -> u32 {
+    let blocks = (blocks.start as usize..chunk.len().min(blocks.end as usize)).zip(position as usize..);
+    blocks
+        .take_while(|&(block, position)| query.accepts(position, chunk.key(block), chunk.version(block)))
+        .count() as u32
+}

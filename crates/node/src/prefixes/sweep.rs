@@ -1,0 +1,87 @@
+//! Removes the links and the hints that lead to chains which have ended.
+//!
+//! Those who keep them ask, so nothing leaks when a node dies between the end of a chain and telling anybody.
+
+use std::collections::BTreeMap;
+use std::convert::identity;
+use std::rc::Rc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardId, Stamp};
+use tensorkeel_protocol::state::{Command, Link, LinkOp, ShardState};
+use tensorkeel_transport::Channel;
+use tokio::time::{Instant, sleep};
+
+use super::key_index::KeyIndex;
+use crate::directory::{Directory, Peek};
+
+/// A node rests this long for each chain that it has asked about, within these bounds.
+const PAUSE_PER_CHAIN: Duration = Duration::from_millis(100);
+const MIN_PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = Duration::from_secs(120);
+const MAX_REMOVALS: usize = 1024;
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A chain's incarnation, if it exists, and when that was so.
+type Standing = (Option<Stamp>, Stamp);
+
+/// Sweeps for the shards and partitions that `me` keeps.
+pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -> impl Future<Output = ()> {
+    let standing = |state: &ShardState, chain: &SessionId, ()| {
+        (state.session(chain).map(|chain| chain.incarnation), state.stamp())
+    };
+    let peek = Peek::start(directory.clone(), Channel::Chains, standing);
+    async move {
+        let mut pause = MIN_PAUSE;
+        loop {
+            // Nodes that started together should not all ask together.
+            sleep(pause.mul_f64(0.5 + rand::random::<f64>())).await;
+            index.hand_over().await;
+            let (mut chains, links) = (index.chains().await, owned_links(me, &directory));
+            chains.extend(links.iter().map(|(_, namespace, _, link)| (namespace.clone(), link.chain)));
+            pause = (PAUSE_PER_CHAIN * chains.len() as u32).clamp(MIN_PAUSE, MAX_PAUSE);
+            let questions = chains.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
+            let answers = peek.ask(questions.collect()).await;
+            let standings =
+                chains.into_iter().zip(answers).filter_map(|(chain, answer)| Some((chain, answer?)));
+            let standings: HashMap<_, Standing> = standings.collect();
+            remove_links(&directory, links, &standings).await;
+            let mut ended = BTreeMap::<_, HashSet<_>>::new();
+            for ((namespace, chain), _) in
+                standings.into_iter().filter(|(_, (incarnation, _))| incarnation.is_none())
+            {
+                ended.entry(namespace).or_default().insert(chain);
+            }
+            index.forget(&ended).await;
+        }
+    }
+}
+
+fn owned_links(me: NodeId, directory: &Directory) -> Vec<(ShardId, Namespace, KeyId, Link)> {
+    let machine = directory.machine();
+    let owned = machine.topology().shards().filter(|config| config.owner == me);
+    let states = owned.filter_map(|config| Some((config.shard, machine.state_of(config)?)));
+    let links = states.flat_map(|(shard, state)| {
+        state.links().iter().map(move |(namespace, key, link)| (shard, namespace.clone(), key, link))
+    });
+    links.collect()
+}
+
+async fn remove_links(
+    directory: &Rc<Directory>,
+    mut links: Vec<(ShardId, Namespace, KeyId, Link)>,
+    standings: &HashMap<(Namespace, KeyId), Standing>,
+) {
+    links.retain(|(_, namespace, _, link)| {
+        let standing = standings.get(&(namespace.clone(), link.chain));
+        standing.is_some_and(|&(incarnation, as_of)| link.is_dangling(incarnation, as_of))
+    });
+    let groups = links.chunk_by(|one, other| (one.0, &one.1) == (other.0, &other.1));
+    for batch in groups.flat_map(|group| group.chunks(MAX_REMOVALS)) {
+        let op = LinkOp::Remove(batch.iter().map(|&(.., key, link)| (key, link)).collect());
+        let (slot, command) = (batch[0].2.slot(), Command::Link(batch[0].1.clone(), op));
+        // What stays is found again by the next sweep.
+        drop(directory.commit(slot, command, Instant::now() + TIMEOUT, identity).await);
+    }
+}

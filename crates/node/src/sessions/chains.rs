@@ -1,0 +1,161 @@
+//! The sessions that hold blocks which were put. [`tensorkeel_protocol::chains`] says what they are.
+//!
+//! A chain is not read by position, and may list chunks that nobody needs any more. So a chunk that cannot be had
+//! makes no other useless, and a chain has arrived on a node once all that could be fetched has.
+
+use std::rc::Rc;
+
+use foldhash::HashSet;
+use tensorkeel_core::{ChunkId, ChunkRef, Result, SessionId, Stamp};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::chains::{Predecessor, Putting, should_extend};
+use tensorkeel_protocol::copies::Role;
+use tensorkeel_protocol::sessions::Appending;
+use tensorkeel_protocol::state::{Reply, SessionOp};
+use tokio::time::Instant;
+
+use super::Sessions;
+use super::holdings::{Bytes, Tiers, first_own_chunk, resident, want};
+use crate::store::{Arrival, Purpose, Want};
+
+/// What comes before a put in its conversation.
+pub(crate) struct Lineage {
+    pub(crate) predecessor: Predecessor,
+    pub(crate) chunks: Vec<ChunkRef>,
+}
+
+impl Sessions {
+    /// What a put that begins with `next` follows, if its predecessor is `block` of `chunk` in `chain`.
+    ///
+    /// `read` are the chunks that its engine has just found, if that is known. Any between them are not in use.
+    pub(crate) fn lineage(
+        &self,
+        chain: &SessionId,
+        (chunk, block): (ChunkId, u32),
+        read: &[ChunkId],
+        next: &Chunk,
+    ) -> Option<Lineage> {
+        let (copies, head) = (self.holdings.copies.borrow(), chain.as_chain()?);
+        let copy = copies.get(chain)?;
+        let listed = || copy.chunks().iter().map(|held| held.chunk);
+        let end = listed().rposition(|listed| listed.id == chunk)? + 1;
+        let read: HashSet<_> = read.iter().collect();
+        let first_read = listed().position(|chunk| read.contains(&chunk.id)).unwrap_or(end);
+        let in_use =
+            listed().take(end).enumerate().filter(|(at, chunk)| *at < first_read || read.contains(&chunk.id));
+        let chunks: Vec<_> = in_use.map(|(_, chunk)| chunk).collect();
+        let live = chunks.iter().rev().skip(1).map(|chunk| chunk.blocks).sum::<u32>() + block + 1;
+        let predecessor = match copy.role() {
+            _ if listed().any(|chunk| chunk.first_key == next.whole().first_key) => Predecessor::Rival(head),
+            _ if !should_extend(live, copy.handle().len) => Predecessor::None,
+            Role::Home => Predecessor::Home(head, copy.handle().epoch),
+            _ => Predecessor::Away(head),
+        };
+        Some(Lineage { predecessor, chunks })
+    }
+
+    /// Creates `chain`, which inherits some chunks and then has `new`.
+    pub(crate) async fn create_chain(
+        &self,
+        chain: &SessionId,
+        inherited: &[ChunkRef],
+        new: &[Chunk],
+        deadline: Instant,
+    ) -> Result<Reply> {
+        let lock = self.enter(chain, deadline).await?;
+        let op = SessionOp::Create([inherited, &self.listing_of(new)].concat());
+        Ok(self.commit(lock, op, new.to_vec(), deadline).await?.0)
+    }
+
+    /// Makes this node the home of `chain`, if that exists.
+    pub(crate) async fn open_chain(self: &Rc<Self>, chain: &SessionId, deadline: Instant) -> Result<Reply> {
+        let lock = self.enter(chain, deadline).await?;
+        let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
+        if reply.handle_for(self.me).is_some() {
+            // Its other branches come too, since the former home is about to let go of them.
+            let others = self.holdings.fetch(chain, u32::MAX, |_, _| true, Purpose::Turn, Tiers::Memory);
+            self.settle_after(chain, others);
+        }
+        Ok(reply)
+    }
+
+    /// Appends `new` where `putting` says. Returns whether it has landed.
+    pub(crate) async fn extend_chain(
+        self: &Rc<Self>,
+        chain: &SessionId,
+        epoch: Stamp,
+        putting: &Putting,
+        new: &[Chunk],
+        deadline: Instant,
+    ) -> Result<bool> {
+        let lock = self.enter(chain, deadline).await?;
+        let place =
+            self.holdings.with_copy(chain, |copy| Some((copy.handle(), putting.position(copy, epoch)?)));
+        let Some((handle, at)) = place.flatten() else { return Ok(false) };
+        let blocks = new.iter().map(|chunk| chunk.len() as u32).sum();
+        let appending = Appending::new(handle, at, blocks, at < handle.len);
+        Ok(self.drive_append(lock, appending, new, || false, deadline).await?.is_ok())
+    }
+
+    /// A put has stored `new` in `chain`, after the chunks `before`. Returns the index of its first chunk there.
+    pub(crate) fn note_put(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) -> Option<usize> {
+        let used: HashSet<_> = before.iter().map(|chunk| chunk.id).chain(new.iter().map(Chunk::id)).collect();
+        self.holdings.touch(chain, |_, chunk| used.contains(&chunk.id));
+        self.holdings
+            .with_copy(chain, |copy| copy.chunks().iter().rposition(|held| held.chunk.id == new[0].id()))?
+    }
+
+    /// The chains that are at home here.
+    pub(crate) fn home_chains(&self) -> Vec<SessionId> {
+        let copies = self.holdings.copies.borrow();
+        let homes = copies.iter().filter(|(id, copy)| copy.role() == Role::Home && id.as_chain().is_some());
+        homes.map(|(id, _)| id.clone()).collect()
+    }
+
+    /// The chunks of `chain` that are here, with their indices. Those that it inherited are left out.
+    pub(crate) fn resident_chunks(&self, chain: &SessionId) -> Vec<(usize, Chunk)> {
+        let chunks = self.holdings.with_copy(chain, |copy| {
+            let own = copy.chunks().iter().enumerate().skip(first_own_chunk(chain, copy));
+            own.filter_map(|(index, held)| Some((index, resident(held)?))).collect()
+        });
+        chunks.unwrap_or_default()
+    }
+
+    /// Whether the copy of `chain` lists a chunk that is `wanted`.
+    pub(crate) fn lists(&self, chain: &SessionId, wanted: impl Fn(&ChunkRef) -> bool) -> bool {
+        self.holdings.with_copy(chain, |copy| copy.chunks().iter().any(|held| wanted(&held.chunk)))
+            == Some(true)
+    }
+
+    /// Starts to fetch the chunks of `chain` that are `wanted`, by index, for an engine that waits.
+    pub(crate) fn take_chunks(
+        &self,
+        chain: &SessionId,
+        wanted: impl FnMut(usize, &ChunkRef) -> bool,
+    ) -> Vec<(ChunkRef, Arrival)> {
+        let gathered = self.holdings.fetch(chain, u32::MAX, wanted, Purpose::Turn, Tiers::All);
+        let arrival = |bytes| match bytes {
+            Bytes::Here(chunk) => Arrival::ready(Ok(chunk)),
+            Bytes::Coming(arrival) => arrival,
+        };
+        gathered.parts.into_iter().map(|(chunk, bytes)| (chunk, arrival(bytes))).collect()
+    }
+
+    /// Where the chunks of `session` that are `wanted`, by index, may be.
+    pub(crate) fn locate(
+        &self,
+        session: &SessionId,
+        mut wanted: impl FnMut(usize, &ChunkRef) -> bool,
+    ) -> Vec<Want> {
+        let wants = self.holdings.with_copy(session, |copy| {
+            let mut end = 0;
+            let located = copy.chunks().iter().enumerate().filter_map(|(index, held)| {
+                end += held.chunk.blocks;
+                wanted(index, &held.chunk)
+                    .then(|| want(copy, held.chunk, end - held.chunk.blocks, Tiers::All))
+            });
+            located.collect()
+        });
+        wants.unwrap_or_default()
+    }
+}

@@ -1,0 +1,152 @@
+//! References to what is cached. A chunk stays in memory while anything refers to it, until it is evicted.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::residency::{Class, EntryId, Origin, Use};
+
+use super::Memory;
+use super::content::{Content, Tag};
+
+/// A wish for something to stay in memory. It pins nothing. Dropping the last one frees the memory.
+pub struct Cached {
+    memory: Rc<Memory>,
+    entry: EntryId,
+    class: Cell<Class>,
+}
+
+impl Memory {
+    /// Refers to a chunk of `session`, whether or not it is here. It is kept from when it is [admitted](Self::admit).
+    pub fn refer(self: &Rc<Self>, session: &Arc<SessionId>, chunk: ChunkRef, class: Class) -> Cached {
+        let table = &mut self.residency.borrow_mut().table;
+        let keyed_in = session.as_chain().map(|_| session.namespace.clone());
+        let entry = *self.entries.borrow_mut().entry(chunk.id).or_insert_with(|| {
+            let origin = if keyed_in.is_some() { Origin::Unread } else { Origin::Named };
+            table.insert(Tag { chunk: Some(chunk.id), keyed_in: None }, Some(session.clone()), origin)
+        });
+        table.refer(entry, class, chunk.stripe.is_some());
+        if keyed_in.is_some() && table.get(entry).tag.keyed_in.is_none() {
+            table.update(entry, |tag, content| {
+                tag.keyed_in = keyed_in;
+                let chunk = content.take().and_then(|content| content.chunk().cloned());
+                *content = chunk.map(|chunk| Content::of(chunk, entry, tag, &self.keys));
+            });
+        }
+        Cached { memory: self.clone(), entry, class: Cell::new(class) }
+    }
+
+    /// Keeps `chunk`, if anything refers to it.
+    pub fn admit(&self, chunk: &Chunk) {
+        let Some(&entry) = self.entries.borrow().get(&chunk.id()) else { return };
+        let table = &mut self.residency.borrow_mut().table;
+        if table.get(entry).payload().and_then(Content::sound_chunk).is_none() {
+            table.update(entry, |tag, content| {
+                *content = Some(Content::of(chunk.clone(), entry, tag, &self.keys))
+            });
+        }
+    }
+
+    /// Keeps a shard of weights that nobody uses, as a spare.
+    pub(crate) fn keep_weights(self: &Rc<Self>, shard: Arc<dyn Any>, bytes: u64) -> Cached {
+        let table = &mut self.residency.borrow_mut().table;
+        let entry = table.insert(Tag { chunk: None, keyed_in: None }, None, Origin::Named);
+        table.refer(entry, Class::Spare, false);
+        table.touch([entry], Use::Session, None);
+        table.update(entry, |_, content| *content = Some(Content::Weights(Box::new((shard, bytes)))));
+        self.wake();
+        Cached { memory: self.clone(), entry, class: Cell::new(Class::Spare) }
+    }
+
+    /// Whether anything refers to a chunk.
+    pub(crate) fn is_wanted(&self, chunk: ChunkId) -> bool {
+        self.entries.borrow().contains_key(&chunk)
+    }
+
+    /// `session` has used these chunks, which are in its order.
+    pub(crate) fn touch<'a>(&self, session: &SessionId, chunks: impl DoubleEndedIterator<Item = &'a Cached>) {
+        let entries = chunks.rev().map(|cached| cached.entry);
+        self.residency.borrow_mut().table.touch(entries, Use::Session, Some(session));
+    }
+
+    /// An engine has read these chunks by their keys, in this order.
+    pub(crate) fn touch_read(&self, chunks: impl DoubleEndedIterator<Item = ChunkId>) {
+        let known = self.entries.borrow();
+        let entries = chunks.rev().filter_map(|chunk| known.get(&chunk).copied());
+        self.residency.borrow_mut().table.touch(entries, Use::Read, None);
+    }
+
+    /// The resident block of a chain that has `key` and the highest `score`, unless that is zero.
+    pub(crate) fn find_key(
+        &self,
+        namespace: &Namespace,
+        key: &[u8],
+        score: impl Fn(&Chunk, u32) -> u32,
+    ) -> Option<(Chunk, u32, u32)> {
+        let (table, index) = (&self.residency.borrow().table, self.keys.borrow());
+        let entries = index.get(KeyId::of(namespace, key)).map(|entry| table.get(entry));
+        let found =
+            entries.filter(|entry| entry.tag.keyed_in.as_ref() == Some(namespace)).filter_map(|entry| {
+                let chunk = entry.payload()?.sound_chunk()?;
+                let block = (0..chunk.len()).find(|&block| chunk.key(block) == key)? as u32;
+                Some((chunk, block, score(chunk, block)))
+            });
+        let (chunk, block, score) = found.max_by_key(|(.., score)| *score)?;
+        (score > 0).then(|| (chunk.clone(), block, score))
+    }
+
+    /// The session that used a chunk last.
+    pub(crate) fn last_user(&self, chunk: ChunkId) -> Option<Arc<SessionId>> {
+        self.residency.borrow().table.get(*self.entries.borrow().get(&chunk)?).session().cloned()
+    }
+
+    /// Something has become evictable.
+    fn wake(&self) {
+        if self.is_serving_waiters.get() {
+            self.released.notify_one();
+        }
+    }
+}
+
+impl Cached {
+    /// The chunk, pinned, if it is here and sound.
+    pub fn get(&self) -> Option<Chunk> {
+        self.memory.residency.borrow().table.get(self.entry).payload()?.sound_chunk().cloned()
+    }
+
+    /// Whether it is in memory.
+    pub fn is_resident(&self) -> bool {
+        let residency = self.memory.residency.borrow();
+        let content = residency.table.get(self.entry).payload();
+        content.is_some_and(|content| content.chunk().is_none_or(|chunk| !chunk.is_damaged()))
+    }
+
+    /// Whether anything else refers to it.
+    pub(crate) fn is_shared(&self) -> bool {
+        self.memory.residency.borrow().table.get(self.entry).references() > 1
+    }
+
+    /// Says why it is wanted now.
+    #[inline]
+    pub(crate) fn set_class(&self, class: Class) {
+        let old = self.class.replace(class);
+        if old != class {
+            self.memory.residency.borrow_mut().table.reclassify(self.entry, old, class);
+            self.memory.wake();
+        }
+    }
+}
+
+impl Drop for Cached {
+    fn drop(&mut self) {
+        let Self { memory, entry, class } = self;
+        let tag = memory.residency.borrow_mut().release(|| memory.clock.now(), *entry, class.get());
+        if let Some(chunk) = tag.and_then(|tag| tag.chunk) {
+            memory.entries.borrow_mut().remove(&chunk);
+        }
+        memory.wake();
+    }
+}

@@ -1,0 +1,108 @@
+//! What residency holds for an entry, and the index that finds the blocks of chains by their keys.
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tensorkeel_core::{ChunkId, KeyId, Namespace};
+use tensorkeel_memory::{Chunk, WeakChunk};
+use tensorkeel_protocol::residency::{EntryId, Payload};
+
+use crate::key_map::KeyMap;
+
+/// The entry of each resident block that was put.
+pub(super) type KeyIndex = RefCell<KeyMap<EntryId>>;
+
+/// What an entry is for. Weights have no id.
+pub(super) struct Tag {
+    pub(super) chunk: Option<ChunkId>,
+    /// A chain has listed it, so its keys are in the index while it is resident.
+    pub(super) keyed_in: Option<Namespace>,
+}
+
+/// The memory of an entry.
+pub(super) enum Content {
+    Chunk(Chunk),
+    Indexed(Box<Indexed>),
+    /// A shard of weights, and its size.
+    Weights(Box<(Arc<dyn Any>, u64)>),
+}
+
+/// A chunk whose keys are in the index for as long as this lives.
+pub(super) struct Indexed {
+    chunk: Chunk,
+    namespace: Namespace,
+    entry: EntryId,
+    index: Rc<KeyIndex>,
+}
+
+impl Content {
+    pub(super) fn of(chunk: Chunk, entry: EntryId, tag: &Tag, index: &Rc<KeyIndex>) -> Self {
+        let Some(namespace) = tag.keyed_in.clone() else { return Self::Chunk(chunk) };
+        let indexed = Indexed { chunk, namespace, entry, index: index.clone() };
+        let mut index = index.borrow_mut();
+        indexed.keys().for_each(|key| index.add(key, entry));
+        Self::Indexed(Box::new(indexed))
+    }
+
+    /// The chunk, unless it has rotted.
+    pub(super) fn sound_chunk(&self) -> Option<&Chunk> {
+        self.chunk().filter(|chunk| !chunk.is_damaged())
+    }
+
+    pub(super) fn chunk(&self) -> Option<&Chunk> {
+        match self {
+            Self::Chunk(chunk) => Some(chunk),
+            Self::Indexed(indexed) => Some(&indexed.chunk),
+            Self::Weights(_) => None,
+        }
+    }
+}
+
+impl Payload for Content {
+    type Weak = Option<WeakChunk>;
+
+    fn bytes(&self) -> u64 {
+        match self {
+            Self::Weights(shard) => shard.1,
+            _ => self.chunk().map_or(0, |chunk| chunk.bytes().into()),
+        }
+    }
+
+    fn is_pinned(&self) -> bool {
+        match self {
+            Self::Weights(shard) => Arc::strong_count(&shard.0) > 1,
+            _ => self.chunk().is_some_and(Chunk::is_shared),
+        }
+    }
+
+    fn compact(&mut self) -> u64 {
+        match self {
+            Self::Chunk(chunk) => chunk.repack(),
+            Self::Indexed(indexed) => indexed.chunk.repack(),
+            Self::Weights(_) => 0,
+        }
+    }
+
+    fn downgrade(&self) -> Self::Weak {
+        self.chunk().map(Chunk::downgrade)
+    }
+
+    fn is_held(weak: &Self::Weak) -> bool {
+        weak.as_ref().is_some_and(WeakChunk::is_held)
+    }
+}
+
+impl Indexed {
+    fn keys(&self) -> impl Iterator<Item = KeyId> {
+        (0..self.chunk.len()).map(|block| KeyId::of(&self.namespace, self.chunk.key(block)))
+    }
+}
+
+impl Drop for Indexed {
+    fn drop(&mut self) {
+        let mut index = self.index.borrow_mut();
+        self.keys().for_each(|key| index.remove(key, self.entry));
+    }
+}

@@ -1,0 +1,254 @@
+//! Drives [`Residency`] with the real arena and a real clock. Every reservation in a node comes here.
+//!
+//! One that has to wait is woken when the arena frees or unpins memory, and never polls.
+
+mod cached;
+mod content;
+mod quotas;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
+use tensorkeel_memory::{Arena, Draft, Extent, Full};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::residency::{Action, Allocator, Claim, EntryId, Figures, Residency};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout_at};
+
+pub use self::cached::Cached;
+use self::content::{Content, KeyIndex, Tag};
+pub use self::quotas::Allowance;
+use self::quotas::Quota;
+use crate::clock::Clock;
+
+thread_local! {
+    /// What residency frees by itself is no news to it.
+    static IS_DECIDING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A node's memory.
+pub struct Memory {
+    arena: Arena,
+    clock: Clock,
+    residency: RefCell<Residency<ArenaAllocator, Content, Tag>>,
+    entries: RefCell<HashMap<ChunkId, EntryId>>,
+    keys: Rc<KeyIndex>,
+    quotas: RefCell<BTreeMap<Namespace, Quota>>,
+    is_serving_waiters: Cell<bool>,
+    released: Arc<Notify>,
+    acted: Notify,
+}
+
+/// Who needs memory, and so what may be evicted for it.
+#[derive(Debug, Clone, Default)]
+pub struct Need<'a> {
+    /// An engine waits, so even an only copy may be evicted.
+    pub is_urgent: bool,
+    /// It is urgent only while others than the owner of this hold it too.
+    pub while_held: Option<Weak<()>>,
+    /// The session that it extends, which is not evicted for it.
+    pub session: Option<&'a SessionId>,
+    /// When the caller stops waiting.
+    pub deadline: Option<Instant>,
+}
+
+struct ArenaAllocator(Arena);
+
+struct Request {
+    shape: Shape,
+    while_held: Option<Weak<()>>,
+    /// Why the last attempt failed.
+    obstacle: Cell<Full>,
+    reply: oneshot::Sender<Result<Grant, Full>>,
+}
+
+enum Shape {
+    Blocks(Vec<u32>),
+    /// Their lengths, and that of the parts in which they are filled.
+    Extents(Vec<u64>, usize),
+}
+
+enum Grant {
+    Draft(Draft),
+    Extents(Vec<Extent>),
+}
+
+impl Memory {
+    /// How long a reservation waits by default for the release of views whose sessions are gone.
+    pub const RELEASE_WAIT: Duration = Duration::from_secs(1);
+
+    /// Manages `arena`.
+    pub fn new(arena: Arena, release_wait: Duration) -> Rc<Self> {
+        let released = Arc::new(Notify::new());
+        let wake = released.clone();
+        arena.on_release(move || {
+            if !IS_DECIDING.get() {
+                wake.notify_one();
+            }
+        });
+        let residency = RefCell::new(Residency::new(ArenaAllocator(arena.clone()), release_wait));
+        let (entries, keys, quotas, is_serving_waiters, acted) = Default::default();
+        let clock = Clock::start();
+        Rc::new(Self { arena, clock, residency, entries, keys, quotas, is_serving_waiters, released, acted })
+    }
+
+    /// The memory itself.
+    pub fn arena(&self) -> &Arena {
+        &self.arena
+    }
+
+    /// Sets aside memory for blocks of these lengths, or answers `Full`.
+    pub async fn reserve(self: &Rc<Self>, lens: &[u32], need: Need<'_>) -> Result<Draft> {
+        let bytes = lens.iter().copied().map(u64::from).sum();
+        match self.request(Shape::Blocks(lens.to_vec()), bytes, need).await? {
+            Grant::Draft(draft) => Ok(draft),
+            Grant::Extents(_) => unreachable!("blocks were asked for"),
+        }
+    }
+
+    /// Sets aside all of these extents or none. They are filled in parts of `part_bytes`.
+    pub(crate) async fn reserve_extents(
+        self: &Rc<Self>,
+        lens: Vec<u64>,
+        part_bytes: usize,
+        need: Need<'_>,
+    ) -> Result<Vec<Extent>> {
+        let bytes = lens.iter().sum();
+        match self.request(Shape::Extents(lens, part_bytes), bytes, need).await? {
+            Grant::Extents(extents) => Ok(extents),
+            Grant::Draft(_) => unreachable!("extents were asked for"),
+        }
+    }
+
+    /// Whether `bytes` are free or could be freed without evicting an only copy.
+    pub(crate) fn could_spare(&self, bytes: u64) -> bool {
+        self.residency.borrow_mut().could_grant(&Claim { bytes, ..Claim::default() })
+    }
+
+    /// What is free, and what spares and replicas take.
+    pub(crate) fn available_bytes(&self) -> u64 {
+        self.residency.borrow().available_bytes()
+    }
+
+    pub(crate) fn figures(&self) -> Figures {
+        self.residency.borrow().figures()
+    }
+
+    /// Says whether anybody carries out [`Self::next_action`].
+    pub(crate) fn allow_migration(&self, is_allowed: bool) {
+        self.residency.borrow_mut().allow_migration(is_allowed);
+    }
+
+    /// Waits for the next step of a migration. Each must end in [`Self::surveyed`] or [`Self::migrated`].
+    pub(crate) async fn next_action(&self) -> Action {
+        loop {
+            if let Some(action) = self.residency.borrow_mut().poll_action() {
+                return action;
+            }
+            self.acted.notified().await;
+        }
+    }
+
+    pub(crate) fn surveyed(self: &Rc<Self>, peers: Vec<(NodeId, u64)>) {
+        self.drive(|residency, now| residency.surveyed(now, peers));
+    }
+
+    pub(crate) fn migrated(self: &Rc<Self>, session: Arc<SessionId>) {
+        self.drive(|residency, now| residency.migrated(now, session));
+    }
+
+    async fn request(self: &Rc<Self>, shape: Shape, bytes: u64, need: Need<'_>) -> Result<Grant> {
+        let (reply, mut outcome) = oneshot::channel();
+        let claim = self.claim(bytes, &need);
+        let request = Request { shape, while_held: need.while_held, obstacle: Cell::new(Full::Index), reply };
+        self.drive(|residency, now| residency.reserve(now, request, claim));
+        let outcome = match (outcome.try_recv(), need.deadline) {
+            (Ok(outcome), _) => Some(outcome),
+            (Err(_), Some(deadline)) => timeout_at(deadline, outcome).await.ok().and_then(Result::ok),
+            (Err(_), None) => outcome.await.ok(),
+        };
+        Ok(outcome.ok_or_else(|| Error::Unavailable("no memory came free in time".into()))??)
+    }
+
+    fn claim(&self, bytes: u64, need: &Need) -> Claim {
+        // Half of the caller's time is left, so that the refusal still reaches it.
+        let halfway = |deadline: Instant| deadline - deadline.saturating_duration_since(Instant::now()) / 2;
+        let refuse_by = need.deadline.map(|deadline| self.clock.time(halfway(deadline)));
+        Claim { bytes, is_urgent: need.is_urgent, session: need.session.cloned(), refuse_by }
+    }
+
+    /// Gives residency an input, and carries out what follows.
+    fn drive(self: &Rc<Self>, input: impl FnOnce(&mut Residency<ArenaAllocator, Content, Tag>, Time)) {
+        let mut residency = self.residency.borrow_mut();
+        let due = residency.poll_timeout();
+        IS_DECIDING.set(true);
+        input(&mut residency, self.clock.now());
+        IS_DECIDING.set(false);
+        while let Some((request, grant)) = residency.poll_outcome() {
+            drop(request.reply.send(grant.ok_or(request.obstacle.get())));
+        }
+        if residency.has_actions() {
+            self.acted.notify_one();
+        }
+        match residency.poll_timeout() {
+            Some(_) if !self.is_serving_waiters.replace(true) => {
+                drop(spawn_local(self.clone().serve_waiters()))
+            }
+            next @ Some(_) if next < due => self.released.notify_one(),
+            _ => {}
+        }
+    }
+
+    async fn serve_waiters(self: Rc<Self>) {
+        self.arena.watch(true);
+        loop {
+            self.drive(Residency::poll);
+            let Some(due) = self.residency.borrow().poll_timeout() else { break };
+            drop(timeout_at(self.clock.instant(due), self.released.notified()).await);
+        }
+        self.arena.watch(false);
+        self.is_serving_waiters.set(false);
+    }
+}
+
+impl<'a> Need<'a> {
+    /// That of an engine's call.
+    pub fn of_call(session: Option<&'a SessionId>, deadline: Instant) -> Self {
+        Self { is_urgent: true, while_held: None, session, deadline: Some(deadline) }
+    }
+}
+
+impl Allocator for ArenaAllocator {
+    type Request = Request;
+    type Grant = Grant;
+
+    fn capacity_bytes(&self) -> u64 {
+        self.0.usage().capacity_bytes
+    }
+
+    fn free_bytes(&self) -> u64 {
+        let usage = self.0.usage();
+        usage.capacity_bytes - usage.used_bytes
+    }
+
+    fn allocate(&self, request: &Request) -> Option<Grant> {
+        let grant = match &request.shape {
+            Shape::Blocks(lens) => self.0.reserve(lens).map(Grant::Draft),
+            Shape::Extents(lens, part_bytes) => {
+                let extents = lens.iter().map(|&len| self.0.reserve_extent(len, *part_bytes));
+                extents.collect::<Result<_, _>>().map(Grant::Extents)
+            }
+        };
+        grant.map_err(|full| request.obstacle.set(full)).ok()
+    }
+
+    fn is_awaited(&self, request: &Request) -> bool {
+        !request.reply.is_closed() && request.while_held.as_ref().is_none_or(|held| held.strong_count() > 1)
+    }
+}

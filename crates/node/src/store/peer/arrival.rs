@@ -1,0 +1,86 @@
+//! A chunk that is on its way, as its many waiters and its one fetch see it.
+
+use std::cell::{OnceCell, RefCell};
+use std::pin::Pin;
+use std::rc::{Rc, Weak};
+use std::task::{Context, Poll, Waker};
+
+use tensorkeel_memory::Chunk;
+
+/// The outcome of one want, now or later. While it lives, so does the chunk that it got.
+#[derive(Debug, Clone)]
+pub struct Arrival {
+    slot: Rc<Slot>,
+    _insistence: Option<Rc<()>>,
+}
+
+/// Why a chunk did not arrive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    /// No source that answers has an intact copy.
+    #[error("no reachable node has the chunk")]
+    Missing,
+    /// There is no room for it here.
+    #[error("there is no room for the chunk")]
+    Full,
+}
+
+/// The fetch's end of some arrivals.
+#[derive(Default)]
+pub(super) struct Promise(Rc<Slot>);
+
+#[derive(Debug, Default)]
+struct Slot {
+    result: OnceCell<Result<Chunk, FetchError>>,
+    waiters: RefCell<Vec<Waker>>,
+    /// Shared with the arrivals for which a session may be evicted.
+    insistence: OnceCell<Rc<()>>,
+}
+
+impl Arrival {
+    /// One that is settled already.
+    pub fn ready(result: Result<Chunk, FetchError>) -> Self {
+        Self { slot: Rc::new(Slot { result: result.into(), ..Slot::default() }), _insistence: None }
+    }
+
+    /// The outcome, if there is one yet.
+    pub fn peek(&self) -> Option<Result<Chunk, FetchError>> {
+        self.slot.result.get().cloned()
+    }
+}
+
+impl Future for Arrival {
+    type Output = Result<Chunk, FetchError>;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        if let Some(result) = self.peek() {
+            return Poll::Ready(result);
+        }
+        let mut waiters = self.slot.waiters.borrow_mut();
+        if !waiters.iter().any(|waiter| waiter.will_wake(cx.waker())) {
+            waiters.push(cx.waker().clone());
+        }
+        Poll::Pending
+    }
+}
+
+impl Promise {
+    pub(super) fn arrival(&self, insists: bool) -> Arrival {
+        let _insistence = insists.then(|| self.0.insistence.get_or_init(Rc::default).clone());
+        Arrival { slot: self.0.clone(), _insistence }
+    }
+
+    /// Others hold this too for as long as any arrival insists. `None` if none does now.
+    pub(super) fn insistence(&self) -> Option<Weak<()>> {
+        self.0.insistence.get().filter(|insistence| Rc::strong_count(insistence) > 1).map(Rc::downgrade)
+    }
+
+    pub(super) fn is_abandoned(&self) -> bool {
+        Rc::strong_count(&self.0) == 1
+    }
+
+    pub(super) fn keep(self, result: Result<Chunk, FetchError>) {
+        self.0.result.get_or_init(|| result);
+        self.0.waiters.take().into_iter().for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,342 @@
+//! Brings chunks from other nodes into this one's memory, and serves its own to them.
+//!
+//! A fetch first asks its sources, over the control links, to describe the chunks. That shows who is
+//! alive and who has what, and a small fetch gets its bytes in the same reply. Larger ones then move
+//! on streams, straight into the arena, from every source that has them.
+//!
+//! A description is checked against the chunk's id and the bytes against the description, so a source can
+//! cost time but never give a wrong byte. A chunk is fetched once however many want it. Every want ends:
+//! with the chunk, or as missing once each source has failed it or has been silent for half a second.
+//!
+//! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, and this module joins them.
+
+mod arrival;
+mod crew;
+mod manifests;
+mod plan;
+mod serve;
+#[cfg(test)]
+mod tests;
+mod transfer;
+mod warmth;
+mod wire;
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::thread::available_parallelism;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use futures::FutureExt;
+use smallvec::SmallVec;
+use tensorkeel_core::{ChunkId, ChunkRef, Namespace, NodeId};
+use tensorkeel_memory::Chunk;
+use tensorkeel_transport::{Channel, Links, Service, Streams, Transport, Urgency};
+use tokio::sync::oneshot;
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::sleep;
+use tracing::warn;
+
+use self::arrival::Promise;
+pub use self::arrival::{Arrival, FetchError};
+use self::crew::Crew;
+pub(super) use self::manifests::Manifests;
+use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
+use self::transfer::{Cargo, Outcome, Remote};
+use self::warmth::Warmth;
+use self::wire::{Description, Message};
+use super::{Memory, Need};
+
+/// A node's fetches.
+pub struct Fetcher {
+    this: Weak<Self>,
+    links: Rc<Links>,
+    streams: Streams,
+    memory: Rc<Memory>,
+    crew: Crew,
+    warmth: Warmth,
+    plan: RefCell<Plan>,
+    promises: RefCell<HashMap<ChunkId, Promise>>,
+    transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
+    is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
+    ticking: Cell<bool>,
+    fetched_bytes: Cell<u64>,
+}
+
+/// A chunk to bring here.
+#[derive(Debug, Clone)]
+pub struct Want {
+    /// The chunk. All of it is fetched, however few of its blocks are used.
+    pub chunk: ChunkRef,
+    /// Nodes that may have it, best first.
+    pub sources: SmallVec<[NodeId; 4]>,
+}
+
+/// What a fetch is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// An engine waits. For as long as the arrivals are held, even an idle session may be evicted for it.
+    Turn,
+    /// It is as urgent, because appends wait for it, but evicts no session.
+    Handover,
+    /// Nobody waits, and only spares are evicted.
+    Background,
+}
+
+impl Fetcher {
+    /// Starts to serve `memory`'s chunks to peers. Call it on the control thread.
+    pub fn new(transport: &Transport, memory: Rc<Memory>) -> Rc<Self> {
+        let Transport { links, streams } = transport.clone();
+        let arena = memory.arena().clone();
+        streams.serve(Service::Chunks, move |_, stream| serve::send_chunks(&arena, stream));
+        let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
+        let fetcher = Rc::new_cyclic(|this| Self {
+            this: this.clone(),
+            warmth: Warmth::default(),
+            crew: Crew::new(limits.lanes, links.id().key.0 as usize),
+            links,
+            streams,
+            memory,
+            plan: RefCell::new(Plan::new(limits)),
+            promises: RefCell::default(),
+            transfers: RefCell::default(),
+            is_deposed: OnceCell::new(),
+            ticking: Cell::new(false),
+            fetched_bytes: Cell::new(0),
+        });
+        let this = fetcher.clone();
+        fetcher.links.subscribe(Channel::Fetch, move |from, message| this.receive(from, message));
+        let this = fetcher.clone();
+        fetcher.links.on_down(move |peer, down| {
+            this.plan.borrow_mut().link_down(Instant::now(), peer, down);
+            this.act();
+        });
+        fetcher
+    }
+
+    /// One arrival for each want. Earlier wants tend to arrive first.
+    ///
+    /// A chunk is given up once all of its arrivals have been dropped, and nothing in memory refers to it.
+    pub fn fetch(&self, namespace: &Namespace, mut wants: Vec<Want>, purpose: Purpose) -> Vec<Arrival> {
+        let mut arrivals = Vec::with_capacity(wants.len());
+        wants.retain_mut(|want| {
+            let resident = self.memory.arena().get(want.chunk.id);
+            let absent = resident.is_none();
+            want.sources.retain(|source| *source != self.links.id());
+            arrivals.push(match resident {
+                Some(chunk) => {
+                    self.memory.admit(&chunk);
+                    Arrival::ready(Ok(chunk))
+                }
+                None => self
+                    .promises
+                    .borrow_mut()
+                    .entry(want.chunk.id)
+                    .or_default()
+                    .arrival(purpose == Purpose::Turn),
+            });
+            absent
+        });
+        if !wants.is_empty() {
+            let urgency = if purpose == Purpose::Background { Urgency::Background } else { Urgency::Turn };
+            self.plan.borrow_mut().want(Instant::now(), namespace, wants, urgency);
+            self.act();
+        }
+        arrivals
+    }
+
+    /// Gets ready for a large fetch from `source`. It is cheap to repeat.
+    pub fn expect_from(&self, source: NodeId) {
+        let limits = self.plan.borrow().limits();
+        self.warmth.keep(&self.streams, source, limits.lanes);
+        if limits.wide_bytes.is_some() {
+            self.crew.muster();
+        }
+    }
+
+    /// Tells it how to know that the cluster has replaced a node, so that it need not find that out again.
+    pub fn recognise_deposed(&self, is_deposed: impl Fn(NodeId) -> bool + 'static) {
+        self.is_deposed.get_or_init(|| Box::new(is_deposed));
+    }
+
+    /// Whether a chunk is on its way.
+    pub fn is_fetching(&self, chunk: ChunkId) -> bool {
+        self.promises.borrow().contains_key(&chunk)
+    }
+
+    /// The size of the chunks that have yet to be given memory.
+    pub(super) fn incoming_bytes(&self) -> u64 {
+        self.plan.borrow().unstarted_bytes()
+    }
+
+    /// Whether `source` has just been found silent or gone.
+    fn is_shunned(&self, source: NodeId) -> bool {
+        self.plan.borrow().is_shunned(Instant::now(), source)
+    }
+
+    /// The payload that has arrived intact since the node started.
+    pub fn fetched_bytes(&self) -> u64 {
+        self.fetched_bytes.get()
+    }
+
+    fn receive(&self, from: NodeId, message: Message) {
+        match message {
+            Message::Describe { chunks, with_bytes } => {
+                let parts = serve::describe(self.memory.arena(), &chunks, with_bytes).map(Message::Described);
+                return parts.for_each(|part| self.links.send(from, Channel::Fetch, &part));
+            }
+            Message::Ping => return self.links.send(from, Channel::Fetch, &Message::Pong),
+            Message::Described(chunks) => {
+                chunks.into_iter().for_each(|chunk| self.take_description(from, chunk))
+            }
+            Message::Pong => {}
+        }
+        self.plan.borrow_mut().heard(from);
+        self.act();
+    }
+
+    fn take_description(&self, from: NodeId, Description { chunk, blocks, bytes }: Description) {
+        if bytes.is_empty() {
+            return self.plan.borrow_mut().described(from, chunk, blocks);
+        }
+        let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, chunk, &blocks) else { return };
+        let this = self.rc();
+        self.drive(async move {
+            let cargo =
+                Cargo::reserve(&this.memory, chunk, namespace, blocks.into(), this.need(chunk, urgency))
+                    .await;
+            this.conclude(from, chunk, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
+        });
+    }
+
+    /// An only copy is evicted for `chunk` only while a turn holds one of its arrivals.
+    fn need(&self, chunk: ChunkId, urgency: Urgency) -> Need<'static> {
+        let while_held = self.promises.borrow().get(&chunk).and_then(Promise::insistence);
+        Need { is_urgent: urgency == Urgency::Turn && while_held.is_some(), while_held, ..Need::default() }
+    }
+
+    /// Runs `step` at once. Only if it has to wait for memory does it become a task.
+    fn drive(&self, step: impl Future<Output = ()> + 'static) {
+        let mut step = Box::pin(step);
+        if step.as_mut().now_or_never().is_none() {
+            let this = self.rc();
+            spawn_local(step.map(move |()| this.act()));
+        }
+    }
+
+    fn conclude(&self, source: NodeId, chunk: ChunkId, outcome: Outcome) {
+        match outcome {
+            Outcome::Arrived(arrived) => {
+                self.fetched_bytes.update(|bytes| bytes + u64::from(arrived.bytes()));
+                self.settle(chunk, Ok(arrived));
+            }
+            Outcome::Full => self.settle(chunk, Err(FetchError::Full)),
+            Outcome::Lacking => self.plan.borrow_mut().rule_out(source, chunk),
+            Outcome::Corrupt => {
+                warn!(?source, ?chunk, "a chunk arrived with the wrong bytes");
+                self.plan.borrow_mut().rule_out(source, chunk);
+            }
+        }
+    }
+
+    fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
+        self.plan.borrow_mut().forget(chunk);
+        let promise = self.promises.borrow_mut().remove(&chunk);
+        if let Some(promise) = promise {
+            // An engine may have written the same chunk here in the meantime.
+            let result = result.or_else(|error| self.memory.arena().get(chunk).ok_or(error));
+            result.iter().for_each(|chunk| self.memory.admit(chunk));
+            promise.keep(result);
+        }
+    }
+
+    /// Does all that the plan calls for.
+    fn act(&self) {
+        let next = || self.plan.borrow_mut().poll_action();
+        while let Some(action) = next() {
+            match action {
+                Action::Ask { source, chunks, with_bytes } => {
+                    self.links.send(source, Channel::Fetch, &Message::Describe { chunks, with_bytes });
+                }
+                Action::Ping(source) => self.links.send(source, Channel::Fetch, &Message::Ping),
+                Action::Start(order) => self.drive(self.rc().start(order)),
+                Action::Cancel(id) => self.transfers.borrow().get(&id).into_iter().for_each(|it| it.cancel()),
+                Action::Miss(chunk) => self.settle(chunk, Err(FetchError::Missing)),
+            }
+        }
+        if !self.plan.borrow().is_idle() && !self.ticking.replace(true) {
+            spawn_local(self.rc().tick_while_busy());
+        }
+    }
+
+    /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
+    async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, chunks }: Order) {
+        let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(chunks.len()));
+        self.transfers.borrow_mut().insert(id, remote.clone());
+        for (chunk, namespace, blocks) in chunks {
+            match Cargo::reserve(&self.memory, chunk, namespace, blocks, self.need(chunk, urgency)).await {
+                // The chunk is another transfer's by now.
+                _ if remote.is_cancelled() => break,
+                Some(cargo) => load.push(cargo),
+                None => self.settle(chunk, Err(FetchError::Full)),
+            }
+        }
+        if load.is_empty() || remote.is_cancelled() {
+            self.transfers.borrow_mut().remove(&id);
+            return self.plan.borrow_mut().ended(Instant::now(), id, None);
+        }
+        let (streams, this) = (self.streams.clone(), self.clone());
+        let guard = remote.cancel_on_drop();
+        let (done, moving) = oneshot::channel();
+        let job = move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote)));
+        if is_wide {
+            self.crew.run(job)
+        } else {
+            drop(spawn_blocking(job))
+        }
+        spawn_local(async move {
+            let (outcomes, failure) = moving.await.unwrap_or((Vec::new(), Some(Failure::Broken)));
+            drop(guard);
+            this.transfers.borrow_mut().remove(&id);
+            if !outcomes.is_empty() {
+                this.plan.borrow_mut().heard(source);
+            }
+            outcomes.into_iter().for_each(|(chunk, outcome)| this.conclude(source, chunk, outcome));
+            this.plan.borrow_mut().ended(Instant::now(), id, failure);
+            this.act();
+        });
+    }
+
+    async fn tick_while_busy(self: Rc<Self>) {
+        while !self.plan.borrow().is_idle() {
+            sleep(TICK).await;
+            self.tick();
+            self.act();
+        }
+        self.ticking.set(false);
+    }
+
+    fn tick(&self) {
+        self.crew.tick();
+        let mut plan = self.plan.borrow_mut();
+        for (chunk, _) in self
+            .promises
+            .borrow_mut()
+            .extract_if(|&chunk, promise| promise.is_abandoned() && !self.memory.is_wanted(chunk))
+        {
+            plan.forget(chunk);
+        }
+        for (&id, _) in self.transfers.borrow().iter().filter(|(_, remote)| remote.has_moved()) {
+            plan.progressed(id);
+        }
+        plan.tick(Instant::now(), |source| self.links.pulse(source));
+        if let Some(is_deposed) = self.is_deposed.get() {
+            plan.give_up_deposed(Instant::now(), is_deposed);
+        }
+    }
+
+    fn rc(&self) -> Rc<Self> {
+        self.this.upgrade().expect("a fetcher lives in an Rc")
+    }
+}

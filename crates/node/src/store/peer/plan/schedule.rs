@@ -1,0 +1,207 @@
+//! Shares a few lanes among fetches. A lane is one transfer at a time: a thread and a stream.
+//!
+//! Turns are served one after another, in the order in which they would finish if they shared the lanes
+//! equally. None finishes later than under equal sharing, most finish sooner, and a small one goes first.
+//! Each may also open one lane beyond the limit, so that it never waits for another's transfer to end.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use tensorkeel_core::{ChunkId, NodeId};
+use tensorkeel_transport::Urgency;
+
+use super::Order;
+use super::sources::Sources;
+use super::wanted::{TransferId, Wanted};
+use crate::store::peer::wire::{MAX_CHUNKS, MAX_INLINE_BYTES};
+
+/// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
+const MAX_TRANSFERS: usize = 64;
+const MAX_LANES: usize = 32;
+const BACKGROUND_LANES: usize = 2;
+/// What one lane can be trusted to carry on a busy machine.
+const LANE_BYTES_PER_S: u64 = 600_000_000;
+const MIN_CAPPED_LANES: usize = 3;
+/// A transfer takes chunks until it has a size in this range: large while much is left, then small.
+const MIN_TRANSFER_BYTES: u64 = 1 << 20;
+const MAX_TRANSFER_BYTES: u64 = 8 << 20;
+const WIDE_BYTES: u64 = 128 << 20;
+
+/// The fetches in progress, and their transfers.
+pub(super) struct Schedule {
+    limits: Limits,
+    /// In the order of service.
+    fetches: Vec<Fetch>,
+    transfers: HashMap<TransferId, Transfer>,
+    /// How many bytes a turn would have had by now, had it always been there and shared equally.
+    fair_bytes: u64,
+    last_id: u64,
+}
+
+/// What suits a node's cores and link.
+#[derive(Debug, Clone, Copy)]
+pub(in crate::store::peer) struct Limits {
+    pub(in crate::store::peer) lanes: usize,
+    /// A fetch up to this size takes its bytes over the control link.
+    pub(super) inline_bytes: u64,
+    transfer_bytes: u64,
+    /// A turn's fetch of at least this size is wide, and only those use the crew.
+    pub(in crate::store::peer) wide_bytes: Option<u64>,
+}
+
+struct Fetch {
+    id: u64,
+    urgency: Urgency,
+    /// The value of `fair_bytes` at which it would finish.
+    finish: u64,
+    is_wide: bool,
+    unstarted_bytes: u64,
+    chunks: VecDeque<ChunkId>,
+}
+
+struct Transfer {
+    fetch: u64,
+    source: NodeId,
+    urgency: Urgency,
+    chunks: Vec<ChunkId>,
+}
+
+impl Limits {
+    pub(in crate::store::peer) fn new(cores: usize, link_bytes_per_s: Option<u64>) -> Self {
+        let lanes = (cores * 7 / 8).clamp(2, MAX_LANES);
+        let Some(rate) = link_bytes_per_s else {
+            return Self {
+                lanes,
+                inline_bytes: MAX_INLINE_BYTES,
+                transfer_bytes: MAX_TRANSFER_BYTES,
+                wide_bytes: Some(WIDE_BYTES),
+            };
+        };
+        Self {
+            // Lanes beyond those that fill the link would only dilute the share of a small turn.
+            lanes: lanes.min(MIN_CAPPED_LANES + (rate / LANE_BYTES_PER_S) as usize),
+            // Other control messages wait behind a reply, so it may take a millisecond of the link.
+            inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
+            transfer_bytes: MIN_TRANSFER_BYTES,
+            // The link is the limit, and not the processors.
+            wide_bytes: None,
+        }
+    }
+}
+
+impl Schedule {
+    pub(super) fn new(limits: Limits) -> Self {
+        Self { limits, fetches: Vec::new(), transfers: HashMap::default(), fair_bytes: 0, last_id: 0 }
+    }
+
+    pub(super) fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    pub(super) fn add(&mut self, chunks: VecDeque<ChunkId>, bytes: u64, urgency: Urgency) {
+        // Nobody waits for the background, so it is simply first come, first served.
+        let finish = if urgency == Urgency::Turn { self.fair_bytes + bytes } else { 0 };
+        let place = self.fetches.partition_point(|fetch| (fetch.urgency, fetch.finish) <= (urgency, finish));
+        let is_wide = urgency == Urgency::Turn && self.limits.wide_bytes.is_some_and(|wide| bytes >= wide);
+        self.last_id += 1;
+        self.fetches.insert(
+            place,
+            Fetch { id: self.last_id, urgency, finish, is_wide, unstarted_bytes: bytes, chunks },
+        );
+    }
+
+    pub(super) fn source_of(&self, id: TransferId) -> Option<NodeId> {
+        self.transfers.get(&id).map(|transfer| transfer.source)
+    }
+
+    pub(super) fn transfers_where(&self, test: impl Fn(NodeId, &[ChunkId]) -> bool) -> Vec<TransferId> {
+        self.transfers.iter().filter(|(_, it)| test(it.source, &it.chunks)).map(|(&id, _)| id).collect()
+    }
+
+    /// Frees a transfer's lane. Returns its source and its chunks.
+    pub(super) fn remove(&mut self, id: TransferId) -> Option<(NodeId, Vec<ChunkId>)> {
+        self.transfers.remove(&id).map(|transfer| (transfer.source, transfer.chunks))
+    }
+
+    /// The next transfer to start, if a lane is free and some chunk has a source that answers.
+    pub(super) fn next(&mut self, chunks: &mut HashMap<ChunkId, Wanted>, sources: &Sources) -> Option<Order> {
+        self.fetches.retain_mut(|fetch| {
+            while fetch.chunks.pop_front_if(|chunk| !chunks.contains_key(chunk)).is_some() {}
+            !fetch.chunks.is_empty()
+        });
+        if self.transfers.len() >= MAX_TRANSFERS {
+            return None;
+        }
+        let (index, source) = self.fetches.iter().enumerate().find_map(|(index, fetch)| {
+            let mut startable =
+                fetch.chunks.iter().filter_map(|chunk| chunks.get(chunk)).filter(|it| fetch.may_start(it));
+            let source = || startable.find_map(|wanted| self.least_busy_holder(wanted, sources));
+            Some((index, self.has_lane_for(fetch, sources).then(source)??))
+        })?;
+        Some(self.start(index, source, chunks))
+    }
+
+    fn has_lane_for(&self, fetch: &Fetch, sources: &Sources) -> bool {
+        let live = || self.transfers.values().filter(|transfer| !sources.is_suspect(transfer.source));
+        let busy = |urgency| live().filter(|transfer| transfer.urgency == urgency).count();
+        // Some more wait in the crew's queue, so that its threads go on without waiting for this one.
+        let queued = if self.fetches.iter().any(|it| it.is_wide) { self.limits.lanes / 3 } else { 0 };
+        let lanes = self.limits.lanes + queued;
+        match fetch.urgency {
+            Urgency::Turn => busy(Urgency::Turn) < lanes || live().all(|it| it.fetch != fetch.id),
+            Urgency::Background if busy(Urgency::Turn) > 0 => busy(Urgency::Background) == 0,
+            Urgency::Background => busy(Urgency::Background) < BACKGROUND_LANES,
+        }
+    }
+
+    /// A faster source frees its lanes sooner, and so is given more.
+    fn least_busy_holder(&self, wanted: &Wanted, sources: &Sources) -> Option<NodeId> {
+        let lanes = |id: &NodeId| self.transfers.values().filter(|transfer| transfer.source == *id).count();
+        wanted.holders().filter(|&id| !sources.is_suspect(id)).min_by_key(lanes)
+    }
+
+    fn start(&mut self, index: usize, source: NodeId, chunks: &mut HashMap<ChunkId, Wanted>) -> Order {
+        self.last_id += 1;
+        let turns = self.fetches.partition_point(|fetch| fetch.urgency == Urgency::Turn);
+        let fetch = &mut self.fetches[index];
+        let share = fetch.unstarted_bytes / (4 * self.limits.lanes as u64);
+        let target = share.clamp(MIN_TRANSFER_BYTES, self.limits.transfer_bytes);
+        let mut order = Order {
+            id: TransferId(self.last_id),
+            source,
+            urgency: fetch.urgency,
+            is_wide: fetch.is_wide,
+            chunks: Vec::new(),
+        };
+        let mut bytes = 0;
+        for chunk in &fetch.chunks {
+            let Some(wanted) = chunks.get_mut(chunk).filter(|wanted| fetch.may_start(wanted)) else {
+                continue;
+            };
+            if let Some(blocks) = &wanted.blocks
+                && wanted.holders().any(|holder| holder == source)
+            {
+                order.chunks.push((*chunk, wanted.namespace.clone(), blocks.clone()));
+                wanted.transfer = Some(order.id);
+                bytes += u64::from(wanted.chunk.bytes);
+            }
+            if bytes >= target || order.chunks.len() == MAX_CHUNKS {
+                break;
+            }
+        }
+        fetch.unstarted_bytes = fetch.unstarted_bytes.saturating_sub(bytes);
+        if fetch.urgency == Urgency::Turn {
+            self.fair_bytes += bytes / turns as u64;
+        }
+        let chunks = order.chunks.iter().map(|(chunk, ..)| *chunk).collect();
+        self.transfers.insert(order.id, Transfer { fetch: fetch.id, source, urgency: fetch.urgency, chunks });
+        order
+    }
+}
+
+impl Fetch {
+    /// Fetches may share a chunk. It moves with the first to reach it, among the most urgent.
+    fn may_start(&self, wanted: &Wanted) -> bool {
+        wanted.transfer.is_none() && wanted.urgency == self.urgency
+    }
+}

@@ -1,0 +1,135 @@
+//! What is known about one wanted chunk and about each of its possible sources.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, Namespace, NodeId};
+use tensorkeel_transport::Urgency;
+
+use super::sources::Sources;
+
+/// How many sources a fetch that needs streams is striped over.
+const MAX_STRIPES: usize = 4;
+/// How often a stream may break under a chunk before its source is ruled out.
+const MAX_BREAKS: u8 = 4;
+
+/// A chunk that has yet to arrive.
+pub(super) struct Wanted {
+    pub(super) chunk: ChunkRef,
+    pub(super) namespace: Namespace,
+    pub(super) urgency: Urgency,
+    pub(super) transfer: Option<TransferId>,
+    /// The description that the holders agree on.
+    pub(super) blocks: Option<Arc<[BlockInfo]>>,
+    /// Its bytes are asked for with its description, and so from one source at a time.
+    inline: bool,
+    /// Best first. One that is ruled out is removed.
+    candidates: SmallVec<[Candidate; 2]>,
+}
+
+struct Candidate {
+    id: NodeId,
+    standing: Standing,
+    breaks: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Unasked,
+    Asked,
+    Holds,
+    /// It gave the right versions, with other keys or lengths than the holders. Only bytes show who is right.
+    Differs,
+}
+
+/// Names a transfer. Never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(in crate::store::peer) struct TransferId(pub(super) u64);
+
+impl Wanted {
+    pub(super) fn new(chunk: ChunkRef, namespace: Namespace, urgency: Urgency, inline: bool) -> Self {
+        Self { chunk, namespace, urgency, transfer: None, blocks: None, inline, candidates: SmallVec::new() }
+    }
+
+    pub(super) fn add(&mut self, id: NodeId) {
+        if self.candidate(id).is_none() {
+            self.candidates.push(Candidate { id, standing: Standing::Unasked, breaks: 0 });
+        }
+    }
+
+    pub(super) fn remove(&mut self, id: NodeId) {
+        self.candidates.retain(|candidate| candidate.id != id);
+    }
+
+    /// Whether `blocks` have the versions that the chunk's id fixes, and a shape that is safe to reserve.
+    pub(super) fn matches(&self, blocks: &[BlockInfo]) -> bool {
+        (self.chunk.blocks.max(1) as usize..=MAX_CHUNK_BLOCKS).contains(&blocks.len())
+            && blocks.iter().all(|block| BlockInfo::check_len(block.len as usize).is_ok())
+            && blocks.iter().map(|block| u64::from(block.len)).sum::<u64>() == u64::from(self.chunk.bytes)
+            && ChunkId::of(blocks.iter().map(|block| block.version)) == self.chunk.id
+    }
+
+    /// Records a description that [`Self::matches`].
+    pub(super) fn described(&mut self, source: NodeId, blocks: Vec<BlockInfo>) {
+        let agrees = self.blocks.as_ref().is_none_or(|known| **known == *blocks);
+        if let Some(candidate) = self.candidate(source) {
+            candidate.standing = if agrees { Standing::Holds } else { Standing::Differs };
+            self.blocks.get_or_insert_with(|| blocks.into());
+        }
+    }
+
+    /// The question to `source`, or its answer, may have been lost.
+    pub(super) fn ask_again(&mut self, source: NodeId) {
+        if let Some(candidate) = self.candidate(source).filter(|it| it.standing == Standing::Asked) {
+            candidate.standing = Standing::Unasked;
+        }
+    }
+
+    pub(super) fn broke(&mut self, source: NodeId) {
+        self.candidate(source).into_iter().for_each(|candidate| candidate.breaks += 1);
+        self.candidates.retain(|candidate| candidate.breaks < MAX_BREAKS);
+    }
+
+    /// Calls `ask` with further sources until enough responsive ones are in play.
+    pub(super) fn widen(&mut self, sources: &Sources, mut ask: impl FnMut(NodeId, bool)) {
+        let start_over = self.holders().next().is_none() && self.blocks.take().is_some();
+        let needed = if self.inline { 1 } else { MAX_STRIPES };
+        let mut in_play = self.awaited().filter(|&id| !sources.is_suspect(id)).count();
+        for candidate in &mut self.candidates {
+            if start_over && candidate.standing == Standing::Differs {
+                candidate.standing = Standing::Unasked;
+            }
+            if in_play < needed && candidate.standing == Standing::Unasked {
+                candidate.standing = Standing::Asked;
+                in_play += usize::from(!sources.is_suspect(candidate.id));
+                ask(candidate.id, self.inline);
+            }
+        }
+    }
+
+    pub(super) fn is_hopeless(&self) -> bool {
+        self.candidates.is_empty()
+    }
+
+    /// Whether a source that answers has it.
+    pub(super) fn is_available(&self, sources: &Sources) -> bool {
+        self.holders().any(|id| !sources.is_suspect(id))
+    }
+
+    pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.standing(&[Standing::Holds])
+    }
+
+    /// The sources on which it may depend.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.standing(&[Standing::Asked, Standing::Holds])
+    }
+
+    fn standing(&self, among: &'static [Standing]) -> impl Iterator<Item = NodeId> {
+        self.candidates.iter().filter(|it| among.contains(&it.standing)).map(|it| it.id)
+    }
+
+    fn candidate(&mut self, id: NodeId) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.id == id)
+    }
+}

@@ -1,0 +1,80 @@
+//! A source's side of a fetch. It looks chunks up by exact id, and holds them while they are sent.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tensorkeel_core::ChunkId;
+use tensorkeel_memory::{Arena, Chunk};
+use tensorkeel_transport::{Stream, Urgency};
+
+use super::wire::{Description, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
+
+/// Shorter stretches of the arena are gathered and copied, which saves a system call for each.
+const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
+/// A reply with bytes goes in parts of this many chunks, so that neither end holds all of it both encoded and decoded.
+const PART_CHUNKS: usize = 16;
+
+/// Describes `chunks`, `with_bytes` for as many of them as fit in a reply. Each part is a message.
+pub(super) fn describe(
+    arena: &Arena,
+    chunks: &[ChunkId],
+    with_bytes: bool,
+) -> impl Iterator<Item = Vec<Description>> {
+    let mut room = if with_bytes { MAX_INLINE_BYTES } else { 0 };
+    let mut describe = move |&id: &ChunkId| {
+        let chunk = arena.get(id);
+        let mut bytes = Vec::new();
+        if let Some(chunk) = &chunk
+            && let Some(left) = room.checked_sub(chunk.bytes().into())
+        {
+            room = left;
+            bytes.reserve_exact(chunk.bytes() as usize);
+            (0..chunk.len()).for_each(|block| bytes.extend_from_slice(chunk.data(block)));
+        }
+        Description {
+            chunk: id,
+            blocks: chunk.as_ref().map(Chunk::infos).unwrap_or_default(),
+            bytes: bytes.into(),
+        }
+    };
+    // A description can be a thousand times the size of its question.
+    let chunks = &chunks[..chunks.len().min(MAX_CHUNKS)];
+    // Bare descriptions stay together, because transfers are made up of what has been described so far.
+    let part_chunks = if with_bytes { PART_CHUNKS } else { MAX_CHUNKS };
+    chunks.chunks(part_chunks).map(move |part| part.iter().map(&mut describe).collect())
+}
+
+/// Answers one pull.
+pub(super) fn send_chunks(arena: &Arena, stream: &mut Stream) -> io::Result<()> {
+    let Pull { chunks, urgency } = stream.receive(Urgency::Turn)?;
+    if chunks.len() > MAX_CHUNKS {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let chunks = Arc::new(Vec::from_iter(chunks.into_iter().map(|id| arena.get(id))));
+    let lengths: Lengths = chunks.iter().map(|chunk| chunk.as_ref().map_or(0, Chunk::bytes)).collect();
+    stream.send(&lengths, urgency)?;
+
+    let ([file, _], mut small) = (arena.descriptors(), Vec::new());
+    let placed: Vec<_> = chunks.iter().flatten().flat_map(placed_blocks).collect();
+    for adjacent in placed.chunk_by(|(before, _), (after, _)| before.end == after.start) {
+        let range = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
+        if range.end - range.start < MIN_UNCOPIED_BYTES {
+            small.extend(adjacent.iter().map(|(_, data)| *data));
+        } else {
+            stream.write_all_vectored(small.drain(..), urgency)?;
+            stream.write_file(file, range, chunks.clone(), urgency)?;
+        }
+    }
+    stream.write_all_vectored(small, urgency)?;
+    // The socket reads the arena itself, so the stream holds the chunks until this arrives or the peer is gone.
+    stream.receive(Urgency::Turn).map(|Receipt| ())
+}
+
+/// Each block's place in the arena, and its bytes.
+fn placed_blocks(chunk: &Chunk) -> impl Iterator<Item = (Range<u64>, &[u8])> {
+    (0..chunk.len()).map(|block| {
+        let (offset, data) = (chunk.offset(block), chunk.data(block));
+        (offset..offset + data.len() as u64, data)
+    })
+}

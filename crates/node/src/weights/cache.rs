@@ -1,0 +1,159 @@
+//! The shards that are in this node's memory, whole or still arriving, by their contents.
+//!
+//! Versions and engines that want the same bytes share one copy. This keeps none of them: `holds` and the store do.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use parking_lot::{Condvar, Mutex};
+use smallvec::SmallVec;
+use tensorkeel_core::engine::Piece;
+use tensorkeel_core::weights::{Blob, ChunkHashes};
+use tensorkeel_memory::{ChunkDraft, Extent};
+use tensorkeel_protocol::fanout::Topic;
+use tokio::sync::Notify;
+
+/// Any thread may look shards up.
+#[derive(Debug, Default)]
+pub(super) struct WeightCache(Mutex<HashMap<Blob, Weak<Resident>>>);
+
+/// One shard's place in memory. Every sealed chunk of it has been verified.
+#[derive(Debug)]
+pub(super) struct Resident {
+    pub(super) blob: Blob,
+    pub(super) extent: Extent,
+    /// Set before the first chunk is sealed.
+    pub(super) hashes: OnceLock<ChunkHashes>,
+    loaded_bytes: AtomicU64,
+    /// The topic of each hold.
+    holds: Mutex<SmallVec<[Topic; 1]>>,
+    chunk_sealed: (Mutex<()>, Condvar),
+    completed: Notify,
+}
+
+impl WeightCache {
+    pub(super) fn get(&self, blob: &Blob) -> Option<Arc<Resident>> {
+        self.0.lock().get(blob)?.upgrade()
+    }
+
+    /// The shards that are here, whole or in part.
+    pub(super) fn blobs(&self) -> Vec<Blob> {
+        self.0.lock().iter().filter(|(_, shard)| shard.strong_count() > 0).map(|(blob, _)| *blob).collect()
+    }
+
+    /// Gives each shard its extent, unless it has found one meanwhile. They stay for as long as the result does.
+    pub(super) fn insert(&self, shards: impl Iterator<Item = (Blob, Extent)>) -> Vec<Arc<Resident>> {
+        let mut residents = self.0.lock();
+        residents.retain(|_, shard| shard.strong_count() > 0);
+        let place = |(blob, extent)| {
+            let known = residents.entry(blob).or_default();
+            let shard = known.upgrade().unwrap_or_else(|| Arc::new(Resident::new(blob, extent)));
+            *known = Arc::downgrade(&shard);
+            shard
+        };
+        shards.map(place).collect()
+    }
+}
+
+impl Resident {
+    fn new(blob: Blob, extent: Extent) -> Self {
+        Self {
+            blob,
+            extent,
+            hashes: OnceLock::new(),
+            loaded_bytes: AtomicU64::new(0),
+            holds: Mutex::default(),
+            chunk_sealed: Default::default(),
+            completed: Notify::new(),
+        }
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.extent.pieces().is_some()
+    }
+
+    /// Returns whether this is its only hold.
+    pub(super) fn add_hold(&self, topic: Topic) -> bool {
+        let mut holds = self.holds.lock();
+        holds.push(topic);
+        holds.len() == 1
+    }
+
+    /// Returns whether that was its last hold.
+    pub(super) fn remove_hold(&self, topic: Topic) -> bool {
+        let mut holds = self.holds.lock();
+        let own = holds.iter().position(|held| *held == topic).expect("it was added");
+        holds.swap_remove(own);
+        holds.is_empty()
+    }
+
+    /// Whether somebody wants it, and so is loading what it lacks.
+    pub(super) fn is_held(&self) -> bool {
+        !self.holds.lock().is_empty()
+    }
+
+    /// Whether this node is loading what it lacks as a replica of `topic`.
+    pub(super) fn is_held_for(&self, topic: Topic) -> bool {
+        self.holds.lock().contains(&topic)
+    }
+
+    /// A copy of the chunks that are here.
+    pub(super) fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter((0..self.blob.chunks()).filter_map(|index| self.extent.chunk(index))).concat()
+    }
+
+    pub(super) fn loaded_bytes(&self) -> u64 {
+        self.loaded_bytes.load(Relaxed)
+    }
+
+    /// Shows a chunk that has been verified to relays and to engines.
+    pub(super) fn seal(&self, mut chunk: ChunkDraft<'_>) {
+        let len = chunk.bytes_mut().len() as u64;
+        let last = chunk.seal();
+        self.loaded_bytes.fetch_add(len, Relaxed);
+        // A relay that saw the chunk missing holds the lock until it is waiting.
+        drop(self.chunk_sealed.0.lock());
+        self.chunk_sealed.1.notify_all();
+        if last {
+            self.completed.notify_waiters();
+        }
+    }
+
+    /// Whether the chunk `index` is here, and no longer matches its hash.
+    pub(super) fn is_rotten(&self, index: usize) -> bool {
+        let sealed = self.extent.chunk(index).zip(self.hashes.get());
+        sealed.is_some_and(|(chunk, hashes)| !hashes.verify(index, chunk))
+    }
+
+    /// Takes the chunk `index` for missing if it is rotten. Those who have pinned the shard see it mended in place.
+    pub(super) fn give_up(&self, index: usize) {
+        if self.is_rotten(index) {
+            self.loaded_bytes.fetch_sub(self.blob.chunk_len(index) as u64, Relaxed);
+            // SAFETY: it matched its hash when it was sealed, and no longer does.
+            unsafe { self.extent.unseal(index) };
+        }
+    }
+
+    /// Blocks until the chunk `index` is here, or for at most `timeout`.
+    pub(super) fn wait_for_chunk(&self, index: usize, timeout: Duration) {
+        let (lock, sealed) = &self.chunk_sealed;
+        sealed.wait_while_until(
+            &mut lock.lock(),
+            |()| self.extent.chunk(index).is_none(),
+            Instant::now() + timeout,
+        );
+    }
+
+    /// Waits until it is whole, and gives its places in the arena.
+    pub(super) async fn completion(&self) -> Vec<Piece> {
+        loop {
+            let completed = self.completed.notified();
+            match self.extent.pieces() {
+                Some(pieces) => return pieces.to_vec(),
+                None => completed.await,
+            }
+        }
+    }
+}

@@ -1,0 +1,451 @@
+//! Decides what stays in a node's memory. Nothing else grants a reservation, evicts or migrates.
+//!
+//! A reservation takes free memory, and then evicts whatever can be had again. Before it evicts an only copy, it
+//! waits for anything that would spare that: compaction, a session that moves to another node, or the release of a
+//! view whose session is gone. Each wait has a bound. A node that evicts only copies all the time waits for none of
+//! them, unless a peer has ample capacity.
+//!
+//! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
+//! `migration` chooses the sessions that leave.
+
+mod migration;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use migration::Migration;
+use table::Cursor;
+pub use table::{Class, Entry, EntryId, Origin, Payload, Table, Use};
+use tensorkeel_core::{Namespace, NodeId, SessionId};
+
+use crate::Time;
+
+/// The longest wait for sessions to move away.
+const MIGRATION_WAIT: Duration = Duration::from_secs(5);
+/// A view that has outlasted its session by this many times the wait for a release is not waited for.
+const VIEW_LIFETIMES: u32 = 5;
+/// For compaction, and for memory that a transfer holds for a moment.
+const BRIEF_WAIT: Duration = Duration::from_millis(200);
+/// One step of compaction copies this much, or visits this many entries.
+const COMPACTION_STEP_BYTES: u64 = 4 << 20;
+const COMPACTION_STEP_ENTRIES: usize = 1024;
+/// Evictions are the rule once only copies of this fraction of the memory have gone, with no gap of [`CALM`].
+const OVERFLOW_DIVISOR: u64 = 16;
+const CALM: Duration = Duration::from_secs(10);
+
+/// The memory of one node. After any call, carry out what [`Self::poll_action`] and [`Self::poll_outcome`] yield.
+pub struct Residency<A: Allocator, P: Payload, T> {
+    allocator: A,
+    release_wait: Duration,
+    /// The cached entries. Call [`Self::poll`] after making any of them evictable.
+    pub table: Table<P, T>,
+    migration: Migration,
+    waiters: VecDeque<Waiter<A::Request>>,
+    /// Memory that nothing refers to any more but a pin, and since when.
+    leaving: VecDeque<(Time, u64, P::Weak)>,
+    compaction: Compaction,
+    /// The only copies that have lately been evicted, and when the last was.
+    losses: (u64, Time),
+    evicted_bytes: u64,
+    actions: VecDeque<Action>,
+    outcomes: VecDeque<(A::Request, Option<A::Grant>)>,
+}
+
+/// Hands out memory.
+pub trait Allocator {
+    /// What a reservation asks for.
+    type Request;
+    /// Memory that was reserved.
+    type Grant;
+
+    /// The size of the memory.
+    fn capacity_bytes(&self) -> u64;
+    /// How much is free, perhaps in pieces.
+    fn free_bytes(&self) -> u64;
+    /// Reserves all that `request` asks for, or nothing.
+    fn allocate(&self, request: &Self::Request) -> Option<Self::Grant>;
+    /// Whether anybody still waits for `request`. No only copy is evicted otherwise.
+    fn is_awaited(&self, request: &Self::Request) -> bool;
+}
+
+/// What a reservation needs, and what it may cost others.
+#[derive(Debug, Clone, Default)]
+pub struct Claim {
+    /// About how much it takes.
+    pub bytes: u64,
+    /// An engine waits for it, so even an only copy may be evicted.
+    pub is_urgent: bool,
+    /// This session is not evicted for it, since its next blocks are of no use without the others.
+    pub session: Option<SessionId>,
+    /// A refusal must not come later.
+    pub refuse_by: Option<Time>,
+}
+
+/// Something for the driver to do.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Ask some peers for their [`Residency::available_bytes`], and call [`Residency::surveyed`].
+    Survey,
+    /// Move a session away, and call [`Residency::migrated`] when that has ended, however it did.
+    Migrate {
+        /// The session.
+        session: Arc<SessionId>,
+        /// Its next home.
+        to: NodeId,
+    },
+}
+
+/// For a node's metrics.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Figures {
+    /// How much has been evicted.
+    pub evicted_bytes: u64,
+    /// The reservations that wait now.
+    pub waiters: u64,
+    /// How often peers have been asked for their capacity.
+    pub surveys: u64,
+}
+
+struct Waiter<R> {
+    request: R,
+    claim: Claim,
+    since: Time,
+    /// Why it waits, and until when.
+    wait: (Wait, Time),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    Compaction,
+    Migration,
+    Release,
+}
+
+enum Attempt<G> {
+    Granted(G),
+    Refused,
+    Waits(Wait, Time),
+}
+
+/// A sweep over the entries, which goes on where it stopped.
+#[derive(Default)]
+struct Compaction {
+    position: usize,
+    has_copied: bool,
+    /// A whole sweep has moved nothing, and nothing has been freed since.
+    is_exhausted: bool,
+}
+
+impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
+    /// Manages the memory of `allocator`. It migrates nothing until it is [allowed](Self::allow_migration) to.
+    ///
+    /// A reservation waits for up to `release_wait` for the release of views whose sessions are gone.
+    pub fn new(allocator: A, release_wait: Duration) -> Self {
+        let capacity_bytes = allocator.capacity_bytes();
+        let (waiters, leaving, compaction, losses, actions, outcomes) = Default::default();
+        let (table, migration) = (Table::new(capacity_bytes), Migration::new(capacity_bytes));
+        Self {
+            allocator,
+            release_wait,
+            table,
+            migration,
+            waiters,
+            leaving,
+            compaction,
+            losses,
+            evicted_bytes: 0,
+            actions,
+            outcomes,
+        }
+    }
+
+    /// Asks for memory. The outcome follows, at once or after a later [`Self::poll`].
+    pub fn reserve(&mut self, now: Time, request: A::Request, claim: Claim) {
+        self.serve(now, Waiter { request, claim, since: now, wait: (Wait::Release, now) });
+        self.work_ahead(now);
+    }
+
+    /// Takes a reference away from an entry, and gives its tag if that was the last.
+    pub fn release(&mut self, now: impl FnOnce() -> Time, id: EntryId, class: Class) -> Option<T> {
+        let (tag, payload) = self.table.release(id, class)?;
+        self.compaction.is_exhausted = false;
+        if let Some(payload) = payload.filter(P::is_pinned) {
+            let now = now();
+            let is_over = |(since, _, weak): &mut (Time, u64, P::Weak)| {
+                now.since(*since) >= VIEW_LIFETIMES * self.release_wait || !P::is_held(weak)
+            };
+            while self.leaving.pop_front_if(is_over).is_some() {}
+            self.leaving.push_back((now, payload.bytes(), payload.downgrade()));
+        }
+        Some(tag)
+    }
+
+    /// Evicts about `bytes` of `namespace`, which is over its quota. Returns whether there was anything to evict.
+    pub fn shed(&mut self, namespace: &Namespace, bytes: u64, claim: &Claim) -> bool {
+        let (mut cursor, mut shed_bytes) = (claim.cursor(), 0);
+        while shed_bytes < bytes
+            && let Some(id) = self.next_victim(&mut cursor, claim)
+        {
+            if self.table.get(id).session().is_some_and(|session| session.namespace == *namespace) {
+                shed_bytes += self.evict(id);
+            }
+        }
+        shed_bytes > 0
+    }
+
+    /// Memory may have been freed or unpinned, or the time given by [`Self::poll_timeout`] has come.
+    pub fn poll(&mut self, now: Time) {
+        if self.waits_for(Wait::Compaction) {
+            self.compact();
+        }
+        // A later reservation that can be met does not wait for an earlier one that cannot.
+        for waiter in std::mem::take(&mut self.waiters) {
+            self.serve(now, waiter);
+        }
+        self.work_ahead(now);
+    }
+
+    /// An [`Action::Survey`] has ended, with what each peer that answered could take.
+    pub fn surveyed(&mut self, now: Time, peers: Vec<(NodeId, u64)>) {
+        let (wanted_bytes, is_awaited) = (self.shortfall_bytes(), self.waits_for(Wait::Migration));
+        let is_growing =
+            |id: &SessionId| self.waiters.iter().any(|waiter| waiter.claim.session.as_ref() == Some(id));
+        self.actions.extend(self.migration.surveyed(
+            &mut self.table,
+            peers,
+            wanted_bytes,
+            is_awaited,
+            is_growing,
+        ));
+        self.poll(now);
+    }
+
+    /// An [`Action::Migrate`] has ended. If the session has moved, its entries are spares by now.
+    pub fn migrated(&mut self, now: Time, session: Arc<SessionId>) {
+        self.migration.ended(session);
+        self.poll(now);
+    }
+
+    /// Turns migration on or off.
+    pub fn allow_migration(&mut self, is_allowed: bool) {
+        self.migration.is_enabled = is_allowed;
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Whether [`Self::poll_action`] has any.
+    pub fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
+    }
+
+    /// The next reservation that has been granted or refused.
+    pub fn poll_outcome(&mut self) -> Option<(A::Request, Option<A::Grant>)> {
+        self.outcomes.pop_front()
+    }
+
+    /// When to call [`Self::poll`] at the latest; `None` if no reservation waits.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let due = |waiter: &Waiter<_>| match waiter.wait {
+            (Wait::Compaction, _) => waiter.since,
+            (_, until) => until,
+        };
+        self.waiters.iter().map(due).min()
+    }
+
+    /// How much this node could take without evicting more than spares and replicas.
+    pub fn available_bytes(&self) -> u64 {
+        let awaited: u64 = self.waiters.iter().map(|waiter| waiter.claim.bytes).sum();
+        (self.allocator.free_bytes() + self.table.spare_bytes()).saturating_sub(awaited)
+    }
+
+    /// Whether `claim` could be met now, fragmentation aside.
+    pub fn could_grant(&mut self, claim: &Claim) -> bool {
+        self.unreachable_bytes(claim).0 == 0
+    }
+
+    /// What it has done, and is doing.
+    pub fn figures(&self) -> Figures {
+        Figures {
+            evicted_bytes: self.evicted_bytes,
+            waiters: self.waiters.len() as u64,
+            surveys: self.migration.rounds,
+        }
+    }
+
+    fn serve(&mut self, now: Time, mut waiter: Waiter<A::Request>) {
+        match self.attempt(now, &waiter) {
+            Attempt::Granted(grant) => self.outcomes.push_back((waiter.request, Some(grant))),
+            Attempt::Refused => self.outcomes.push_back((waiter.request, None)),
+            Attempt::Waits(reason, until) => {
+                waiter.wait = (reason, until);
+                self.waiters.push_back(waiter);
+            }
+        }
+    }
+
+    fn attempt(&mut self, now: Time, waiter: &Waiter<A::Request>) -> Attempt<A::Grant> {
+        let Waiter { request, claim, since, .. } = waiter;
+        if let Some(grant) = self.allocator.allocate(request) {
+            return Attempt::Granted(grant);
+        }
+        let claim =
+            &Claim { is_urgent: claim.is_urgent && self.allocator.is_awaited(request), ..claim.clone() };
+        // A request that cannot be met must not cost anybody their blocks.
+        if let (lacking @ 1.., leaving) = self.unreachable_bytes(claim) {
+            let will_come = leaving + self.leaving_bytes(now) >= lacking;
+            return self.wait_or_refuse(
+                now,
+                claim,
+                *since + if will_come { self.release_wait } else { BRIEF_WAIT },
+            );
+        }
+        let (mut cursor, mut may_lose) = (claim.cursor(), false);
+        loop {
+            let victim = self.next_victim(&mut cursor, claim);
+            let is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
+            if is_loss
+                && !std::mem::replace(&mut may_lose, true)
+                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since)
+            {
+                return Attempt::Waits(reason, until);
+            }
+            let Some(victim) = victim else { return self.wait_or_refuse(now, claim, *since + BRIEF_WAIT) };
+            let bytes = self.evict(victim);
+            if is_loss {
+                self.losses = (self.recent_loss_bytes(now) + bytes, now);
+            }
+            if self.allocator.free_bytes() >= claim.bytes
+                && let Some(grant) = self.allocator.allocate(request)
+            {
+                return Attempt::Granted(grant);
+            }
+        }
+    }
+
+    /// What may yet spare the only copies that `claim` would evict next.
+    fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
+        let overflows = self.recent_loss_bytes(now) > self.allocator.capacity_bytes() / OVERFLOW_DIVISOR;
+        let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
+        let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
+        let could_compact = lacking == 0 && !overflows && !self.compaction.is_exhausted;
+        if let Some(wait) = within(Wait::Compaction, BRIEF_WAIT).filter(|_| could_compact) {
+            return Some(wait);
+        }
+        if !claim.is_urgent {
+            return None;
+        }
+        if self.migration.may_help(since, overflows) {
+            return within(Wait::Migration, MIGRATION_WAIT);
+        }
+        let release = within(Wait::Release, self.release_wait).filter(|_| !overflows)?;
+        let (_, leaving) = self.unreachable_bytes(&Claim { is_urgent: false, ..claim.clone() });
+        (leaving + self.leaving_bytes(now) >= lacking.max(1)).then_some(release)
+    }
+
+    fn wait_or_refuse(&self, now: Time, claim: &Claim, until: Time) -> Attempt<A::Grant> {
+        let until = claim.refuse_by.map_or(until, |limit| limit.min(until));
+        match claim.is_urgent && now < until && claim.bytes <= self.allocator.capacity_bytes() {
+            true => Attempt::Waits(Wait::Release, until),
+            false => Attempt::Refused,
+        }
+    }
+
+    /// How much of `claim` is neither free nor evictable, and how much of that only views of departed sessions pin.
+    fn unreachable_bytes(&mut self, claim: &Claim) -> (u64, u64) {
+        let mut lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
+        let (mut cursor, mut leaving) = (claim.cursor(), 0);
+        while lacking > 0
+            && let Some(id) = self.table.next(&mut cursor)
+        {
+            let entry = self.table.get(id);
+            match claim.may_evict(entry) {
+                true => lacking = lacking.saturating_sub(entry.bytes()),
+                false => leaving += if entry.is_leaving() { entry.bytes() } else { 0 },
+            }
+        }
+        (lacking, leaving)
+    }
+
+    fn leaving_bytes(&self, now: Time) -> u64 {
+        let held = self.leaving.iter().filter(|(since, _, weak)| {
+            now.since(*since) < VIEW_LIFETIMES * self.release_wait && P::is_held(weak)
+        });
+        held.map(|(_, bytes, _)| bytes).sum()
+    }
+
+    fn next_victim(&mut self, cursor: &mut Cursor, claim: &Claim) -> Option<EntryId> {
+        loop {
+            let id = self.table.next(cursor)?;
+            if claim.may_evict(self.table.get(id)) {
+                return Some(id);
+            }
+        }
+    }
+
+    fn evict(&mut self, id: EntryId) -> u64 {
+        let bytes = self.table.evict(id);
+        self.evicted_bytes += bytes;
+        self.compaction.is_exhausted = false;
+        bytes
+    }
+
+    fn compact(&mut self) {
+        let (sweep, mut copied_bytes) = (&mut self.compaction, 0);
+        for _ in 0..COMPACTION_STEP_ENTRIES {
+            let Some(bytes) = self.table.compact(sweep.position) else {
+                *sweep = Compaction { is_exhausted: !sweep.has_copied, ..Compaction::default() };
+                return;
+            };
+            (sweep.position, sweep.has_copied) = (sweep.position + 1, sweep.has_copied || bytes > 0);
+            copied_bytes += bytes;
+            if copied_bytes >= COMPACTION_STEP_BYTES {
+                return;
+            }
+        }
+    }
+
+    /// Starts to move sessions away if memory is short and only copies would be the next to go.
+    fn work_ahead(&mut self, now: Time) {
+        let is_awaited = self.waits_for(Wait::Migration);
+        if !is_awaited && self.shortfall_bytes() == 0 {
+            return self.migration.relax();
+        }
+        self.actions.extend(self.migration.begin(now, is_awaited));
+    }
+
+    /// How much has to move away to satisfy those who wait for that, and to restore the watermark.
+    fn shortfall_bytes(&mut self) -> u64 {
+        let waiting = self.waiters.iter().filter(|waiter| waiter.wait.0 == Wait::Migration);
+        let awaited: u64 = waiting.map(|waiter| waiter.claim.bytes).sum();
+        let below = self.migration.watermark_bytes().saturating_sub(self.available_bytes());
+        let is_at_stake = below > 0 && self.table.only_copy_is_next();
+        awaited + if is_at_stake { below } else { 0 }
+    }
+
+    fn waits_for(&self, reason: Wait) -> bool {
+        self.waiters.iter().any(|waiter| waiter.wait.0 == reason)
+    }
+
+    fn recent_loss_bytes(&self, now: Time) -> u64 {
+        if now.since(self.losses.1) < CALM { self.losses.0 } else { 0 }
+    }
+}
+
+impl Claim {
+    fn cursor(&self) -> Cursor {
+        if self.is_urgent { Cursor::default() } else { Cursor::skipping_only_copies() }
+    }
+
+    /// Evicting what is pinned would free nothing.
+    fn may_evict<P: Payload, T>(&self, entry: &Entry<P, T>) -> bool {
+        let is_own = || self.session.is_some() && entry.session().map(|own| &**own) == self.session.as_ref();
+        !entry.is_pinned() && !is_own()
+    }
+}

@@ -1,0 +1,351 @@
+//! What is cached in memory, who refers to it, and in which order it is evicted.
+//!
+//! Spares go first, then replicas. The rest goes least recently used first, except that blocks which were put and
+//! never read cannot push out much else. A use ranks a list from its last entry to its first, so a conversation is
+//! evicted from its tail, and a shared prompt outlasts all that follow it.
+//!
+//! A use only writes a number. An entry is filed again when a search for victims comes upon it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tensorkeel_core::SessionId;
+
+/// A spare that is read by key this often is kept as if no other node had it, or it would be fetched over and over.
+const POPULAR_READS: u8 = 3;
+/// Unread blocks go first once they take more than this fraction of the memory,
+const UNREAD_DIVISOR: u64 = 8;
+/// unless blocks that were read by key take more than this fraction.
+const REUSED_DIVISOR: u64 = 2;
+
+/// A handle on memory. Dropping it frees that memory, unless it is pinned.
+pub trait Payload {
+    /// Follows the memory without keeping it.
+    type Weak;
+
+    /// Its size.
+    fn bytes(&self) -> u64;
+    /// Whether somebody else holds it too, such as an engine's view or a transfer.
+    fn is_pinned(&self) -> bool;
+    /// Moves it so as to join holes, unless it is pinned. Returns how many bytes were copied.
+    fn compact(&mut self) -> u64;
+    /// A handle that tells when the last pin has gone.
+    fn downgrade(&self) -> Self::Weak;
+    /// Whether that memory is still held.
+    fn is_held(weak: &Self::Weak) -> bool;
+}
+
+/// Why an entry is wanted here, the weakest reason first. Its strongest reference counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Another node answers for it.
+    Spare,
+    /// So it does, but this copy was made on purpose.
+    Replica,
+    /// This node answers for it.
+    Primary,
+    /// It is never evicted.
+    Pinned,
+}
+
+/// What an engine has done with some entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Use {
+    /// It has read or extended the session that lists them.
+    Session,
+    /// It has found them by their keys.
+    Read,
+}
+
+/// Names an entry for as long as anybody refers to it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EntryId(u32);
+
+/// Something that is wanted in memory, whether or not it is there now.
+pub struct Entry<P, T> {
+    /// What the driver keeps with it.
+    pub tag: T,
+    payload: Option<P>,
+    session: Option<Arc<SessionId>>,
+    references: [u32; 4],
+    used: u64,
+    /// Where it is filed, which may be under an earlier use.
+    filed: Option<(Queue, u64)>,
+    origin: Origin,
+    is_on_disk: bool,
+    /// Uses since it became a spare.
+    uses: u8,
+}
+
+/// How an entry came to be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// It is part of a named session, or weights.
+    Named,
+    /// It was put by key, and has not been read here.
+    Unread,
+    /// It was put by key, and has been read.
+    Reused,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Queue {
+    Spare,
+    Replica,
+    /// It is kept like an only copy, but can be had again.
+    Backed,
+    Unread,
+    Reused,
+    Named,
+}
+
+/// Every entry.
+pub struct Table<P, T> {
+    capacity_bytes: u64,
+    entries: Vec<Option<Entry<P, T>>>,
+    vacant: Vec<EntryId>,
+    queues: [BTreeSet<(u64, EntryId)>; 6],
+    queued_bytes: [u64; 6],
+    last_use: u64,
+}
+
+/// A position in the order of eviction.
+#[derive(Clone, Default)]
+pub(super) struct Cursor {
+    passed: [Option<(u64, EntryId)>; 6],
+    skips_only_copies: bool,
+}
+
+impl<P: Payload, T> Table<P, T> {
+    pub(super) fn new(capacity_bytes: u64) -> Self {
+        let (entries, vacant, queues, queued_bytes) = Default::default();
+        Self { capacity_bytes, entries, vacant, queues, queued_bytes, last_use: 0 }
+    }
+
+    /// Adds an entry with no memory and no reference. Until it is used, it is the first of its class to go.
+    pub fn insert(&mut self, tag: T, session: Option<Arc<SessionId>>, origin: Origin) -> EntryId {
+        let id = self.vacant.pop().unwrap_or_else(|| {
+            self.entries.push(None);
+            EntryId(self.entries.len() as u32 - 1)
+        });
+        self.entries[id.0 as usize] = Some(Entry {
+            tag,
+            payload: None,
+            session,
+            references: [0; 4],
+            used: 0,
+            filed: None,
+            origin,
+            is_on_disk: false,
+            uses: 0,
+        });
+        id
+    }
+
+    /// The entry. Panics if it has ended.
+    #[inline]
+    pub fn get(&self, id: EntryId) -> &Entry<P, T> {
+        self.entries[id.0 as usize].as_ref().expect("an entry outlives its references")
+    }
+
+    /// Adds a reference. `is_on_disk` says that the contents can be read back.
+    pub fn refer(&mut self, id: EntryId, class: Class, is_on_disk: bool) {
+        self.edit(id, |entry| {
+            entry.references[class as usize] += 1;
+            entry.is_on_disk |= is_on_disk;
+        });
+    }
+
+    /// Changes the class of one reference.
+    pub fn reclassify(&mut self, id: EntryId, old: Class, new: Class) {
+        self.edit(id, |entry| {
+            entry.references[old as usize] -= 1;
+            entry.references[new as usize] += 1;
+            entry.uses = if new < old { 0 } else { entry.uses };
+        });
+    }
+
+    /// Changes an entry's tag or its memory.
+    pub fn update<R>(&mut self, id: EntryId, change: impl FnOnce(&mut T, &mut Option<P>) -> R) -> R {
+        self.unfile(id);
+        self.edit(id, |entry| change(&mut entry.tag, &mut entry.payload))
+    }
+
+    /// Notes a use of these entries, which are given from the last to the first.
+    pub fn touch(
+        &mut self,
+        reversed: impl IntoIterator<Item = EntryId>,
+        usage: Use,
+        session: Option<&SessionId>,
+    ) {
+        let mut shared: Option<Arc<SessionId>> = None;
+        for id in reversed {
+            self.last_use += 1;
+            let entry = self.entries[id.0 as usize].as_mut().expect("an entry outlives its references");
+            entry.used = self.last_use;
+            if let Some(session) = session {
+                let same = || entry.session.clone().filter(|own| **own == *session);
+                let shared = shared.get_or_insert_with(|| same().unwrap_or_else(|| session.clone().into()));
+                if !entry.session.as_ref().is_some_and(|own| Arc::ptr_eq(own, shared)) {
+                    entry.session = Some(shared.clone());
+                }
+            }
+            match usage {
+                Use::Session => entry.uses = entry.uses.max(1),
+                Use::Read if entry.origin == Origin::Reused && entry.uses > POPULAR_READS => {}
+                Use::Read => self.edit(id, |entry| {
+                    (entry.origin, entry.uses) = (Origin::Reused, entry.uses.saturating_add(1));
+                }),
+            }
+        }
+    }
+
+    /// Takes a reference away, and gives the entry if that was its last.
+    pub(super) fn release(&mut self, id: EntryId, class: Class) -> Option<(T, Option<P>)> {
+        if self.get(id).references() > 1 {
+            self.edit(id, |entry| entry.references[class as usize] -= 1);
+            return None;
+        }
+        self.unfile(id);
+        self.vacant.push(id);
+        self.entries[id.0 as usize].take().map(|entry| (entry.tag, entry.payload))
+    }
+
+    /// Drops an entry's memory, and returns its size.
+    pub(super) fn evict(&mut self, id: EntryId) -> u64 {
+        self.update(id, |_, payload| payload.take().map_or(0, |payload| payload.bytes()))
+    }
+
+    /// Compacts the entry at `position`, and returns what that copied; `None` past the last.
+    pub(super) fn compact(&mut self, position: usize) -> Option<u64> {
+        let entry = self.entries.get_mut(position)?.as_mut();
+        Some(entry.and_then(|entry| entry.payload.as_mut()).map_or(0, P::compact))
+    }
+
+    /// The memory of spares and replicas.
+    pub fn spare_bytes(&self) -> u64 {
+        self.queued_bytes[Queue::Spare as usize] + self.queued_bytes[Queue::Replica as usize]
+    }
+
+    /// Whether an only copy would be evicted next, once spares and replicas have gone.
+    pub(super) fn only_copy_is_next(&mut self) -> bool {
+        let mut oldest = |queue| self.oldest(queue, &Cursor::default());
+        let only_copy =
+            [Queue::Unread, Queue::Reused, Queue::Named].into_iter().filter_map(&mut oldest).min();
+        only_copy.is_some_and(|only_copy| oldest(Queue::Backed).is_none_or(|backed| only_copy < backed))
+    }
+
+    /// The next entry in the order of eviction, pinned or not.
+    pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
+        let favours_reuse = self.queued_bytes[Queue::Unread as usize] > self.capacity_bytes / UNREAD_DIVISOR
+            && self.queued_bytes[Queue::Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR;
+        let ranks: &[&[Queue]] = match (cursor.skips_only_copies, favours_reuse) {
+            (true, _) => &[&[Queue::Backed]],
+            (false, true) => &[&[Queue::Backed, Queue::Unread], &[Queue::Reused, Queue::Named]],
+            (false, false) => &[&[Queue::Backed, Queue::Unread, Queue::Reused, Queue::Named]],
+        };
+        let (place, queue) =
+            [&[Queue::Spare][..], &[Queue::Replica]].iter().chain(ranks).find_map(|rank| {
+                rank.iter().filter_map(|&queue| Some((self.oldest(queue, cursor)?, queue))).min()
+            })?;
+        cursor.passed[queue as usize] = Some(place);
+        Some(place.1)
+    }
+
+    fn oldest(&mut self, queue: Queue, cursor: &Cursor) -> Option<(u64, EntryId)> {
+        use std::ops::Bound::{Excluded, Unbounded};
+        let after = cursor.passed[queue as usize].map_or(Unbounded, Excluded);
+        loop {
+            let &(used, id) = self.queues[queue as usize].range((after, Unbounded)).next()?;
+            if self.get(id).used == used {
+                return Some((used, id));
+            }
+            self.unfile(id);
+            self.edit(id, |_| ());
+        }
+    }
+
+    /// Changes an entry, though not its size, and files it where it then belongs.
+    fn edit<R>(&mut self, id: EntryId, change: impl FnOnce(&mut Entry<P, T>) -> R) -> R {
+        let entry = self.entries[id.0 as usize].as_mut().expect("an entry outlives its references");
+        let result = change(entry);
+        let queue = entry.queue();
+        if queue != entry.filed.map(|(queue, _)| queue) {
+            let (used, bytes) = (entry.used, entry.bytes());
+            self.unfile(id);
+            if let (Some(queue), Some(entry)) = (queue, &mut self.entries[id.0 as usize]) {
+                entry.filed = Some((queue, used));
+                self.queues[queue as usize].insert((used, id));
+                self.queued_bytes[queue as usize] += bytes;
+            }
+        }
+        result
+    }
+
+    fn unfile(&mut self, id: EntryId) {
+        if let Some(entry) = &mut self.entries[id.0 as usize]
+            && let Some((queue, used)) = entry.filed.take()
+        {
+            self.queues[queue as usize].remove(&(used, id));
+            self.queued_bytes[queue as usize] -= entry.bytes();
+        }
+    }
+}
+
+impl<P: Payload, T> Entry<P, T> {
+    /// Its memory, unless that was evicted or has yet to come.
+    #[inline]
+    pub fn payload(&self) -> Option<&P> {
+        self.payload.as_ref()
+    }
+
+    /// The session that used it last.
+    pub fn session(&self) -> Option<&Arc<SessionId>> {
+        self.session.as_ref()
+    }
+
+    /// How many references it has.
+    pub fn references(&self) -> u32 {
+        self.references.iter().sum()
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.payload.as_ref().map_or(0, P::bytes)
+    }
+
+    pub(super) fn is_pinned(&self) -> bool {
+        self.payload.as_ref().is_some_and(P::is_pinned)
+    }
+
+    /// Whether evicting it may cost a recomputation.
+    pub(super) fn is_only_copy(&self) -> bool {
+        self.queue() > Some(Queue::Backed)
+    }
+
+    /// Whether its session has left, and only a view from before then still reads it.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.queue() == Some(Queue::Spare) && self.uses == 0 && self.is_pinned()
+    }
+
+    fn queue(&self) -> Option<Queue> {
+        self.payload.as_ref()?;
+        let is = |class: Class| self.references[class as usize] > 0;
+        Some(match self.origin {
+            _ if is(Class::Pinned) => return None,
+            _ if is(Class::Primary) && self.is_on_disk => Queue::Backed,
+            Origin::Named if is(Class::Primary) => Queue::Named,
+            Origin::Unread if is(Class::Primary) => Queue::Unread,
+            Origin::Reused if is(Class::Primary) => Queue::Reused,
+            _ if self.uses >= POPULAR_READS => Queue::Backed,
+            _ if is(Class::Replica) => Queue::Replica,
+            _ => Queue::Spare,
+        })
+    }
+}
+
+impl Cursor {
+    /// One that passes over whatever may be an only copy.
+    pub(super) fn skipping_only_copies() -> Self {
+        Self { skips_only_copies: true, ..Self::default() }
+    }
+}

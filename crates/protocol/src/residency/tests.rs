@@ -1,0 +1,271 @@
+//! Residency with memory that is only counted.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+
+use tensorkeel_core::{Incarnation, Name, NodeKey};
+
+use super::*;
+
+const CAPACITY: u64 = 160;
+const RELEASE_WAIT: Duration = Duration::from_secs(1);
+const PEER: NodeId = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+
+/// What is free.
+#[derive(Clone)]
+struct Counter(Rc<Cell<u64>>);
+
+struct Block(Counter, u64);
+
+impl Allocator for Counter {
+    type Request = u64;
+    type Grant = Rc<Block>;
+
+    fn capacity_bytes(&self) -> u64 {
+        CAPACITY
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.0.get()
+    }
+
+    fn allocate(&self, &bytes: &u64) -> Option<Rc<Block>> {
+        self.0.set(self.0.get().checked_sub(bytes)?);
+        Some(Block(self.clone(), bytes).into())
+    }
+
+    fn is_awaited(&self, _: &u64) -> bool {
+        true
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        self.0.0.update(|free| free + self.1);
+    }
+}
+
+impl Payload for Rc<Block> {
+    type Weak = Weak<Block>;
+
+    fn bytes(&self) -> u64 {
+        self.1
+    }
+
+    fn is_pinned(&self) -> bool {
+        Rc::strong_count(self) > 1
+    }
+
+    fn compact(&mut self) -> u64 {
+        0
+    }
+
+    fn downgrade(&self) -> Weak<Block> {
+        Rc::downgrade(self)
+    }
+
+    fn is_held(weak: &Weak<Block>) -> bool {
+        weak.strong_count() > 0
+    }
+}
+
+struct Node {
+    residency: Residency<Counter, Rc<Block>, ()>,
+    now: Time,
+}
+
+impl Node {
+    fn new() -> Self {
+        Self {
+            residency: Residency::new(Counter(Rc::new(Cell::new(CAPACITY))), RELEASE_WAIT),
+            now: Time::default(),
+        }
+    }
+
+    /// Full of four idle sessions, `0` to `3`.
+    fn full() -> (Self, [Vec<EntryId>; 4]) {
+        let mut node = Self::new();
+        let sessions = ["0", "1", "2", "3"].map(|name| node.write(name, 4, Origin::Named));
+        (node, sessions)
+    }
+
+    /// A session of `count` entries of ten bytes.
+    fn write(&mut self, name: &str, count: usize, origin: Origin) -> Vec<EntryId> {
+        let write = |_| {
+            let block = self.reserve(10, true).expect("it does not wait");
+            let table = &mut self.residency.table;
+            let id = table.insert((), None, origin);
+            table.refer(id, Class::Primary, false);
+            table.update(id, |_, payload| *payload = block);
+            table.touch([id], Use::Session, Some(&session(name)));
+            id
+        };
+        let entries: Vec<_> = (0..count).map(write).collect();
+        self.residency.table.touch(entries.iter().rev().copied(), Use::Session, Some(&session(name)));
+        entries
+    }
+
+    /// `None` if it waits.
+    fn reserve(&mut self, bytes: u64, is_urgent: bool) -> Option<Option<Rc<Block>>> {
+        self.residency.reserve(self.now, bytes, Claim { bytes, is_urgent, ..Claim::default() });
+        self.outcome()
+    }
+
+    fn outcome(&mut self) -> Option<Option<Rc<Block>>> {
+        self.residency.poll_outcome().map(|(_, grant)| grant)
+    }
+
+    fn after(&mut self, time: Duration) -> Option<Option<Rc<Block>>> {
+        self.now = self.now + time;
+        self.residency.poll(self.now);
+        self.outcome()
+    }
+
+    fn resident(&self, entries: &[EntryId]) -> Vec<bool> {
+        entries.iter().map(|id| self.residency.table.get(*id).payload().is_some()).collect()
+    }
+
+    fn pin(&self, entries: &[EntryId]) -> Vec<Rc<Block>> {
+        entries.iter().filter_map(|id| self.residency.table.get(*id).payload().cloned()).collect()
+    }
+
+    fn demote(&mut self, entries: &[EntryId]) {
+        entries.iter().for_each(|id| self.residency.table.reclassify(*id, Class::Primary, Class::Spare));
+    }
+}
+
+fn session(name: &str) -> SessionId {
+    SessionId { name: Name::new(name).unwrap(), namespace: Namespace::new("model").unwrap() }
+}
+
+const WHOLE: [bool; 4] = [true; 4];
+
+#[test]
+fn spares_go_first_and_then_the_idlest_session_from_its_tail() {
+    let (mut node, [first, second, _, spare]) = Node::full();
+    node.demote(&spare);
+    node.residency.table.touch(first.iter().rev().copied(), Use::Session, None);
+
+    assert!(node.reserve(60, true).unwrap().is_some());
+
+    assert_eq!(
+        [first, second, spare].map(|it| node.resident(&it)),
+        [WHOLE, [true, true, false, false], [false; 4]]
+    );
+}
+
+#[test]
+fn nothing_is_evicted_for_a_reservation_that_cannot_be_met() {
+    let (mut node, [idle, pinned @ ..]) = Node::full();
+    let _views = node.pin(&pinned.concat());
+
+    assert!(node.reserve(10, false).unwrap().is_none(), "the background evicts no only copy");
+    assert!(node.reserve(50, true).is_none());
+    assert!(node.after(BRIEF_WAIT).unwrap().is_none());
+
+    assert_eq!(node.resident(&idle), WHOLE);
+}
+
+#[test]
+fn a_turn_waits_for_the_view_of_a_freed_session_instead_of_evicting() {
+    let (mut node, [idle, .., freed]) = Node::full();
+    let view = node.pin(&freed);
+    freed.iter().for_each(|id| node.residency.release(Time::default, *id, Class::Primary).unwrap());
+
+    assert!(node.reserve(30, true).is_none());
+    assert!(node.after(RELEASE_WAIT / 2).is_none());
+    drop(view);
+
+    assert!(node.after(Duration::ZERO).unwrap().is_some());
+    assert_eq!(node.resident(&idle), WHOLE);
+}
+
+#[test]
+fn a_view_that_is_never_released_holds_a_turn_up_for_a_bounded_time() {
+    let (mut node, [idle, .., departed]) = Node::full();
+    let _view = node.pin(&departed);
+    node.demote(&departed);
+
+    assert!(node.reserve(10, true).is_none());
+    assert_eq!(node.residency.poll_timeout(), Some(Time(RELEASE_WAIT)));
+
+    assert!(node.after(RELEASE_WAIT).unwrap().is_some());
+    assert_eq!(node.resident(&idle), [true, true, true, false]);
+}
+
+#[test]
+fn a_refusal_comes_by_the_time_that_the_caller_names() {
+    let (mut node, sessions) = Node::full();
+    let (_views, by) = (node.pin(&sessions.concat()), Time(BRIEF_WAIT / 4));
+
+    node.residency.reserve(
+        node.now,
+        10,
+        Claim { bytes: 10, is_urgent: true, session: None, refuse_by: Some(by) },
+    );
+
+    assert!(node.after(by.0).unwrap().is_none());
+}
+
+#[test]
+fn the_idlest_session_moves_away_while_a_turn_waits() {
+    let (mut node, [idlest, next, ..]) = Node::full();
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(10, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+    assert_eq!(
+        node.residency.poll_action(),
+        Some(Action::Migrate { session: session("0").into(), to: PEER })
+    );
+    assert!(node.outcome().is_none() && node.resident(&idlest) == WHOLE);
+    node.demote(&idlest);
+    node.residency.migrated(node.now, session("0").into());
+
+    assert!(node.outcome().unwrap().is_some());
+    assert_eq!(node.resident(&next), WHOLE);
+}
+
+#[test]
+fn each_eviction_waits_for_a_fresh_survey_until_evictions_are_the_rule() {
+    let (mut node, _) = Node::full();
+    node.residency.allow_migration(true);
+    let mut held = Vec::new();
+
+    for _ in 0..2 {
+        node.after(Duration::from_millis(1));
+        assert!(node.reserve(10, true).is_none());
+        assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+        node.residency.surveyed(node.now, vec![(PEER, 0)]);
+        held.push(node.outcome().unwrap().unwrap());
+    }
+
+    node.after(Duration::from_millis(1));
+    assert!(node.reserve(10, true).unwrap().is_some());
+}
+
+#[test]
+fn a_scan_displaces_only_its_own_blocks() {
+    let mut node = Node::new();
+    let (named, reused) = (node.write("agent", 4, Origin::Named), node.write("prompt", 8, Origin::Unread));
+    node.residency.table.touch(reused.iter().rev().copied(), Use::Read, None);
+
+    (0..100).for_each(|number| drop(node.write(&number.to_string(), 1, Origin::Unread)));
+
+    assert_eq!(node.resident(&[named, reused].concat()), [true; 12]);
+}
+
+#[test]
+fn what_is_on_disk_is_evicted_without_a_wait() {
+    let (mut node, [idlest, ..]) = Node::full();
+    idlest.iter().for_each(|id| node.residency.table.refer(*id, Class::Primary, true));
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(20, true).unwrap().is_some());
+
+    assert_eq!(
+        (node.resident(&idlest), node.residency.poll_action()),
+        (vec![true, true, false, false], None)
+    );
+}

@@ -1,0 +1,78 @@
+//! Which chain has the blocks of a put, by the key at which that put began.
+//!
+//! A put that begins a chain needs no link, since the chain is named after its first key. So each key has a link, a
+//! chain, or neither, and whichever put gets one first has won the key. A link names no node, and so stays as it is
+//! when its chain moves. [`crate::chains`] is the writer's side.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{KeyId, Namespace, ShardConfig, Stamp};
+
+use crate::Safeguard;
+
+/// The links of one shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Links(BTreeMap<Namespace, BTreeMap<KeyId, Link>>);
+
+/// Says that a put was about to be appended to a chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Link {
+    /// The chain.
+    pub chain: KeyId,
+    /// The only epoch of it in which that append could land.
+    pub epoch: Stamp,
+}
+
+/// A request about links.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LinkOp {
+    /// Gives a key this link, unless it has a link or a chain.
+    Claim(KeyId, Link),
+    /// Removes exactly these links, whose appends can no longer land and are not listed.
+    Remove(Vec<(KeyId, Link)>),
+}
+
+impl Links {
+    /// The link of `key`.
+    pub fn get(&self, namespace: &Namespace, key: KeyId) -> Option<Link> {
+        self.0.get(namespace)?.get(&key).copied()
+    }
+
+    /// Every link.
+    pub fn iter(&self) -> impl Iterator<Item = (&Namespace, KeyId, Link)> {
+        self.0
+            .iter()
+            .flat_map(|(namespace, links)| links.iter().map(move |(key, link)| (namespace, *key, *link)))
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.values().map(BTreeMap::len).sum()
+    }
+
+    pub(super) fn insert(&mut self, namespace: &Namespace, key: KeyId, link: Link) {
+        self.0.entry(namespace.clone()).or_default().insert(key, link);
+    }
+
+    pub(super) fn remove(&mut self, namespace: &Namespace, key: KeyId, link: Link) {
+        if (self.get(namespace, key) == Some(link) || !Safeguard::RemovalsNameLinks.is_on())
+            && self.0.get_mut(namespace).is_some_and(|links| links.remove(&key).is_some() && links.is_empty())
+        {
+            self.0.remove(namespace);
+        }
+    }
+
+    pub(super) fn part_for(&self, config: &ShardConfig) -> Self {
+        let mut part = Self::default();
+        let covered = self.iter().filter(|(_, key, _)| config.covers(key.slot()));
+        covered.for_each(|(namespace, key, link)| part.insert(namespace, key, link));
+        part
+    }
+}
+
+impl Link {
+    /// Whether its chain has ended, given the incarnation that the chain's shard had at `as_of`.
+    pub fn is_dangling(self, incarnation: Option<Stamp>, as_of: Stamp) -> bool {
+        as_of >= self.epoch && incarnation.is_none_or(|incarnation| incarnation > self.epoch)
+    }
+}
