@@ -16,9 +16,11 @@ use tokio::time::{Instant, sleep};
 use super::key_index::KeyIndex;
 use crate::directory::{Directory, Peek};
 
-/// A node rests this long for each chain that it has asked about, within these bounds.
-const PAUSE_PER_CHAIN: Duration = Duration::from_millis(100);
-const MIN_PAUSE: Duration = Duration::from_secs(2);
+/// A node rests this long for each owner that it has asked, each chain and each hint, within bounds.
+const PAUSE_PER_OWNER: Duration = Duration::from_millis(100);
+const PAUSE_PER_CHAIN: Duration = Duration::from_millis(1);
+const PAUSE_PER_HINT: Duration = Duration::from_micros(10);
+const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(120);
 const MAX_REMOVALS: usize = 1024;
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,7 +42,14 @@ pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -
             index.hand_over().await;
             let (mut chains, links) = (index.chains().await, owned_links(me, &directory));
             chains.extend(links.iter().map(|(_, namespace, _, link)| (namespace.clone(), link.chain)));
-            pause = (PAUSE_PER_CHAIN * chains.len() as u32).clamp(MIN_PAUSE, MAX_PAUSE);
+            let owners = chains.len().min(directory.machine().topology().members().len());
+            let work =
+                [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, chains.len()), (PAUSE_PER_HINT, index.len())];
+            pause = work
+                .map(|(each, count)| each * count as u32)
+                .into_iter()
+                .sum::<Duration>()
+                .clamp(MIN_PAUSE, MAX_PAUSE);
             let questions = chains.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
             let answers = peek.ask(questions.collect()).await;
             let standings =

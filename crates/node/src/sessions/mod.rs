@@ -63,6 +63,7 @@ pub(crate) struct Counts {
     pub(crate) homes: u64,
     /// Chains that are.
     pub(crate) chains: u64,
+    /// Named sessions that are at home elsewhere.
     pub(crate) spares: u64,
 }
 
@@ -84,7 +85,8 @@ impl Sessions {
             match (copy.role(), id.as_chain()) {
                 (Role::Home, None) => counts.homes += 1,
                 (Role::Home, Some(_)) => counts.chains += 1,
-                _ => counts.spares += u64::from(self.holdings.holds_any(id, copy)),
+                (_, Some(_)) => {}
+                (_, None) => counts.spares += u64::from(self.holdings.holds_any(id, copy)),
             }
         }
         counts

@@ -17,6 +17,8 @@ use crate::store::Cached;
 
 /// How much later than its lifetime says a session may be freed.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How much later than its last chunk anywhere a chain may be freed.
+const MAX_CHAIN_PAUSE: Duration = Duration::from_secs(4);
 const SETTLEMENT_PATIENCE: Duration = Duration::from_millis(100);
 
 impl Sessions {
@@ -98,7 +100,7 @@ impl Sessions {
 
     /// Whether it is time to ask if a chain that is no longer here is anywhere else. It is asked less and less often.
     fn may_have_ended(&self, now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
-        let is_due = now.since(copy.confirmed()) >= copy.confirmed().since(copy.used());
+        let is_due = now.since(copy.confirmed()) >= copy.confirmed().since(copy.used()).min(MAX_CHAIN_PAUSE);
         let is_on_disk = || copy.chunks().last().is_some_and(|held| held.chunk.stripe.is_some());
         id.as_chain().is_some() && is_due && !is_on_disk() && !self.holdings.holds_any(id, copy)
     }

@@ -20,8 +20,10 @@ use crate::sessions::Sessions;
 use crate::steering::orders::{Order, Orders};
 
 const SWEEPS_PER_GRACE: u32 = 4;
-/// After members have changed, the next sweep comes this soon, and each further one twice as late.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
+/// After members have changed, the next sweep comes this soon.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+/// While chains that are only in memory are left, a sweep rests this much longer for each.
+const PAUSE_PER_CHAIN: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(5);
 const AT_ONCE: usize = 8;
 
@@ -45,10 +47,8 @@ impl Orphans {
         });
         let (mut first_seen, mut pause) = (BTreeMap::new(), longest_pause);
         loop {
-            pause = match timeout(pause, changed.notified()).await {
-                Ok(()) => FIRST_PAUSE.min(longest_pause),
-                Err(_) => longest_pause.min(2 * pause),
-            };
+            let has_changed = timeout(pause, changed.notified()).await.is_ok();
+            let mut chains = 0;
             let before = std::mem::take(&mut first_seen);
             let mut due = Vec::new();
             for (id, session) in self.find() {
@@ -57,10 +57,17 @@ impl Orphans {
                 first_seen.insert(orphan, since);
                 let is_in_memory_only =
                     id.as_chain().is_some() && session.chunks.iter().all(|chunk| chunk.stripe.is_none());
+                chains += u32::from(is_in_memory_only);
                 due.extend(
                     (is_in_memory_only || since.elapsed() >= self.grace).then_some((id, session, since)),
                 );
             }
+            let is_unsettled = has_changed || chains > 0;
+            pause = longest_pause.min(if is_unsettled {
+                MIN_PAUSE + PAUSE_PER_CHAIN * chains
+            } else {
+                Duration::MAX
+            });
             let judge =
                 async |(id, session, since): (_, Arc<_>, Instant)| self.judge(&id, &session, since).await;
             stream::iter(due).for_each_concurrent(AT_ONCE, judge).await;

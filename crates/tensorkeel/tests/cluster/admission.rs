@@ -15,7 +15,7 @@ const FOR_EVER: &str = "1h";
 
 /// Three hosts of 32 MiB, which wait this long for a view. Host 1 has `large`, of 12 MiB.
 async fn cluster(release_wait: &str) -> Result<Fixture> {
-    let node_args = vec![format!("--release-wait={release_wait}").into()];
+    let node_args = vec![format!("--release-wait={release_wait}")];
     let cluster =
         Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, node_args, ..options(3) }).await?;
     cluster.caches[1].open("large").await?.append(blocks(50..62, MIB)).await?;

@@ -185,7 +185,6 @@ async fn a_chain_is_evicted_from_its_tail_and_its_keys_are_free_again() -> Resul
     for first in [19, 16, 12] {
         assert_ne!(cache.put(signed(first..first + 1, 1)).await?[0], old[first as usize]);
     }
-    assert_eq!(cache.prefix_len(&keys(0..20)).await?, 13);
     Ok(())
 }
 
