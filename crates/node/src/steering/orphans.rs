@@ -20,7 +20,7 @@ use crate::sessions::Sessions;
 use crate::steering::orders::{Order, Orders};
 
 const SWEEPS_PER_GRACE: u32 = 4;
-/// After members have changed, the next sweep comes this soon.
+/// After members or its shards have changed, the next sweep comes this soon.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// While chains that are only in memory are left, a sweep rests this much longer for each.
 const PAUSE_PER_CHAIN: Duration = Duration::from_millis(10);
@@ -39,9 +39,9 @@ pub(crate) struct Orphans {
 impl Orphans {
     pub(crate) async fn sweep(self) {
         let (changed, longest_pause) = (Rc::new(Notify::new()), self.grace / SWEEPS_PER_GRACE);
-        let wake = changed.clone();
+        let (wake, me) = (changed.clone(), self.me);
         self.directory.listen(move |news| {
-            if matches!(news, News::Members) {
+            if matches!(news, News::Members) || matches!(news, News::Recheck(shard) if shard.owner == me) {
                 wake.notify_one();
             }
         });
