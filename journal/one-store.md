@@ -1,0 +1,41 @@
+# One store, and one machine that decides about memory
+
+**The problem.** At 771ca8f memory had no owner. Sessions, put blocks and weights each kept their own bytes and their own order of eviction, and `Room` called
+up into all three. A reservation that failed polled every 2 ms while `Admission` had "hope", which asked `Relief`, which asked `Packer` and `Room` again. Opens
+had a second queue of their own. Each of the last three fixes had added a wait, and calls over 0.4 s on small hosts had risen from 0-1 to 412-646 a run with no
+cause found. Neither the simulator nor `check` ran any of it. A disk tier would have had to be added three times.
+
+## What holds a chunk
+
+| option | for | against |
+|---|---|---|
+| Users keep their chunks, and the store asks them to evict (771ca8f) | no table | calls up, one order for each user, and a prompt that ten sessions share is counted ten times or guessed at |
+| The store keeps a list for each session, and evicts from the idlest list | one step for each use | the directory's rules for lists (truncates, notices, adoption) would be written twice. A branch that a conversation has left would be as recent as its trunk |
+| **The store keeps each chunk, and users hold references to it** | one order. Sharing, tails and abandoned branches need no rule | a use touches every chunk |
+
+These were reasoned, and only the last was built. A reference says why the chunk is wanted (spare, replica, primary, pinned), and the strongest counts. Eviction empties the entry
+and tells nobody, so nothing calls up. A use writes one number into each entry, from the tail to the head, and entries are filed again only when a search for victims
+meets them. So a turn pays a store for each chunk, beside the pin that it took anyway, and no tree is touched.
+
+## Waiting
+
+There is one queue, and one question: would this reservation evict an only copy? If so it waits for compaction, a migration or the release of a departed session's view, each
+with a bound. The arena wakes it when memory is freed or a chunk is left with one holder. The queue for opens is gone: a fetch reserves as it goes, and the fetch plan already serves
+turns one after another.
+
+A node that evicts all day must not pay a round trip for each eviction, and one that evicts once must not act on an old answer. So a reservation waits for a survey that began
+after it came, until a sixteenth of the memory has been lost without a calm of 10 s. That rule is the one part of the old code that was kept.
+
+Evicting ahead to a watermark was considered and dropped. An eviction is a drop and takes no time, so there is nothing to gain, and a cache that exactly fits would lose blocks. Only migration works ahead.
+
+## Scans
+
+The old put path had four segments and an ageing clock. What the documents promise is less: a scan displaces no session, nor reused blocks up to half of memory. Now blocks that
+were put and never read go first while they take over an eighth of memory and reused ones at most half. Otherwise it is plain LRU, which is what conversations want.
+
+## Wrong guesses
+
+- The first version offered any unpinned session for migration. With every peer nearly full, the only one that fitted was the small, busy one, and its engine's next append got `Moved`. Two
+  old tests caught it. The busiest quarter now stays, as it did before, and so does a session that is waiting to grow.
+- A session's leftovers were first judged by "is any of its chunks resident". With one entry for each chunk, a shared prompt is resident for as long as anybody uses it, so no fork
+  would ever have been cleared away. Only a session's own chunks count, and inherited ones that nobody else refers to.
