@@ -90,6 +90,28 @@ impl Drive {
         result
     }
 
+    pub(crate) fn read_start(self: &Arc<Self>, id: RecordId, len: u32) -> io::Result<Option<Contents>> {
+        let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
+        let first = extents[0];
+        let result = if extents.len() > 1 && first.content_bytes() < len {
+            self.read_pieces(id, &extents, Priority::Turn)
+        } else {
+            let start = first.offset + HEADER_BYTES + u64::from(first.label_bytes);
+            let len = first.content_bytes().min(len) as usize;
+            let pages = pages_around(start..start + len as u64);
+            let (mut buffer, at) =
+                (self.device.pool.take(pages.end - pages.start), (start - pages.start) as usize);
+            let read = self.device.read(pages.start, &mut buffer, Priority::Turn);
+            read.map(|()| Some(Contents { buffer, range: at..at + len }))
+        };
+        self.index.lock().unpin(&extents);
+        let shorten = |Contents { buffer, range }| Contents {
+            buffer,
+            range: range.start..range.end.min(range.start + len as usize),
+        };
+        result.map(|contents| contents.map(shorten))
+    }
+
     pub(crate) fn remove(self: &Arc<Self>, ids: &[RecordId]) {
         let mut index = self.index.lock();
         ids.iter().for_each(|&id| index.remove(id));

@@ -115,6 +115,11 @@ impl Drives {
         self.all().find_map(|drive| drive.read(id, priority).transpose()).transpose()
     }
 
+    /// No more than the first `len` bytes of a record's contents, for a turn. They are not checked, and may be anything.
+    pub fn read_start(&self, id: RecordId, len: u32) -> io::Result<Option<Contents>> {
+        self.all().find_map(|drive| drive.read_start(id, len).transpose()).transpose()
+    }
+
     /// The length of a record's contents. This is cheap.
     pub fn len_of(&self, id: RecordId) -> Option<u32> {
         let extents = self.all().find_map(|drive| drive.index.lock().get(id))?;

@@ -24,8 +24,8 @@ use tensorkeel_core::{
     split_into_chunks,
 };
 use tensorkeel_memory::{Arena, Chunk};
-use tensorkeel_node::store::Memory;
-use tensorkeel_node::store::peer::{Fetcher, Purpose, Want};
+use tensorkeel_node::store::peer::Fetcher;
+use tensorkeel_node::store::{Memory, Purpose, Want};
 use tensorkeel_transport::{Listener, Payloads, Security, Transport};
 use tensorkeel_trust::Credentials;
 use tokio::task::LocalSet;

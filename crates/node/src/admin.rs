@@ -53,6 +53,7 @@ impl Admin {
     pub(crate) fn status(&self) -> NodeStatus {
         let (usage, directory) = (self.store.memory().arena().usage(), self.directory.machine());
         let (copies, memory) = (self.sessions.counts(), self.store.memory().figures());
+        let (disk_written_bytes, disk_read_bytes) = self.store.disks().written_and_read_bytes();
         let refusal = self.refusal();
         NodeStatus {
             ready: refusal.is_none() && directory.is_settled(self.clock.now()),
@@ -78,8 +79,9 @@ impl Admin {
             metadata_requests: self.catalog.requests(),
             sent_bytes: self.links.sent_bytes(),
             fetched_bytes: self.store.peers().fetched_bytes(),
-            disk_written_bytes: 0,
-            disk_read_bytes: 0,
+            disk_written_bytes,
+            disk_read_bytes,
+            disk: self.store.disks().status(),
             damaged_chunks: self.damaged_chunks.get(),
             url: self.url.clone(),
             evicted_bytes: memory.evicted_bytes,

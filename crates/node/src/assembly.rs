@@ -106,9 +106,8 @@ async fn serve(
     let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
     let weights = Weights::start(&config, clock, &transport, memory.clone(), saves.clone());
-    let store = Store::start(&transport, memory);
-    let known = directory.clone();
-    store.peers().recognise_deposed(move |node| known.machine().topology().is_deposed(node));
+    let store = Store::start(&config, joined.cluster, clock, &transport, directory.clone(), memory);
+    let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let sessions = Sessions::start(me, clock, directory.clone(), store.clone());
     let moves = Moves::start(sessions.clone(), links.clone());
     let spares = Spares::start(config.spare_copies, sessions.clone(), links.clone());
@@ -141,7 +140,7 @@ async fn serve(
         clock,
         catalog: catalog.clone(),
         links: links.clone(),
-        store,
+        store: store.clone(),
         engines: engines.clone(),
         directory: directory.clone(),
         sessions: sessions.clone(),
@@ -173,8 +172,13 @@ async fn serve(
         if config.cache_disk.is_none() {
             return steering.drain.stop(&catalog).await;
         }
-        shutdown.while_others_stay(steering.drain.stop(&catalog)).await;
-        checkpoints.save().await;
+        let leave = async {
+            shutdown.while_others_stay(steering.drain.stop(&catalog)).await;
+            checkpoints.save().await;
+        };
+        // Holders that stop at the same time are still there at first. What engines append meanwhile follows.
+        tokio::join!(store.disks().flush(), leave);
+        store.disks().close().await;
     };
     tokio::select! {
         error = membership::follow(updates, &links, &directory, &saves, &weights, &steering.rules) => Err(error),

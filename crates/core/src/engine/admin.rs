@@ -74,10 +74,37 @@ pub struct NodeStatus {
     pub disk_written_bytes: u64,
     /// All bytes read from the cache's files.
     pub disk_read_bytes: u64,
+    /// The rest of its part in the disk tier.
+    pub disk: DiskStatus,
     /// Chunks that the scrubber found rotten.
     pub damaged_chunks: u64,
     /// The address of its page and its HTTP API, if it serves them.
     pub url: Option<String>,
+}
+
+/// A node's part in the disk tier. Counters run from its start.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// The space for fragments on its drives. Zero if it has none.
+    pub capacity_bytes: u64,
+    /// How much of that is taken.
+    pub used_bytes: u64,
+    /// What was freed and has yet to be erased.
+    pub erasing_bytes: u64,
+    /// The fragments on its drives, whoever wrote them.
+    pub fragments: u64,
+    /// Payload that was appended here and has yet to be written.
+    pub queued_bytes: u64,
+    /// Payload that was appended here and never written, for the budget's sake or because the drives were behind or failing.
+    pub unwritten_bytes: u64,
+    /// Payload that has come back from any host's drives into its memory.
+    pub restored_bytes: u64,
+    /// Operations on its drives that have failed, and fragments that were rotten.
+    pub errors: u64,
+    /// Drives that take no writes.
+    pub failed_drives: u32,
+    /// Drives that were slow recently.
+    pub slow_drives: u32,
 }
 
 impl NodeStatus {

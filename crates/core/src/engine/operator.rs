@@ -96,6 +96,8 @@ pub struct Remains {
     pub backup_seats: u64,
     /// Weight shards of which its disk is a listed holder.
     pub saved_shards: u64,
+    /// Fragments of the cache on its drives.
+    pub fragments: u64,
     /// The last reason why something could not be handed over.
     pub obstacle: Option<String>,
 }
@@ -108,6 +110,6 @@ impl Remains {
 
     /// Whether it can be stopped for good at no cost.
     pub fn is_drained(&self) -> bool {
-        self.draining && self.in_memory() + self.saved_shards == 0
+        self.draining && self.in_memory() + self.saved_shards + self.fragments == 0
     }
 }

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tensorkeel_core::Name;
+use tensorkeel_protocol::disk::Layout;
 use tensorkeel_transport::Packing;
 
 pub use self::settings::{ConfigError, Settings};
@@ -47,6 +48,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The disk tier of the cache, if there is one.
     pub cache_disk: Option<CacheDisk>,
+    /// How chunks are cut for the drives.
+    pub cache_stripe: Layout,
     /// The members of the metadata store.
     pub etcd_endpoints: Vec<String>,
     /// The prefix of the cluster's keys there.

@@ -106,6 +106,9 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub cache_write_budget: Option<String>,
+    /// Over how many hosts' drives each chunk is spread: so many for data, plus 1 or 0 for parity [default: 3+1]
+    #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
+    pub cache_stripe: Option<String>,
     /// The members of etcd, separated by commas [default: 127.0.0.1:2379]
     #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
     pub etcd_endpoints: Option<Vec<String>>,
@@ -138,7 +141,7 @@ pub struct Settings {
     /// How long an interrupted publish can be resumed before its files are deleted [default: 1day]
     #[arg(long, env = "TENSORKEEL_ABANDON_AFTER", value_name = "DURATION")]
     pub abandon_after: Option<String>,
-    /// When to fetch spare copies into idle memory: never, when-idle or always [default: when-idle]
+    /// When to fetch spare copies into idle memory: never, when-idle or always [default: when-idle, or never with a cache on disk]
     #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
     #[serde(deserialize_with = "text")]
     pub spare_copies: Option<String>,
@@ -208,6 +211,7 @@ impl Settings {
                 rate
             ),
         };
+        let has_disk = cache_disk.capacity_bytes > 0;
 
         Ok(Config {
             http: http.map(|listen| HttpConfig { listen, public }),
@@ -230,7 +234,9 @@ impl Settings {
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir,
             memory_bytes: memory.unwrap_or(1 << 30),
-            cache_disk: (cache_disk.capacity_bytes > 0).then_some(cache_disk),
+            cache_disk: has_disk.then_some(cache_disk),
+            cache_stripe: setting!(cache_stripe, "1 to 12, and +1 or +0, such as 3+1", parsed)
+                .unwrap_or_default(),
             etcd_endpoints,
             etcd_prefix: self
                 .etcd_prefix
@@ -248,7 +254,7 @@ impl Settings {
             link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", rate),
             packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
             spare_copies: setting!(spare_copies, "never, when-idle or always", SpareCopies::parse)
-                .unwrap_or(SpareCopies::WhenIdle),
+                .unwrap_or(if has_disk { SpareCopies::Never } else { SpareCopies::WhenIdle }),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
                 .unwrap_or(Duration::from_mins(10)),
             allow_faults: setting!(allow_faults, "true or false", parsed).unwrap_or(false),
@@ -385,6 +391,8 @@ mod tests {
         let plain = CacheDisk { capacity_bytes, dirs, bytes_per_s: None, write_budget_bytes_per_s: None };
 
         assert_eq!([disk("cache_dirs = ['/a']"), disk("cache_disk = 0")], [None, None]);
+        let spares = |file| with_file(file, Settings::default()).unwrap().spare_copies;
+        assert_eq!([spares(""), spares("cache_disk = '1GiB'")], [SpareCopies::WhenIdle, SpareCopies::Never]);
         assert_eq!(disk("data_dir = '/data'\ncache_disk = '1GiB'"), Some(plain));
         assert_eq!(
             disk(
@@ -407,6 +415,7 @@ mod tests {
             ("cache_disk = 300", "--cache-disk", "1MiB"),
             ("cache_dirs = []", "--cache-dirs", "/nvme0/cache"),
             ("cache_dirs = ['/a', '/a/']", "--cache-dirs", "different"),
+            ("cache_stripe = '3+2'", "--cache-stripe", "3+1"),
             ("lease = 300", "--lease", "300ms"),
             ("initial_hosts = 0", "--initial-hosts", "at least 1"),
             ("etcd_endpoints = []", "--etcd-endpoints", "etcd-0:2379"),

@@ -47,7 +47,9 @@ impl Sessions {
         agrees: impl Fn() -> bool,
         deadline: Instant,
     ) -> Result<Result<u32, Verdict>> {
-        let (session, listing) = (lock.session().clone(), self.listing_of(chunks));
+        let session = lock.session().clone();
+        let previous = self.holdings.with_copy(&session, |copy| copy.prefix(appending.at()).last());
+        let listing = self.listing_of(chunks, previous.flatten());
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
         let len = loop {

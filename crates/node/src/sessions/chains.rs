@@ -63,7 +63,7 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.enter(chain, deadline).await?;
-        let op = SessionOp::Create([inherited, &self.listing_of(new)].concat());
+        let op = SessionOp::Create([inherited, &self.listing_of(new, inherited.last().copied())].concat());
         Ok(self.commit(lock, op, new.to_vec(), deadline).await?.0)
     }
 

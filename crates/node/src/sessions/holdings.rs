@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkRef, SessionId};
+use tensorkeel_core::{ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
 use tensorkeel_protocol::residency::Class;
-use tensorkeel_protocol::state::{Holder, Reply, SessionOp};
+use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Verdict};
 use tokio::sync::Notify;
 
 use super::LocalCopy;
@@ -90,7 +90,26 @@ impl Holdings {
         let references = owner.iter().flat_map(refer).collect();
         self.copies.borrow_mut().replied(self.clock.now(), session, op, reply, references);
         chunks.iter().for_each(|chunk| memory.admit(chunk));
+        if reply.verdict == Verdict::Applied {
+            self.tell_disks(session, op, reply.as_of, chunks.len());
+        }
         self.changed(session);
+    }
+
+    fn tell_disks(&self, session: &SessionId, op: &SessionOp, stamp: Stamp, brought: usize) {
+        let disks = self.store.disks();
+        match op {
+            SessionOp::Append { at, chunks: listed, .. } => disks.appended(session, stamp, *at, listed),
+            SessionOp::Create(listed) => {
+                // A chain is created with its first put. All that a fork brings is inherited.
+                let own = if session.as_chain().is_some() { brought } else { 0 };
+                let (inherited, own) = listed.split_at(listed.len() - own);
+                disks.forked(session, stamp, inherited);
+                disks.appended(session, stamp, inherited.iter().map(|chunk| chunk.blocks).sum(), own);
+            }
+            SessionOp::Free(_) | SessionOp::Expire(_) => disks.cut(session, stamp, 0),
+            _ => {}
+        }
     }
 
     /// Call this after any change to which blocks a copy has, or to its role.

@@ -238,9 +238,11 @@ impl Sessions {
         versions.unwrap_or_default()
     }
 
-    /// How new chunks are listed in the directory.
-    fn listing_of(&self, chunks: &[Chunk]) -> Vec<ChunkRef> {
-        chunks.iter().map(Chunk::whole).collect()
+    /// How new chunks are listed in the directory, if they follow `previous`. That decides whether they go to disk.
+    fn listing_of(&self, chunks: &[Chunk], previous: Option<ChunkRef>) -> Vec<ChunkRef> {
+        let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
+        let stripe = self.holdings.store.disks().choose_stripe(bytes, previous);
+        chunks.iter().map(|chunk| ChunkRef { stripe, ..chunk.whole() }).collect()
     }
 
     pub(crate) fn now(&self) -> Time {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tensorkeel_core::{Result, SessionId};
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
-use tensorkeel_protocol::state::Command;
+use tensorkeel_protocol::state::{Change, Command};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
@@ -40,6 +40,8 @@ impl Sessions {
             News::Members => {}
             News::Notice(notice) => {
                 self.holdings.copies.borrow_mut().notified(notice);
+                let left = if let Change::Away { blocks, .. } = notice.change { blocks } else { 0 };
+                self.holdings.store.disks().cut(&notice.session, notice.as_of, left);
                 self.holdings.changed(&notice.session);
             }
             News::Recheck(config) => {
@@ -104,8 +106,10 @@ impl Sessions {
         }
         let first = holdings
             .with_copy(session, |copy| first_own_chunk(session, copy).min(copy.chunks().len() - 1))?;
-        let found = holdings.store.describe(&self.locate(session, |index, _| index == first)).await;
-        if found.iter().any(Option::is_some) { Some(Presence::Partial) } else { local() }
+        let own = self.locate(session, |index, _| index >= first);
+        let is_elsewhere = holdings.store.describe(own.get(..1)?).await.iter().any(Option::is_some)
+            || holdings.store.disks().may_have_any(&Vec::from_iter(own.iter().map(|want| want.chunk))).await;
+        if is_elsewhere { Some(Presence::Partial) } else { local() }
     }
 
     pub(super) fn doubt<'a>(self: &Rc<Self>, sessions: impl IntoIterator<Item = &'a SessionId>) {

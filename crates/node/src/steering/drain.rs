@@ -1,8 +1,8 @@
 //! Empties this node while it is marked as draining, or has been told to stop.
 //!
 //! Engines are refused anything new, and shards, sessions and chains are handed to the nodes
-//! that stay. Owners replace a draining backup by themselves, and [`crate::saves`] hands over saved weights. Whatever
-//! fails stays whole here and is tried again.
+//! that stay. Owners replace a draining backup by themselves, [`crate::saves`] hands over saved weights and the
+//! disk tier its fragments. Whatever fails stays whole here and is tried again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -25,6 +25,7 @@ use crate::saves::Saves;
 use crate::sessions::Sessions;
 use crate::steering::orders::{Order, Orders};
 use crate::steering::survey::Survey;
+use crate::store::Store;
 
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -41,6 +42,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) struct Drain {
     me: NodeId,
     directory: Rc<Directory>,
+    store: Rc<Store>,
     sessions: Rc<Sessions>,
     saves: Rc<Saves>,
     orders: Rc<Orders>,
@@ -56,6 +58,7 @@ impl Drain {
     pub(crate) fn start(
         me: NodeId,
         directory: Rc<Directory>,
+        store: Rc<Store>,
         sessions: Rc<Sessions>,
         saves: Rc<Saves>,
         orders: Rc<Orders>,
@@ -65,6 +68,7 @@ impl Drain {
         let this = Rc::new(Self {
             me,
             directory,
+            store,
             sessions,
             saves,
             orders,
@@ -118,6 +122,7 @@ impl Drain {
             shards: self.owned().len() as u64,
             backup_seats: directory.topology().shards().filter(backs_up).count() as u64,
             saved_shards: self.saves.tally().saved_shards,
+            fragments: self.store.disks().status().fragments,
             obstacle: self.obstacle.borrow().clone(),
         }
     }

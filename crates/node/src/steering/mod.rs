@@ -66,7 +66,7 @@ impl Steering {
     pub(crate) fn start(node: Steered, clock: Clock, forget_lost_after: Duration) -> Self {
         let Steered { links, catalog, store, directory, sessions, moves, prefixes, saves, weights } = node;
         let me = links.id();
-        let rules = Rc::new(Rulebook::new(catalog.clone(), store.memory().clone()));
+        let rules = Rc::new(Rulebook::new(catalog.clone(), store.clone()));
         let gauges = Rc::new(Gauges {
             meter: RefCell::default(),
             clock,
@@ -87,8 +87,15 @@ impl Steering {
         .start();
         let survey = Survey::start(links.clone(), directory.clone(), store.clone());
         spawn_local(migration::migrate(store.memory().clone(), survey.clone(), orders.clone()));
-        let drain =
-            Drain::start(me, directory.clone(), sessions.clone(), saves.clone(), orders.clone(), survey);
+        let drain = Drain::start(
+            me,
+            directory.clone(),
+            store.clone(),
+            sessions.clone(),
+            saves.clone(),
+            orders.clone(),
+            survey,
+        );
         let operator = Operator {
             calls: Calls::new(links.clone(), Channel::Operator),
             catalog: catalog.clone(),
@@ -103,6 +110,7 @@ impl Steering {
             Orphans {
                 me,
                 grace: forget_lost_after,
+                store: store.clone(),
                 directory: directory.clone(),
                 sessions: sessions.clone(),
                 orders: orders.clone(),

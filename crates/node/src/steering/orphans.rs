@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use crate::directory::{Directory, News};
 use crate::sessions::Sessions;
 use crate::steering::orders::{Order, Orders};
+use crate::store::Store;
 
 const SWEEPS_PER_GRACE: u32 = 4;
 /// After members or its shards have changed, the next sweep comes this soon.
@@ -32,6 +33,7 @@ pub(crate) struct Orphans {
     pub(crate) me: NodeId,
     pub(crate) grace: Duration,
     pub(crate) directory: Rc<Directory>,
+    pub(crate) store: Rc<Store>,
     pub(crate) sessions: Rc<Sessions>,
     pub(crate) orders: Rc<Orders>,
 }
@@ -104,6 +106,6 @@ impl Orphans {
                 return true;
             }
         }
-        false
+        self.store.disks().may_have_any(&session.chunks).await
     }
 }

@@ -8,19 +8,19 @@ use tensorkeel_core::{Error, Result};
 use tokio::sync::watch;
 
 use super::migration::MEMORY;
-use crate::store::Memory;
+use crate::store::Store;
 
 /// Follows the rules, and changes them. Reading them asks nobody.
 pub(crate) struct Rulebook {
     catalog: Catalog,
-    memory: Rc<Memory>,
+    store: Rc<Store>,
     /// `None` until the metadata store's watch has first answered.
     rules: watch::Sender<Option<Rules>>,
 }
 
 impl Rulebook {
-    pub(crate) fn new(catalog: Catalog, memory: Rc<Memory>) -> Self {
-        Self { catalog, memory, rules: watch::Sender::new(None) }
+    pub(crate) fn new(catalog: Catalog, store: Rc<Store>) -> Self {
+        Self { catalog, store, rules: watch::Sender::new(None) }
     }
 
     /// The watch has news. Without a record, its first answer means that there are no rules.
@@ -28,9 +28,9 @@ impl Rulebook {
         let known = self.rules.borrow().as_ref().map(|rules| rules.version);
         if known < Some(rules.as_ref().map_or(0, |rules| rules.version)) {
             let rules = rules.unwrap_or_default();
-            self.memory.set_quotas(&rules.quotas);
+            self.store.set_quotas(&rules.quotas);
             self.rules.send_replace(Some(rules));
-            self.memory.allow_migration(self.allows(MEMORY));
+            self.store.memory().allow_migration(self.allows(MEMORY));
         }
     }
 

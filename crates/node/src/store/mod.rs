@@ -3,34 +3,83 @@
 //! Its users say which chunks they refer to and which they need now. They never evict, wait for memory or choose a
 //! source, and the store never calls them: a chunk that was evicted is simply absent when it is next asked for.
 //!
-//! [`Memory`] is the tier that engines read. `peer` fetches from other nodes' memory into it.
+//! [`Memory`] is the tier that engines read. `peer` fetches into it from other nodes' memory, and `disk` from
+//! any host's drives. `promises` says which of the two is tried when.
 
+mod arrival;
+mod cargo;
+mod disk;
 mod memory;
 pub mod peer;
+mod promises;
+mod remote;
 
+use std::collections::BTreeMap;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tensorkeel_core::{BlockInfo, ChunkId, Namespace};
-use tensorkeel_transport::Transport;
+use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace};
+use tensorkeel_transport::{Transport, Urgency};
 
+pub use self::arrival::{Arrival, FetchError};
+pub(crate) use self::disk::Disks;
 pub use self::memory::{Allowance, Cached, Memory, Need};
-pub use self::peer::{Arrival, FetchError, Purpose, Want};
+pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests};
+use self::promises::Promises;
+use crate::Config;
+use crate::clock::Clock;
+use crate::directory::Directory;
 
 /// All of a node's tiers.
 pub(crate) struct Store {
     memory: Rc<Memory>,
     fetcher: Rc<Fetcher>,
     manifests: Manifests,
+    disks: Rc<Disks>,
+    promises: Rc<Promises>,
+}
+
+/// What a fetch is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// An engine waits. For as long as the arrivals are held, even an idle session may be evicted for it.
+    Turn,
+    /// It is as urgent, because appends wait for it, but evicts no session.
+    Handover,
+    /// Nobody waits, and only spares are evicted.
+    Background,
 }
 
 impl Store {
-    /// Starts to serve `memory` to peers.
-    pub(crate) fn start(transport: &Transport, memory: Rc<Memory>) -> Rc<Self> {
+    /// Starts to serve `memory` and this node's drives to peers.
+    pub(crate) fn start(
+        config: &Config,
+        cluster: ClusterId,
+        clock: Clock,
+        transport: &Transport,
+        directory: Rc<Directory>,
+        memory: Rc<Memory>,
+    ) -> io::Result<Rc<Self>> {
         let fetcher = Fetcher::new(transport, memory.clone());
-        let manifests = Manifests::start(transport.links.clone(), memory.arena().clone(), fetcher.clone());
-        Rc::new(Self { memory, fetcher, manifests })
+        let (arena, promises) = (memory.arena().clone(), fetcher.promises().clone());
+        let known = directory.clone();
+        fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));
+        let manifests = Manifests::start(transport.links.clone(), arena, fetcher.clone());
+        let disks =
+            Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
+        Ok(Rc::new(Self { memory, fetcher, manifests, disks, promises }))
+    }
+
+    pub(crate) fn disks(&self) -> &Disks {
+        &self.disks
+    }
+
+    /// Replaces the namespaces' quotas in every tier.
+    pub(crate) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
+        self.memory.set_quotas(quotas);
+        self.disks.set_quotas(quotas);
     }
 
     pub(crate) fn memory(&self) -> &Rc<Memory> {
@@ -50,16 +99,28 @@ impl Store {
 
     /// Whether a chunk is on its way.
     pub(crate) fn is_fetching(&self, chunk: ChunkId) -> bool {
-        self.fetcher.is_fetching(chunk)
+        self.promises.is_pending(chunk)
     }
 
     /// The blocks of each chunk that could be fetched now. It moves no payload.
     pub(crate) async fn describe(&self, wants: &[Want]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        self.manifests.ask(wants).await
+        let mut found = self.manifests.ask(wants).await;
+        let absent = wants.iter().zip(&found).filter(|(_, blocks)| blocks.is_none());
+        let on_disk = self.disks.describe(&Vec::from_iter(absent.map(|(want, _)| want.chunk))).await;
+        found.iter_mut().filter(|blocks| blocks.is_none()).zip(on_disk).for_each(|(blocks, it)| *blocks = it);
+        found
     }
 
     /// How much more this node could take without evicting more than spares and replicas.
     pub(crate) fn available_bytes(&self) -> u64 {
-        self.memory.available_bytes().saturating_sub(self.fetcher.incoming_bytes())
+        self.memory
+            .available_bytes()
+            .saturating_sub(self.fetcher.incoming_bytes() + self.disks.incoming_bytes())
+    }
+}
+
+impl Purpose {
+    fn urgency(self) -> Urgency {
+        if self == Self::Background { Urgency::Background } else { Urgency::Turn }
     }
 }

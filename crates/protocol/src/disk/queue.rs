@@ -1,7 +1,7 @@
 //! The chunks that a node has yet to write, and when they leave.
 //!
-//! Bytes appear only as a handle `B`, which keeps them in memory. Only so much is held that way. A chunk beyond that
-//! is looked up when its turn comes, and is not written if it has been evicted by then.
+//! Bytes appear only as a handle `B`, which makes them the last that memory evicts. A chunk that has been evicted all the
+//! same when its turn comes is not written.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,19 +18,17 @@ const MAX_BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_CHUNKS: usize = 256;
 /// Several batches are under way at once, so that links and drives work at the same time.
 const MAX_BATCHES: usize = 4;
-/// One part in this many of a node's memory may be held.
-const HELD_SHARE: u64 = 8;
+/// Nothing more is accepted while a chunk has waited for this long. That bounds the memory that slow drives tie up.
+const MAX_LAG: Duration = Duration::from_secs(20);
 
 /// First in, first out.
 #[derive(Debug, Clone)]
 pub struct WriteQueue<B> {
-    memory_bytes: u64,
     waiting: VecDeque<(Time, Queued<B>)>,
     waiting_bytes: u64,
-    /// Of the waiting chunks alone.
-    held_bytes: u64,
     /// How many have been taken and are not done.
     batches: usize,
+    taken_bytes: u64,
 }
 
 /// A chunk to write.
@@ -40,37 +38,30 @@ pub struct Queued<B> {
     pub chunk: ChunkRef,
     /// Whose it is.
     pub reference: Reference,
-    /// Its bytes, if they are held.
-    pub bytes: Option<B>,
+    /// Its bytes.
+    pub bytes: B,
+}
+
+impl<B> Default for WriteQueue<B> {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), waiting_bytes: 0, batches: 0, taken_bytes: 0 }
+    }
 }
 
 impl<B> WriteQueue<B> {
-    /// For a node with this much memory.
-    pub fn new(memory_bytes: u64) -> Self {
-        Self { memory_bytes, waiting: VecDeque::new(), waiting_bytes: 0, held_bytes: 0, batches: 0 }
+    /// Whether the drives are so far behind that no further chunk should be meant for them.
+    pub fn is_full(&self, now: Time) -> bool {
+        self.waiting.front().is_some_and(|(since, _)| now.since(*since) >= MAX_LAG)
     }
 
-    /// Whether the drives are so far behind that a further chunk would be evicted before its turn.
-    pub fn is_full(&self) -> bool {
-        self.waiting_bytes >= self.memory_bytes
-    }
-
-    /// Whether everything has been written or given up.
-    pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.batches == 0
-    }
-
-    /// The size of the chunks that wait.
-    pub fn waiting_bytes(&self) -> u64 {
-        self.waiting_bytes
+    /// The size of the chunks that wait or are being written.
+    pub fn queued_bytes(&self) -> u64 {
+        self.waiting_bytes + self.taken_bytes
     }
 
     /// Adds a chunk whose append has committed.
-    pub fn push(&mut self, now: Time, chunk: ChunkRef, reference: Reference, bytes: Option<B>) {
-        let size = u64::from(chunk.bytes);
-        let bytes = bytes.filter(|_| self.held_bytes + size <= self.memory_bytes / HELD_SHARE);
-        self.waiting_bytes += size;
-        self.held_bytes += if bytes.is_some() { size } else { 0 };
+    pub fn push(&mut self, now: Time, chunk: ChunkRef, reference: Reference, bytes: B) {
+        self.waiting_bytes += u64::from(chunk.bytes);
         self.waiting.push_back((now, Queued { chunk, reference, bytes }));
     }
 
@@ -79,9 +70,7 @@ impl<B> WriteQueue<B> {
         let is_cut = |it: &Reference| it.position >= blocks && it.stamp < as_of && it.session == *session;
         if self.waiting.iter().any(|(_, queued)| is_cut(&queued.reference)) {
             self.waiting.retain(|(_, queued)| !is_cut(&queued.reference));
-            let sizes = self.waiting.iter().map(|(_, it)| (u64::from(it.chunk.bytes), it.bytes.is_some()));
-            self.waiting_bytes = sizes.clone().map(|(size, _)| size).sum();
-            self.held_bytes = sizes.filter(|(_, is_held)| *is_held).map(|(size, _)| size).sum();
+            self.waiting_bytes = self.waiting.iter().map(|(_, queued)| u64::from(queued.chunk.bytes)).sum();
         }
     }
 
@@ -101,16 +90,17 @@ impl<B> WriteQueue<B> {
             && let Some((_, queued)) = self.waiting.pop_front_if(|(_, it)| it.chunk.stripe == stripe)
         {
             bytes += u64::from(queued.chunk.bytes);
-            self.held_bytes -= if queued.bytes.is_some() { queued.chunk.bytes.into() } else { 0 };
             batch.push(queued);
         }
         self.waiting_bytes -= bytes;
         self.batches += 1;
+        self.taken_bytes += bytes;
         Some(batch)
     }
 
-    /// A batch has been written or given up.
-    pub fn done(&mut self) {
+    /// A batch of chunks of this size has been written or given up.
+    pub fn done(&mut self, bytes: u64) {
+        self.taken_bytes -= bytes;
         self.batches -= 1;
     }
 }

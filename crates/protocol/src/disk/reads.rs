@@ -233,6 +233,11 @@ impl<B> ReadPlan<B> {
         self.under_way.retain(|_, weight| *weight > 0);
     }
 
+    /// The chunks that are wanted, each with its size if it has yet to be given memory.
+    pub fn wanted(&self) -> impl Iterator<Item = (ChunkId, u64)> {
+        self.chunks.iter().map(|(id, wanted)| (*id, if wanted.is_restoring { 0 } else { wanted.bytes }))
+    }
+
     /// Call it every [`TICK`] unless the plan is idle.
     pub fn tick(&mut self) {
         self.shunned.retain(|_, ticks| {

@@ -1,12 +1,12 @@
 //! When a holder looks after a stripe, and what it then does for each chunk.
 //!
-//! Only the loss of a member calls for repair. A fragment that a running holder has evicted is not made again, or full
+//! Only a change among the members calls for repair. A fragment that a running holder has evicted is not made again, or full
 //! drives would wear each other out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tensorkeel_core::{NodeId, Stripe};
+use tensorkeel_core::{Member, NodeId, NodeKey, Stripe};
 
 use super::{Fragment, Layout, Locations, members};
 use crate::Time;
@@ -15,17 +15,30 @@ use crate::directory::Topology;
 /// So many members beyond a layout's may have stood in for others.
 const STAND_INS: usize = 2;
 
-/// The members on which a holder's stripes depend.
+/// Notices when the members on which a holder's stripes depend come and go.
 #[derive(Debug, Clone, Default)]
 pub struct Siblings {
-    /// Each with when it was last in good standing.
-    seen: BTreeMap<(Stripe, NodeId), Time>,
+    members: BTreeMap<NodeKey, Seen>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Seen {
+    id: NodeId,
+    presence: Presence,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Here,
+    AwaySince(Time),
+    GivenUp,
 }
 
 impl Siblings {
-    /// Those of `stripes` that have lost a member: it has restarted, was forgotten, or has been away for `grace`.
+    /// Those of `stripes` that may lack fragments because of a member: it has restarted, was forgotten, has been away for
+    /// `grace`, or is back and can take what nobody could meanwhile.
     ///
-    /// Each loss is reported once. Call it regularly.
+    /// Each change is reported once. Call it regularly.
     pub fn review(
         &mut self,
         now: Time,
@@ -34,17 +47,26 @@ impl Siblings {
         layout: Layout,
         grace: Duration,
     ) -> Vec<Stripe> {
-        for stripe in stripes {
-            let nearest = members(topology, stripe).into_iter().take(layout.fragments().len() + STAND_INS);
-            let present = nearest.filter(|member| !member.stopping && !topology.is_deposed(member.id));
-            self.seen.extend(present.map(|member| ((stripe, member.id), now)));
+        let forgotten = self.members.extract_if(.., |key, _| topology.member(*key).is_none());
+        let mut changed: Vec<_> = forgotten.map(|(key, _)| key).collect();
+        for &Member { id, stopping, .. } in topology.members() {
+            let seen = self.members.entry(id.key).or_insert(Seen { id, presence: Presence::Here });
+            let (presence, is_news) = match (stopping || topology.is_deposed(id), seen.presence) {
+                (false, before) => (Presence::Here, before != Presence::Here),
+                (true, Presence::Here) => (Presence::AwaySince(now), false),
+                (true, Presence::AwaySince(since)) if now.since(since) >= grace => (Presence::GivenUp, true),
+                (true, away) => (away, false),
+            };
+            changed.extend((is_news || seen.id != id).then_some(id.key));
+            *seen = Seen { id, presence };
         }
-        let is_lost = |&(_, node): &(Stripe, NodeId), seen: &mut Time| {
-            topology.is_proved_dead(node) || now.since(*seen) > grace
+        let is_hit = |stripe: &Stripe| {
+            let distance = |key: NodeKey| key.0.wrapping_sub(u64::from(stripe.0.get()) << u32::BITS);
+            let (members, nearest) = (members(topology, *stripe), layout.fragments().len() + STAND_INS);
+            let reach = members.get(..nearest).and_then(|it| it.iter().map(|it| distance(it.id.key)).max());
+            changed.iter().any(|key| reach.is_none_or(|reach| distance(*key) <= reach))
         };
-        let mut stripes: Vec<_> = self.seen.extract_if(.., is_lost).map(|((stripe, _), _)| stripe).collect();
-        stripes.dedup();
-        stripes
+        stripes.into_iter().filter(|_| !changed.is_empty()).filter(is_hit).collect()
     }
 }
 

@@ -66,9 +66,8 @@ enum Standing {
     Due,
     Awaited,
     Answered,
-    Gone,
-    /// It may hold anything.
-    Silent,
+    /// It is gone or silent.
+    GivenUp,
 }
 
 impl Search {
@@ -108,7 +107,8 @@ impl Search {
 
     /// The process of `node` no longer exists.
     pub fn gone(&mut self, node: NodeId) {
-        self.members.iter_mut().filter(|it| it.node == node).for_each(|it| it.standing = Standing::Gone);
+        let unanswered = self.members.iter_mut().filter(|it| it.standing != Standing::Answered);
+        unanswered.filter(|it| it.node == node).for_each(|it| it.standing = Standing::GivenUp);
     }
 
     /// Call it every [`super::TICK`]. `pulse` changes whenever anything comes from a node.
@@ -121,7 +121,7 @@ impl Search {
                 || member.silent_ticks >= SILENT_TICKS
                 || (member.silent_ticks > DEPOSED_TICKS && is_deposed(member.node))
             {
-                member.standing = Standing::Silent;
+                member.standing = Standing::GivenUp;
             } else if self.ticks.is_multiple_of(REPEAT_TICKS) {
                 member.standing = Standing::Due;
             }
@@ -133,9 +133,15 @@ impl Search {
         !self.is_waiting() || (self.ticks > 0 && self.has_reached_goal())
     }
 
-    /// Whether what was not found is certainly on no running node.
-    pub fn is_conclusive(&self) -> bool {
-        self.members.iter().all(|member| matches!(member.standing, Standing::Answered | Standing::Gone))
+    /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment.
+    pub fn is_all_lost(&self) -> bool {
+        let unheard = self.members.iter().filter(|member| member.standing != Standing::Answered).count();
+        let usual = self.layout.on_hosts(self.members.len()).fragments().next();
+        self.found.iter().all(|Locations(found)| {
+            let fragments =
+                found.iter().map(|(_, fragment)| *fragment).chain(usual.filter(|_| found.is_empty()));
+            fragments.map(Fragment::needed).all(|needed| found.len() + unheard < needed)
+        })
     }
 
     /// What has been found of each chunk.
@@ -165,7 +171,7 @@ impl Locations {
     }
 
     /// Only those of one layout, by which the chunk can be restored. Two writers may have cut it differently.
-    pub(super) fn usable(&self) -> impl Iterator<Item = (NodeId, Fragment)> {
+    pub fn usable(&self) -> impl Iterator<Item = (NodeId, Fragment)> {
         let needed = self.best_family().map(|(_, needed)| needed);
         self.0.iter().copied().filter(move |(_, fragment)| Some(fragment.needed()) == needed)
     }

@@ -130,21 +130,25 @@ mod writers {
     }
 
     #[test]
-    fn a_queue_holds_an_eighth_of_memory_and_lists_the_rest() {
-        let mut queue = WriteQueue::new(16 * u64::from(MIB));
-        (0..16).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), Some(())));
+    fn a_queue_has_a_few_batches_under_way_and_is_full_once_it_lags() {
+        let mut queue = WriteQueue::default();
+        (0..20).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
 
-        assert!(queue.is_full());
-        let taken: Vec<_> = std::iter::from_fn(|| queue.take(at(0.0), false)).flatten().collect();
-        assert_eq!((taken.len(), taken.iter().filter(|it| it.bytes.is_some()).count()), (16, 2));
+        let taken: Vec<_> =
+            std::iter::from_fn(|| queue.take(at(0.0), false)).map(|batch| batch.len()).collect();
+
+        assert_eq!((taken, queue.queued_bytes()), (vec![4; 4], 20 << 20));
+        assert_eq!([queue.is_full(at(19.0)), queue.is_full(at(20.0))], [false, true]);
+        queue.done(4 << 20);
+        assert!(queue.take(at(20.0), false).is_some() && !queue.is_full(at(20.0)));
     }
 
     #[test]
     fn small_chunks_wait_for_company_and_those_cut_off_meanwhile_are_never_written() {
-        let mut queue = WriteQueue::<()>::new(MIB.into());
+        let mut queue = WriteQueue::default();
         let references = [("s", 1, 0), ("s", 2, 1), ("other", 2, 1), ("s", 4, 1)];
         for (number, (name, index, position)) in (0..).zip(references) {
-            queue.push(at(0.0), chunk(number, 64), reference(name, index, position), None);
+            queue.push(at(0.0), chunk(number, 64), reference(name, index, position), ());
         }
         assert!(queue.take(at(0.5), false).is_none());
 
@@ -284,7 +288,17 @@ mod searches {
 
         assert_eq!(asked(&mut search), [4, 5].map(node));
         [(4, Some(3)), (5, None)].into_iter().for_each(|(from, index)| answer(&mut search, from, index));
-        assert!(search.is_over() && search.is_conclusive() && search.into_found()[0].is_readable());
+        assert!(search.is_over() && !search.is_all_lost() && search.into_found()[0].is_readable());
+    }
+
+    #[test]
+    fn a_chunk_is_lost_only_if_those_who_are_away_could_not_make_up_for_it() {
+        for (away, is_lost) in [(1, true), (2, false)] {
+            let mut search = search();
+            answer(&mut search, 0, Some(0));
+            (1 + away..6).for_each(|from| answer(&mut search, from, None));
+            assert_eq!(search.is_all_lost(), is_lost);
+        }
     }
 
     #[test]

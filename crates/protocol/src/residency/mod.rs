@@ -1,8 +1,8 @@
 //! Decides what stays in a node's memory. Nothing else grants a reservation, evicts or migrates.
 //!
 //! A reservation takes free memory, and then evicts whatever can be had again. Before it evicts an only copy, it
-//! waits for anything that would spare that: compaction, a session that moves to another node, or the release of a
-//! view whose session is gone. Each wait has a bound. A node that evicts only copies all the time waits for none of
+//! waits for anything that would spare that: compaction, a session that moves to another node, a write to disk, or
+//! the release of a view whose session is gone. Each wait has a bound. A node that evicts only copies all the time waits for none of
 //! them, unless a peer has ample capacity.
 //!
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
@@ -26,6 +26,8 @@ use crate::Time;
 
 /// The longest wait for sessions to move away.
 const MIGRATION_WAIT: Duration = Duration::from_secs(5);
+/// The longest wait for chunks to be written. Drives take them many times faster than an engine could recompute them.
+const WRITE_WAIT: Duration = Duration::from_secs(3);
 /// A view that has outlasted its session by this many times the wait for a release is not waited for.
 const VIEW_LIFETIMES: u32 = 5;
 /// For compaction, and for memory that a transfer holds for a moment.
@@ -310,6 +312,13 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         loop {
             let victim = self.next_victim(&mut cursor, claim);
             let is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
+            let until = claim.refuse_by.map_or(*since + WRITE_WAIT, |limit| limit.min(*since + WRITE_WAIT));
+            if victim.is_some_and(|id| self.table.get(id).is_unwritten())
+                && now < until
+                && !self.overflows(now)
+            {
+                return Attempt::Waits(Wait::Release, until);
+            }
             if is_loss
                 && !std::mem::replace(&mut may_lose, true)
                 && let Some((reason, until)) = self.reason_to_wait(now, claim, *since)
@@ -331,7 +340,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// What may yet spare the only copies that `claim` would evict next.
     fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
-        let overflows = self.recent_loss_bytes(now) > self.allocator.capacity_bytes() / OVERFLOW_DIVISOR;
+        let overflows = self.overflows(now);
         let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
         let could_compact = lacking == 0 && !overflows && !self.compaction.is_exhausted;
@@ -347,6 +356,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         let release = within(Wait::Release, self.release_wait).filter(|_| !overflows)?;
         let (_, leaving) = self.unreachable_bytes(&Claim { is_urgent: false, ..claim.clone() });
         (leaving + self.leaving_bytes(now) >= lacking.max(1)).then_some(release)
+    }
+
+    /// Whether evicting only copies has become the rule.
+    fn overflows(&self, now: Time) -> bool {
+        self.recent_loss_bytes(now) > self.allocator.capacity_bytes() / OVERFLOW_DIVISOR
     }
 
     fn wait_or_refuse(&self, now: Time, claim: &Claim, until: Time) -> Attempt<A::Grant> {

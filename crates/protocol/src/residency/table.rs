@@ -2,7 +2,7 @@
 //!
 //! Spares go first, then replicas. The rest goes least recently used first, except that blocks which were put and
 //! never read cannot push out much else. A use ranks a list from its last entry to its first, so a conversation is
-//! evicted from its tail, and a shared prompt outlasts all that follow it.
+//! evicted from its tail, and a shared prompt outlasts all that follow it. What has yet to be written to disk goes last.
 //!
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
 
@@ -44,6 +44,8 @@ pub enum Class {
     Replica,
     /// This node answers for it.
     Primary,
+    /// It is about to be written to disk.
+    Unwritten,
     /// It is never evicted.
     Pinned,
 }
@@ -67,7 +69,7 @@ pub struct Entry<P, T> {
     pub tag: T,
     payload: Option<P>,
     session: Option<Arc<SessionId>>,
-    references: [u32; 4],
+    references: [u32; 5],
     used: u64,
     /// Where it is filed, which may be under an earlier use.
     filed: Option<(Queue, u64)>,
@@ -97,6 +99,7 @@ enum Queue {
     Unread,
     Reused,
     Named,
+    Unwritten,
 }
 
 /// Every entry.
@@ -104,15 +107,15 @@ pub struct Table<P, T> {
     capacity_bytes: u64,
     entries: Vec<Option<Entry<P, T>>>,
     vacant: Vec<EntryId>,
-    queues: [BTreeSet<(u64, EntryId)>; 6],
-    queued_bytes: [u64; 6],
+    queues: [BTreeSet<(u64, EntryId)>; 7],
+    queued_bytes: [u64; 7],
     last_use: u64,
 }
 
 /// A position in the order of eviction.
 #[derive(Clone, Default)]
 pub(super) struct Cursor {
-    passed: [Option<(u64, EntryId)>; 6],
+    passed: [Option<(u64, EntryId)>; 7],
     skips_only_copies: bool,
 }
 
@@ -132,7 +135,7 @@ impl<P: Payload, T> Table<P, T> {
             tag,
             payload: None,
             session,
-            references: [0; 4],
+            references: [0; 5],
             used: 0,
             filed: None,
             origin,
@@ -241,8 +244,12 @@ impl<P: Payload, T> Table<P, T> {
             && self.queued_bytes[Queue::Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR;
         let ranks: &[&[Queue]] = match (cursor.skips_only_copies, favours_reuse) {
             (true, _) => &[&[Queue::Backed]],
-            (false, true) => &[&[Queue::Backed, Queue::Unread], &[Queue::Reused, Queue::Named]],
-            (false, false) => &[&[Queue::Backed, Queue::Unread, Queue::Reused, Queue::Named]],
+            (false, true) => {
+                &[&[Queue::Backed, Queue::Unread], &[Queue::Reused, Queue::Named], &[Queue::Unwritten]]
+            }
+            (false, false) => {
+                &[&[Queue::Backed, Queue::Unread, Queue::Reused, Queue::Named], &[Queue::Unwritten]]
+            }
         };
         let (place, queue) =
             [&[Queue::Spare][..], &[Queue::Replica]].iter().chain(ranks).find_map(|rank| {
@@ -322,6 +329,10 @@ impl<P: Payload, T> Entry<P, T> {
         self.queue() > Some(Queue::Backed)
     }
 
+    pub(super) fn is_unwritten(&self) -> bool {
+        self.queue() == Some(Queue::Unwritten)
+    }
+
     /// Whether its session has left, and only a view from before then still reads it.
     pub(super) fn is_leaving(&self) -> bool {
         self.queue() == Some(Queue::Spare) && self.uses == 0 && self.is_pinned()
@@ -332,6 +343,7 @@ impl<P: Payload, T> Entry<P, T> {
         let is = |class: Class| self.references[class as usize] > 0;
         Some(match self.origin {
             _ if is(Class::Pinned) => return None,
+            _ if is(Class::Unwritten) => Queue::Unwritten,
             _ if is(Class::Primary) && self.is_on_disk => Queue::Backed,
             Origin::Named if is(Class::Primary) => Queue::Named,
             Origin::Unread if is(Class::Primary) => Queue::Unread,

@@ -269,3 +269,20 @@ fn what_is_on_disk_is_evicted_without_a_wait() {
         (vec![true, true, false, false], None)
     );
 }
+
+#[test]
+fn what_has_yet_to_be_written_goes_last_and_is_waited_for_but_not_for_ever() {
+    let (mut node, sessions) = Node::full();
+    let table = &mut node.residency.table;
+    sessions[..3].iter().flatten().for_each(|id| table.refer(*id, Class::Unwritten, true));
+
+    let _first = node.reserve(40, true).expect("the session that is not meant for disk goes at once");
+    node.now = node.now + CALM;
+    assert!(node.reserve(40, true).is_none());
+    sessions[1].iter().for_each(|id| _ = node.residency.release(Time::default, *id, Class::Unwritten));
+    let _second = node.after(Duration::ZERO).expect("one has been written");
+    assert_eq!(sessions.each_ref().map(|it| node.resident(it)[0]), [true, false, true, false]);
+
+    assert!(node.reserve(10, true).is_none());
+    assert!(node.after(WRITE_WAIT).is_some_and(|grant| grant.is_some()));
+}

@@ -46,6 +46,11 @@ impl Appending {
         Self { epoch: handle.epoch, len: handle.len, at, end, truncate, frozen_since: None }
     }
 
+    /// The position of the first new block.
+    pub fn at(&self) -> u32 {
+        self.at
+    }
+
     /// The request to send, given the chunks of the new blocks.
     pub fn op(&self, chunks: Vec<ChunkRef>) -> SessionOp {
         SessionOp::Append { epoch: self.epoch, at: self.at, truncate: self.truncate, chunks }

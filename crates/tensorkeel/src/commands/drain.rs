@@ -55,7 +55,7 @@ async fn wait(client: &Client, node: &str, patience: Duration) -> anyhow::Result
         if remains.is_drained() {
             return Ok(());
         }
-        let left = remains.in_memory() + remains.saved_shards;
+        let left = remains.in_memory() + remains.saved_shards + remains.fragments;
         if left < least {
             (least, advanced) = (left, Instant::now());
         } else if advanced.elapsed() > patience {
@@ -70,10 +70,10 @@ async fn wait(client: &Client, node: &str, patience: Duration) -> anyhow::Result
 }
 
 fn describe(remains: &Remains) -> String {
-    let Remains { sessions, shards, backup_seats, saved_shards, obstacle, .. } = remains;
+    let Remains { sessions, shards, backup_seats, saved_shards, fragments, obstacle, .. } = remains;
     format!(
-        "{sessions} sessions and chains, {shards} shards, {backup_seats} backup seats and \
-         {saved_shards} saved weight shards{}",
+        "{sessions} sessions and chains, {shards} shards, {backup_seats} backup seats, \
+         {fragments} fragments on disk and {saved_shards} saved weight shards{}",
         obstacle.as_ref().map_or(String::new(), |obstacle| format!(" ({obstacle})"))
     )
 }

@@ -5,6 +5,7 @@ mod bench;
 mod check;
 mod command;
 mod dead_links;
+mod disks;
 mod drains;
 mod explain;
 mod failover;

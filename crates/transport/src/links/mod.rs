@@ -88,6 +88,10 @@ pub enum Channel {
     Policy,
     /// Sessions that change their home.
     Moves,
+    /// Who has which fragments on disk.
+    Fragments,
+    /// What the directory still lists of those.
+    Sweeps,
     /// Offers of spare copies.
     Spares,
     /// Requests to take over a shard or a session.

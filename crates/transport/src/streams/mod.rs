@@ -61,6 +61,8 @@ pub enum Service {
     Weights,
     /// Weights on their way to a disk.
     Saves,
+    /// Fragments of chunks, to and from the drives.
+    Fragments,
 }
 
 impl Service {

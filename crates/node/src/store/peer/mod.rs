@@ -10,7 +10,6 @@
 //!
 //! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, and this module joins them.
 
-mod arrival;
 mod crew;
 mod manifests;
 mod plan;
@@ -32,21 +31,21 @@ use futures::FutureExt;
 use smallvec::SmallVec;
 use tensorkeel_core::{ChunkId, ChunkRef, Namespace, NodeId};
 use tensorkeel_memory::Chunk;
-use tensorkeel_transport::{Channel, Links, Service, Streams, Transport, Urgency};
+use tensorkeel_transport::{Channel, Links, Service, Streams, Transport};
 use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::sleep;
 use tracing::warn;
 
-use self::arrival::Promise;
-pub use self::arrival::{Arrival, FetchError};
 use self::crew::Crew;
 pub(super) use self::manifests::Manifests;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
-use self::transfer::{Cargo, Outcome, Remote};
 use self::warmth::Warmth;
 use self::wire::{Description, Message};
-use super::{Memory, Need};
+use super::cargo::{Cargo, Outcome};
+use super::promises::Promises;
+use super::remote::Remote;
+use super::{Arrival, FetchError, Memory, Purpose};
 
 /// A node's fetches.
 pub struct Fetcher {
@@ -57,7 +56,7 @@ pub struct Fetcher {
     crew: Crew,
     warmth: Warmth,
     plan: RefCell<Plan>,
-    promises: RefCell<HashMap<ChunkId, Promise>>,
+    promises: Rc<Promises>,
     transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
     is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
     ticking: Cell<bool>,
@@ -73,17 +72,6 @@ pub struct Want {
     pub sources: SmallVec<[NodeId; 4]>,
 }
 
-/// What a fetch is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Purpose {
-    /// An engine waits. For as long as the arrivals are held, even an idle session may be evicted for it.
-    Turn,
-    /// It is as urgent, because appends wait for it, but evicts no session.
-    Handover,
-    /// Nobody waits, and only spares are evicted.
-    Background,
-}
-
 impl Fetcher {
     /// Starts to serve `memory`'s chunks to peers. Call it on the control thread.
     pub fn new(transport: &Transport, memory: Rc<Memory>) -> Rc<Self> {
@@ -97,9 +85,9 @@ impl Fetcher {
             crew: Crew::new(limits.lanes, links.id().key.0 as usize),
             links,
             streams,
+            promises: Promises::new(memory.clone()),
             memory,
             plan: RefCell::new(Plan::new(limits)),
-            promises: RefCell::default(),
             transfers: RefCell::default(),
             is_deposed: OnceCell::new(),
             ticking: Cell::new(false),
@@ -129,18 +117,12 @@ impl Fetcher {
                     self.memory.admit(&chunk);
                     Arrival::ready(Ok(chunk))
                 }
-                None => self
-                    .promises
-                    .borrow_mut()
-                    .entry(want.chunk.id)
-                    .or_default()
-                    .arrival(purpose == Purpose::Turn),
+                None => self.promises.expect(namespace, want.chunk, purpose),
             });
             absent
         });
         if !wants.is_empty() {
-            let urgency = if purpose == Purpose::Background { Urgency::Background } else { Urgency::Turn };
-            self.plan.borrow_mut().want(Instant::now(), namespace, wants, urgency);
+            self.plan.borrow_mut().want(Instant::now(), namespace, wants, purpose.urgency());
             self.act();
         }
         arrivals
@@ -160,9 +142,9 @@ impl Fetcher {
         self.is_deposed.get_or_init(|| Box::new(is_deposed));
     }
 
-    /// Whether a chunk is on its way.
-    pub fn is_fetching(&self, chunk: ChunkId) -> bool {
-        self.promises.borrow().contains_key(&chunk)
+    /// What it has been asked for. The disk tier takes over what the peers lack.
+    pub(super) fn promises(&self) -> &Rc<Promises> {
+        &self.promises
     }
 
     /// The size of the chunks that have yet to be given memory.
@@ -203,17 +185,16 @@ impl Fetcher {
         let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, chunk, &blocks) else { return };
         let this = self.rc();
         self.drive(async move {
-            let cargo =
-                Cargo::reserve(&this.memory, chunk, namespace, blocks.into(), this.need(chunk, urgency))
-                    .await;
+            let cargo = Cargo::reserve(
+                &this.memory,
+                chunk,
+                namespace,
+                blocks.into(),
+                this.promises.need(chunk, urgency),
+            )
+            .await;
             this.conclude(from, chunk, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
         });
-    }
-
-    /// An only copy is evicted for `chunk` only while a turn holds one of its arrivals.
-    fn need(&self, chunk: ChunkId, urgency: Urgency) -> Need<'static> {
-        let while_held = self.promises.borrow().get(&chunk).and_then(Promise::insistence);
-        Need { is_urgent: urgency == Urgency::Turn && while_held.is_some(), while_held, ..Need::default() }
     }
 
     /// Runs `step` at once. Only if it has to wait for memory does it become a task.
@@ -242,13 +223,7 @@ impl Fetcher {
 
     fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
         self.plan.borrow_mut().forget(chunk);
-        let promise = self.promises.borrow_mut().remove(&chunk);
-        if let Some(promise) = promise {
-            // An engine may have written the same chunk here in the meantime.
-            let result = result.or_else(|error| self.memory.arena().get(chunk).ok_or(error));
-            result.iter().for_each(|chunk| self.memory.admit(chunk));
-            promise.keep(result);
-        }
+        self.promises.settle(chunk, result);
     }
 
     /// Does all that the plan calls for.
@@ -262,7 +237,8 @@ impl Fetcher {
                 Action::Ping(source) => self.links.send(source, Channel::Fetch, &Message::Ping),
                 Action::Start(order) => self.drive(self.rc().start(order)),
                 Action::Cancel(id) => self.transfers.borrow().get(&id).into_iter().for_each(|it| it.cancel()),
-                Action::Miss(chunk) => self.settle(chunk, Err(FetchError::Missing)),
+                Action::Late(chunk) => self.promises.peers_are_late(chunk),
+                Action::Miss(chunk) => self.promises.peers_lack(chunk),
             }
         }
         if !self.plan.borrow().is_idle() && !self.ticking.replace(true) {
@@ -275,7 +251,9 @@ impl Fetcher {
         let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(chunks.len()));
         self.transfers.borrow_mut().insert(id, remote.clone());
         for (chunk, namespace, blocks) in chunks {
-            match Cargo::reserve(&self.memory, chunk, namespace, blocks, self.need(chunk, urgency)).await {
+            match Cargo::reserve(&self.memory, chunk, namespace, blocks, self.promises.need(chunk, urgency))
+                .await
+            {
                 // The chunk is another transfer's by now.
                 _ if remote.is_cancelled() => break,
                 Some(cargo) => load.push(cargo),
@@ -320,11 +298,7 @@ impl Fetcher {
     fn tick(&self) {
         self.crew.tick();
         let mut plan = self.plan.borrow_mut();
-        for (chunk, _) in self
-            .promises
-            .borrow_mut()
-            .extract_if(|&chunk, promise| promise.is_abandoned() && !self.memory.is_wanted(chunk))
-        {
+        for chunk in plan.wanted().into_iter().filter(|&chunk| !self.promises.is_wanted(chunk)) {
             plan.forget(chunk);
         }
         for (&id, _) in self.transfers.borrow().iter().filter(|(_, remote)| remote.has_moved()) {

@@ -7,7 +7,7 @@ use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, NodeKey, SessionId, Version};
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::residency::Class;
-use tensorkeel_transport::Listener;
+use tensorkeel_transport::{Listener, Urgency};
 use tokio::task::LocalSet;
 use tokio::time::timeout;
 

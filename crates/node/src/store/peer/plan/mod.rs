@@ -23,6 +23,7 @@ pub(super) use self::wanted::TransferId;
 use self::wanted::Wanted;
 use super::Want;
 use super::wire::MAX_CHUNKS;
+use crate::store::cargo::describes;
 
 /// The state of all of a node's fetches. Call [`Self::poll_action`] until it is empty after each change.
 pub(super) struct Plan {
@@ -46,6 +47,8 @@ pub(super) enum Action {
     /// Pull some chunks, then report that the transfer has [`Plan::ended`].
     Start(Order),
     Cancel(TransferId),
+    /// Every source that may still have the chunk is a suspect.
+    Late(ChunkId),
     Miss(ChunkId),
 }
 
@@ -91,6 +94,7 @@ impl Plan {
         for Want { chunk, sources } in wants {
             let new = || Wanted::new(chunk, namespace.clone(), urgency, inline);
             let wanted = self.chunks.entry(chunk.id).or_insert_with(new);
+            wanted.chunk.stripe = wanted.chunk.stripe.or(chunk.stripe);
             sources.into_iter().filter(|&id| !self.sources.is_shunned(now, id)).for_each(|id| wanted.add(id));
             if urgency < wanted.urgency {
                 wanted.urgency = urgency;
@@ -127,7 +131,7 @@ impl Plan {
         blocks: &[BlockInfo],
     ) -> Option<(Namespace, Urgency)> {
         let wanted = self.chunks.get(&chunk)?;
-        let found = wanted.matches(blocks).then(|| (wanted.namespace.clone(), wanted.urgency));
+        let found = describes(blocks, wanted.chunk).then(|| (wanted.namespace.clone(), wanted.urgency));
         if found.is_none() {
             self.rule_out(source, chunk);
         }
@@ -213,6 +217,10 @@ impl Plan {
         self.sources.is_shunned(now, source)
     }
 
+    pub(super) fn wanted(&self) -> Vec<ChunkId> {
+        self.chunks.keys().copied().collect()
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.chunks.is_empty() && !self.sources.any_suspect()
     }
@@ -250,8 +258,7 @@ impl Plan {
     }
 
     fn change_all(&mut self, change: impl Fn(&mut Wanted)) {
-        let chunks: Vec<_> = self.chunks.keys().copied().collect();
-        chunks.into_iter().for_each(|chunk| self.change(chunk, &change));
+        self.wanted().into_iter().for_each(|chunk| self.change(chunk, &change));
     }
 
     /// Asks more sources about a chunk if it needs them, or misses it if none is left.
@@ -262,6 +269,8 @@ impl Plan {
         if wanted.is_hopeless() {
             self.chunks.remove(&chunk);
             self.actions.push_back(Action::Miss(chunk));
+        } else if wanted.chunk.stripe.is_some() && wanted.awaited().all(|id| self.sources.is_suspect(id)) {
+            self.actions.push_back(Action::Late(chunk));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, Namespace, NodeId};
+use tensorkeel_core::{BlockInfo, ChunkRef, Namespace, NodeId};
 use tensorkeel_transport::Urgency;
 
 use super::sources::Sources;
@@ -61,15 +61,7 @@ impl Wanted {
         self.candidates.retain(|candidate| candidate.id != id);
     }
 
-    /// Whether `blocks` have the versions that the chunk's id fixes, and a shape that is safe to reserve.
-    pub(super) fn matches(&self, blocks: &[BlockInfo]) -> bool {
-        (self.chunk.blocks.max(1) as usize..=MAX_CHUNK_BLOCKS).contains(&blocks.len())
-            && blocks.iter().all(|block| BlockInfo::check_len(block.len as usize).is_ok())
-            && blocks.iter().map(|block| u64::from(block.len)).sum::<u64>() == u64::from(self.chunk.bytes)
-            && ChunkId::of(blocks.iter().map(|block| block.version)) == self.chunk.id
-    }
-
-    /// Records a description that [`Self::matches`].
+    /// Records a description that is true to its id.
     pub(super) fn described(&mut self, source: NodeId, blocks: Vec<BlockInfo>) {
         let agrees = self.blocks.as_ref().is_none_or(|known| **known == *blocks);
         if let Some(candidate) = self.candidate(source) {

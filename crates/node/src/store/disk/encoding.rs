@@ -1,0 +1,216 @@
+//! A chunk as one string of bytes, and that string as fragments.
+//!
+//! The string is a frame with the [`Header`], its checksum, and then the blocks. It is padded with zeros and cut into equal parts,
+//! and the parity is their XOR. Two writers of one chunk must arrive at the same string, since a reader may mix their
+//! fragments.
+
+use std::io::{self, Read};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{BlockInfo, Digest, frame};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::disk::{Fragment, Layout};
+
+/// With its length and its checksum. That is more than the longest keys need.
+pub(super) const MAX_HEADER_BYTES: u32 = 20 << 10;
+/// A layout has fewer fragments than this, and so needs less padding.
+const PADDING: [u8; 16] = [0; _];
+
+/// The bytes of one fragment.
+pub(super) type Bytes = Box<dyn AsRef<[u8]> + Send>;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    encoding: Encoding,
+    blocks: Vec<BlockInfo>,
+}
+
+/// How the blocks follow the header.
+#[derive(Serialize, Deserialize)]
+enum Encoding {
+    /// As they are, one after the other.
+    Raw,
+}
+
+/// A chunk that is cut into fragments. Only the parity is a copy.
+pub(super) struct Encoded {
+    chunk: Chunk,
+    header: Vec<u8>,
+    fragment_bytes: usize,
+    parity: Vec<u8>,
+}
+
+/// The blocks' bytes, read from enough fragments. Nothing is verified here.
+pub(super) struct Decoder {
+    fragments: Vec<(Fragment, Bytes)>,
+    fragment_bytes: usize,
+    position: usize,
+}
+
+impl Encoded {
+    /// It reads all of the chunk.
+    pub(super) fn new(chunk: Chunk, layout: Layout) -> Self {
+        let mut header = Vec::new();
+        frame::encode(&Header { encoding: Encoding::Raw, blocks: chunk.infos() }, &mut header);
+        header.extend(checksum(&header[frame::HEADER_BYTES..]));
+        let data = || layout.fragments().filter(|fragment| !fragment.is_parity());
+        let fragment_bytes = (header.len() + chunk.bytes() as usize).div_ceil(data().count());
+        let mut this = Self { chunk, header, fragment_bytes, parity: Vec::new() };
+        if layout.has_parity() {
+            let mut parity = this.parts_in(0..fragment_bytes).concat();
+            for fragment in data().skip(1) {
+                this.parts(fragment).into_iter().fold(0, |at, part| at + xor(&mut parity[at..], part));
+            }
+            this.parity = parity;
+        }
+        this
+    }
+
+    /// The bytes of one of its layout's fragments, in order.
+    pub(super) fn parts(&self, fragment: Fragment) -> Vec<&[u8]> {
+        let start = fragment.index() * self.fragment_bytes;
+        if fragment.is_parity() {
+            vec![&self.parity]
+        } else {
+            self.parts_in(start..start + self.fragment_bytes)
+        }
+    }
+
+    fn parts_in(&self, range: Range<usize>) -> Vec<&[u8]> {
+        let blocks = (0..self.chunk.len()).map(|block| self.chunk.data(block));
+        let mut end = 0;
+        let parts = std::iter::once(&self.header[..]).chain(blocks).chain([&PADDING[..]]).map(|part| {
+            let start = end;
+            end += part.len();
+            &part[range.start.clamp(start, end) - start..range.end.clamp(start, end) - start]
+        });
+        parts.filter(|part| !part.is_empty()).collect()
+    }
+}
+
+impl Decoder {
+    /// Also gives what the header says of the blocks. `None` if the fragments do not fit together.
+    pub(super) fn new(mut fragments: Vec<(Fragment, Bytes)>) -> Option<(Vec<BlockInfo>, Self)> {
+        fragments.sort_by_key(|(fragment, _)| *fragment);
+        fragments.dedup_by_key(|(fragment, _)| *fragment);
+        let (needed, fragment_bytes) =
+            fragments.first().map(|(it, bytes)| (it.needed(), slice(bytes).len()))?;
+        fragments.truncate(needed);
+        let fits =
+            |(it, bytes): &(Fragment, Bytes)| (it.needed(), slice(bytes).len()) == (needed, fragment_bytes);
+        if fragments.len() < needed || fragment_bytes == 0 || !fragments.iter().all(fits) {
+            return None;
+        }
+        let mut this = Self { fragments, fragment_bytes, position: 0 };
+        Some((read_header(&mut this)?.blocks, this))
+    }
+}
+
+impl Read for Decoder {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let (index, start) = (self.position / self.fragment_bytes, self.position % self.fragment_bytes);
+        if index == self.fragments.len() {
+            return Ok(0);
+        }
+        let len = buffer.len().min(self.fragment_bytes - start);
+        match self.fragments.iter().find(|(fragment, _)| fragment.index() == index) {
+            Some((_, bytes)) => buffer[..len].copy_from_slice(&slice(bytes)[start..start + len]),
+            None => xor_of(&mut buffer[..len], self.fragments.iter().map(|(_, it)| &slice(it)[start..])),
+        }
+        self.position += len;
+        Ok(len)
+    }
+}
+
+/// What the header says of the blocks, if all of it is in `start`, which is that of the first fragment.
+pub(super) fn blocks_in(mut start: &[u8]) -> Option<Vec<BlockInfo>> {
+    read_header(&mut start).map(|header| header.blocks)
+}
+
+fn read_header(bytes: &mut impl Read) -> Option<Header> {
+    let (mut len, mut sum) = ([0; _], [0; _]);
+    bytes.read_exact(&mut len).ok()?;
+    let mut header = vec![0; frame::body_len(len, MAX_HEADER_BYTES as usize).ok()?];
+    bytes.read_exact(&mut header).and_then(|()| bytes.read_exact(&mut sum)).ok()?;
+    frame::decode(&header).ok().filter(|_| sum == checksum(&header))
+}
+
+/// A chunk's id does not fix its keys without its bytes, and a header may be read alone.
+fn checksum(header: &[u8]) -> [u8; 8] {
+    let digest = Digest::of(header);
+    std::array::from_fn(|index| digest.0[index])
+}
+
+/// The one fragment that is not among `others`, if they fit together.
+pub(super) fn rebuild(others: &[Bytes]) -> Option<Vec<u8>> {
+    let mut lost = vec![0; slice(others.first()?).len()];
+    xor_of(&mut lost, others.iter().map(slice));
+    others.iter().all(|other| slice(other).len() == lost.len()).then_some(lost)
+}
+
+pub(super) fn slice(bytes: &Bytes) -> &[u8] {
+    (**bytes).as_ref()
+}
+
+fn xor_of<'a>(out: &mut [u8], parts: impl Iterator<Item = &'a [u8]>) {
+    out.fill(0);
+    parts.for_each(|part| _ = xor(out, part));
+}
+
+/// As far as both go, which is what it returns.
+fn xor(into: &mut [u8], from: &[u8]) -> usize {
+    let len = into.len().min(from.len());
+    let ((words, rest), (from_words, from_rest)) = (into[..len].as_chunks_mut(), from[..len].as_chunks());
+    for (word, from) in words.iter_mut().zip(from_words) {
+        *word = (u128::from_ne_bytes(*word) ^ u128::from_ne_bytes(*from)).to_ne_bytes();
+    }
+    rest.iter_mut().zip(from_rest).for_each(|(byte, from)| *byte ^= from);
+    len
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Key, Namespace, Version};
+    use tensorkeel_memory::Arena;
+
+    use super::*;
+
+    fn chunk(lens: &[u32]) -> Chunk {
+        let (namespace, mut draft) =
+            (Namespace::new("model").unwrap(), Arena::new(1 << 20).unwrap().reserve(lens).unwrap());
+        let fill = |(key, block): (u8, &mut [u8])| {
+            block.iter_mut().zip(0..).for_each(|(byte, at)| *byte = (at % 251) as u8 ^ key);
+            let version = Version::of(&namespace, &[key], block);
+            BlockInfo { key: Key::new(&[key]).unwrap(), len: block.len() as u32, version }
+        };
+        let blocks: Vec<_> = (0..).zip(draft.blocks_mut()).map(fill).collect();
+        draft.seal(&namespace, &blocks).unwrap()
+    }
+
+    #[test]
+    fn a_chunk_is_restored_without_any_one_fragment_and_that_one_is_rebuilt() {
+        for (lens, layout) in
+            [&[1][..], &[70_001, 1, 300]].into_iter().flat_map(|it| ["1+1", "3+1", "12+1"].map(|l| (it, l)))
+        {
+            let (chunk, layout) = (chunk(lens), layout.parse::<Layout>().unwrap());
+            let encoded = Encoded::new(chunk.clone(), layout);
+            for lost in layout.fragments() {
+                let others = || {
+                    let others = layout.fragments().filter(|fragment| *fragment != lost);
+                    others.map(|it| (it, Box::new(encoded.parts(it).concat()) as Bytes))
+                };
+
+                let (blocks, mut decoder) = Decoder::new(others().collect()).unwrap();
+
+                let mut bytes = vec![0; chunk.bytes() as usize];
+                decoder.read_exact(&mut bytes).unwrap();
+                assert_eq!(blocks, chunk.infos());
+                assert!(bytes == Vec::from_iter((0..chunk.len()).map(|block| chunk.data(block))).concat());
+                let rebuilt = rebuild(&Vec::from_iter(others().map(|(_, bytes)| bytes)));
+                assert!(rebuilt == Some(encoded.parts(lost).concat()));
+                assert!(Decoder::new(others().skip(1).collect()).is_none());
+            }
+        }
+    }
+}

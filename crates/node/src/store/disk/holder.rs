@@ -1,0 +1,314 @@
+//! The fragments on this node's drives. [`References`] decides what stays.
+//!
+//! Any thread may call it. Methods that block say so, and none holds the lock meanwhile.
+//!
+//! A fragment's label names the session for which it was written. Those that refer to it later are written down in
+//! *notes*, which are records with nothing but a label, so that a fork outlives its parent across a restart too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::{io, thread};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{ChunkId, Digest, Namespace, SessionId, Stamp, Stripe, frame};
+use tensorkeel_disk::{Contents, Drives, Found, Options, Priority, Record, RecordId, Usage, WriteError};
+use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, References, Stored};
+use tensorkeel_transport::Urgency;
+use tracing::{error, info, warn};
+
+use super::wire::{Put, Receipt, Refusal};
+use crate::clock::Clock;
+
+/// Eviction begins when less than one part in this many would be free, and frees half as much again.
+const HEADROOM: u64 = 32;
+/// How often a write evicts before it is refused.
+const MAX_ATTEMPTS: usize = 3;
+/// With more writes than this waiting for the drives, further ones are refused.
+const MAX_WRITES: usize = 64;
+const MAX_NOTE_USES: usize = 1024;
+/// No fragment has this number.
+const NOTE: u8 = 0;
+
+/// This node as a holder.
+pub(super) struct Holder {
+    clock: Clock,
+    /// Set once the files have been read, to nothing if they cannot be used or there are none.
+    drives: OnceLock<Option<Drives>>,
+    state: Mutex<State>,
+    writes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct State {
+    references: References,
+    /// The references that no label or note has yet.
+    unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
+    notes: HashMap<SessionId, Vec<RecordId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Label {
+    Fragment(Stripe, Reference),
+    /// Each with the stamp and the position of a [`Reference`].
+    Note(SessionId, Vec<(FragmentId, Stamp, u32)>),
+}
+
+impl Holder {
+    /// Opens the drives, if there are any, on a thread that ends then.
+    pub(super) fn start(clock: Clock, options: Option<Options>) -> io::Result<Arc<Self>> {
+        let (drives, state, writes) = Default::default();
+        let this = Arc::new(Self { clock, drives, state, writes });
+        let holder = this.clone();
+        match options {
+            Some(options) => {
+                drop(thread::Builder::new().name("drives".into()).spawn(move || holder.open(options))?)
+            }
+            None => _ = this.drives.set(None),
+        }
+        Ok(this)
+    }
+
+    fn open(&self, options: Options) {
+        let opened = Drives::open(options).inspect_err(|error| error!(%error, "the cache has no disk here"));
+        let drives = opened.ok().map(|(drives, found)| {
+            let state = State::recover(&drives, found);
+            info!(fragments = state.references.fragment_count(), "opened the cache's drives");
+            *self.state.lock() = state;
+            drives
+        });
+        self.drives.get_or_init(|| drives);
+    }
+
+    /// Whether it is known by now what an earlier life has left.
+    pub(super) fn is_open(&self) -> bool {
+        self.drives.get().is_some()
+    }
+
+    pub(super) fn drives(&self) -> Option<&Drives> {
+        self.drives.get()?.as_ref()
+    }
+
+    pub(super) fn usage(&self) -> Usage {
+        self.drives().map(Drives::usage).unwrap_or_default()
+    }
+
+    pub(super) fn look<T>(&self, look: impl FnOnce(&References) -> T) -> T {
+        look(&self.state.lock().references)
+    }
+
+    /// Changes the references, and erases what that releases.
+    pub(super) fn change<T>(&self, change: impl FnOnce(&mut References) -> T) -> T {
+        let mut state = self.state.lock();
+        let outcome = change(&mut state.references);
+        let released = state.references.take_released();
+        let mut records: Vec<_> = released.fragments.into_iter().map(record_id).collect();
+        for session in &released.sessions {
+            state.unnoted.remove(session);
+            records.extend(state.notes.remove(session).into_iter().flatten());
+        }
+        // Under the lock, so that no write takes one of them for present meanwhile.
+        self.drives().filter(|_| !records.is_empty()).inspect(|drives| drives.remove(&records));
+        outcome
+    }
+
+    /// What is here of `chunks`. That gains `references`, of which there are none or one for each.
+    pub(super) fn locate(&self, chunks: &[ChunkId], references: &[Reference]) -> Holdings {
+        if !self.is_open() {
+            return Holdings { may_grow: true, ..Holdings::default() };
+        }
+        let mut state = self.state.lock();
+        for (&chunk, reference) in chunks.iter().zip(references) {
+            for stored in Vec::from_iter(state.references.stored(chunk)) {
+                if state.references.add(self.clock.now(), stored, reference) {
+                    state.note_later(stored.id, reference);
+                }
+            }
+        }
+        state.references.holdings(chunks)
+    }
+
+    /// It blocks.
+    pub(super) fn read(&self, id: FragmentId, urgency: Urgency) -> Option<Contents> {
+        let priority = if urgency == Urgency::Turn { Priority::Turn } else { Priority::Background };
+        let drives = self.drives()?;
+        let read = drives.read(record_id(id), priority);
+        let contents = read.inspect_err(|error| warn!(%error, "cannot read a fragment")).ok()?;
+        if contents.is_none() {
+            self.change(|references| {
+                let is_listed = references.stored(id.chunk).any(|stored| stored.id == id);
+                if is_listed && drives.len_of(record_id(id)).is_none() {
+                    warn!(?id, "a fragment was rotten");
+                    references.remove(&BTreeSet::from([id]));
+                }
+            });
+        }
+        contents
+    }
+
+    /// See [`Drives::read_start`]. It blocks.
+    pub(super) fn read_start(&self, id: FragmentId, len: u32) -> Option<Contents> {
+        self.drives()?.read_start(record_id(id), len).ok()?
+    }
+
+    /// Keeps fragments, each given in parts. It blocks.
+    pub(super) fn write(&self, puts: &[Put], parts: &[Vec<&[u8]>]) -> Receipt {
+        let drives = self.drives.wait().as_ref().ok_or(Refusal::NoDisk)?;
+        let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode();
+        let (labels, ids) =
+            (Vec::from_iter(puts.iter().map(label)), puts.iter().map(|it| record_id(it.stored.id)));
+        let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
+        let is_fresh = |put: &Put| drives.len_of(record_id(put.stored.id)).is_none();
+        let fresh: Vec<_> = puts.iter().map(is_fresh).collect();
+        let written = self.write_records(drives, &records.collect::<Vec<_>>());
+
+        let mut state = self.state.lock();
+        for (put @ Put { stored, reference }, was_fresh) in
+            puts.iter().zip(fresh).filter(|(it, _)| !is_fresh(it))
+        {
+            let is_labelled =
+                was_fresh && state.references.stored(stored.id.chunk).all(|it| it.id != stored.id);
+            if state.references.add(self.clock.now(), put.stored, reference) && !is_labelled {
+                state.note_later(stored.id, reference);
+            }
+        }
+        written
+    }
+
+    /// Whether [`Self::write_notes`] has anything to do.
+    pub(super) fn has_unnoted(&self) -> bool {
+        !self.state.lock().unnoted.is_empty()
+    }
+
+    /// It blocks. A note that cannot be written costs at most a miss after a restart.
+    pub(super) fn write_notes(&self) {
+        let Some(drives) = self.drives() else { return };
+        let (unnoted, mut notes) = (std::mem::take(&mut self.state.lock().unnoted), Vec::new());
+        for (session, uses) in &unnoted {
+            for uses in uses.chunks(MAX_NOTE_USES) {
+                let label = Label::Note(session.clone(), uses.into()).encode();
+                notes.push((session, RecordId { chunk: ChunkId(Digest::of(&label)), fragment: NOTE }, label));
+            }
+        }
+        let records = notes.iter().map(|(_, id, label)| Record { id: *id, label, parts: &[] });
+        _ = self.write_records(drives, &records.collect::<Vec<_>>());
+        let mut state = self.state.lock();
+        for (session, id, _) in notes {
+            match state.references.knows(session) {
+                true => state.notes.entry(session.clone()).or_default().push(id),
+                false => drives.remove(&[id]),
+            }
+        }
+    }
+
+    /// Leaves the files as the next life should find them. It blocks.
+    pub(super) fn close(&self) {
+        self.write_notes();
+        if let Some(Err(error)) = self.drives().map(Drives::erase_removed) {
+            warn!(%error, "cannot erase what was freed");
+        }
+    }
+
+    /// Evicts what each namespace has beyond its quota.
+    pub(super) fn enforce(&self, quota_bytes: impl Fn(&Namespace) -> Option<u64>) {
+        self.change(|references| {
+            let excess = |(name, bytes): (&Namespace, u64)| {
+                Some((name.clone(), bytes.checked_sub(quota_bytes(name)?)?))
+            };
+            for (namespace, bytes) in Vec::from_iter(references.namespaces().filter_map(excess)) {
+                references.evict(bytes, Some(&namespace));
+            }
+        });
+    }
+
+    fn write_records(&self, drives: &Drives, records: &[Record]) -> Receipt {
+        let is_behind = self.writes.fetch_add(1, Ordering::Relaxed) >= MAX_WRITES;
+        let written = if is_behind { Err(Refusal::Unable) } else { self.evict_and_write(drives, records) };
+        self.writes.fetch_sub(1, Ordering::Relaxed);
+        written
+    }
+
+    fn evict_and_write(&self, drives: &Drives, records: &[Record]) -> Receipt {
+        let size =
+            |record: &Record| record.label.len() + record.parts.iter().map(|it| it.len()).sum::<usize>();
+        let (bytes, usage) = (records.iter().map(size).sum::<usize>() as u64, drives.usage());
+        let headroom = usage.capacity_bytes / HEADROOM;
+        if bytes + headroom > usage.capacity_bytes {
+            return Err(Refusal::Unable);
+        }
+        let mut lack = (usage.used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
+        for attempt in 0..MAX_ATTEMPTS {
+            if lack > 0
+                && self.change(|references| references.evict(lack + headroom / 2, None)) == 0
+                && attempt > 0
+            {
+                break;
+            }
+            match drives.write(records) {
+                Ok(()) => return Ok(()),
+                Err(WriteError::Full) => lack = bytes,
+                Err(WriteError::Io(error)) => {
+                    warn!(%error, "cannot write fragments");
+                    break;
+                }
+            }
+        }
+        Err(Refusal::Unable)
+    }
+}
+
+impl State {
+    fn recover(drives: &Drives, mut found: Vec<Found>) -> Self {
+        let (mut this, mut useless) = (Self::default(), Vec::new());
+        found.sort_by_key(|(id, _)| id.fragment == NOTE);
+        for (id, label) in found {
+            match (Label::decode(&label), id.fragment.try_into(), drives.len_of(id)) {
+                (Some(Label::Fragment(stripe, reference)), Ok(fragment), Some(bytes)) => {
+                    let id = FragmentId { chunk: id.chunk, fragment };
+                    this.references.found(Stored { id, stripe, bytes }, &reference);
+                }
+                (Some(Label::Note(session, uses)), ..) if this.recover_note(&session, &uses) => {
+                    this.notes.entry(session).or_default().push(id);
+                }
+                _ => useless.push(id),
+            }
+        }
+        drives.remove(&useless);
+        this
+    }
+
+    /// Returns whether any of its fragments is left.
+    fn recover_note(&mut self, session: &SessionId, uses: &[(FragmentId, Stamp, u32)]) -> bool {
+        let mut is_of_use = false;
+        for &(id, stamp, position) in uses {
+            let stored = self.references.stored(id.chunk).find(|stored| stored.id == id);
+            if let Some(stored) = stored {
+                self.references.found(stored, &Reference { session: session.clone(), stamp, position });
+                is_of_use = true;
+            }
+        }
+        is_of_use
+    }
+
+    fn note_later(&mut self, id: FragmentId, Reference { session, stamp, position }: &Reference) {
+        self.unnoted.entry(session.clone()).or_default().push((id, *stamp, *position));
+    }
+}
+
+impl Label {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        frame::encode(self, &mut bytes);
+        bytes.split_off(frame::HEADER_BYTES)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        frame::decode(bytes).ok()
+    }
+}
+
+fn record_id(FragmentId { chunk, fragment }: FragmentId) -> RecordId {
+    RecordId { chunk, fragment: fragment.into() }
+}

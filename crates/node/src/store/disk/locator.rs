@@ -1,0 +1,144 @@
+//! Asks a stripe's members which fragments they have, and answers when they ask. [`Search`] decides.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::future::join_all;
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
+use tensorkeel_protocol::disk::{Goal, Holdings, Layout, Locations, Reference, Search, TICK, members};
+use tensorkeel_transport::{Channel, Down, Links};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::holder::Holder;
+use super::wire::{MAX_ITEMS, Message};
+use crate::directory::Directory;
+
+/// Tells a search of answers, and with `None` of nodes that are gone.
+type Inbox = mpsc::UnboundedSender<(NodeId, Option<Holdings>)>;
+
+/// This node's searches.
+pub(super) struct Locator {
+    layout: Layout,
+    links: Rc<Links>,
+    directory: Rc<Directory>,
+    last_id: Cell<u64>,
+    searches: RefCell<HashMap<u64, Inbox>>,
+}
+
+/// What has been found of some chunks.
+pub(super) struct Found {
+    /// For each, in their order.
+    pub(super) locations: Vec<Locations>,
+    /// See [`Search::is_all_lost`].
+    pub(super) is_all_lost: bool,
+}
+
+impl Locator {
+    pub(super) fn start(
+        layout: Layout,
+        links: Rc<Links>,
+        directory: Rc<Directory>,
+        holder: Arc<Holder>,
+    ) -> Rc<Self> {
+        let this =
+            Rc::new(Self { layout, links, directory, last_id: Cell::new(0), searches: RefCell::default() });
+        let locator = this.clone();
+        this.links.subscribe(Channel::Fragments, move |from, message| match message {
+            Message::Locate { search, chunks, references } => {
+                let holdings = holder.locate(&chunks[..chunks.len().min(MAX_ITEMS)], &references);
+                locator.links.send(from, Channel::Fragments, &Message::Located { search, holdings });
+            }
+            Message::Located { search, holdings } => {
+                locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
+            }
+        });
+        let locator = this.clone();
+        this.links.on_down(move |peer, down| {
+            if down == Down::Refused {
+                locator.searches.borrow().values().for_each(|search| _ = search.send((peer, None)));
+            }
+        });
+        this
+    }
+
+    /// Who holds what of `chunks`. Each holder also gains `references`, of which there are none or one for each.
+    pub(super) async fn find(&self, chunks: &[ChunkRef], references: &[Reference], goal: Goal) -> Found {
+        let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
+        for (index, chunk) in chunks.iter().enumerate() {
+            chunk.stripe.inspect(|stripe| by_stripe.entry(*stripe).or_default().push(index));
+        }
+        let parts =
+            by_stripe.iter().flat_map(|(stripe, all)| all.chunks(MAX_ITEMS).map(|part| (*stripe, part)));
+        let searches = parts.map(async |(stripe, indices): (_, &[usize])| {
+            let references = indices.iter().filter_map(|&index| references.get(index).cloned()).collect();
+            let chunks = indices.iter().map(|&index| chunks[index].id).collect();
+            (indices.to_vec(), self.search(stripe, chunks, references, goal).await)
+        });
+        let mut found = Found { locations: vec![Locations::default(); chunks.len()], is_all_lost: true };
+        for (indices, search) in join_all(searches).await {
+            found.is_all_lost &= search.is_all_lost();
+            indices.into_iter().zip(search.into_found()).for_each(|(index, it)| found.locations[index] = it);
+        }
+        found
+    }
+
+    /// Whether a chunk has all the fragments that it can be expected to have.
+    pub(super) fn is_whole(&self, locations: &Locations) -> bool {
+        let layout = self.layout.on_hosts(self.directory.machine().topology().members().len());
+        locations.surplus() >= Some(layout.has_parity().into())
+    }
+
+    /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
+    pub(super) fn ping(&self, node: NodeId) {
+        let (chunks, references) = Default::default();
+        self.links.send(node, Channel::Fragments, &Message::Locate { search: 0, chunks, references });
+    }
+
+    async fn search(
+        &self,
+        stripe: Stripe,
+        chunks: Vec<ChunkId>,
+        references: Vec<Reference>,
+        goal: Goal,
+    ) -> Search {
+        self.last_id.update(|id| id + 1);
+        let (id, (inbox, mut news)) = (self.last_id.get(), mpsc::unbounded_channel());
+        self.searches.borrow_mut().insert(id, inbox);
+        let _close = Close(self, id);
+        let nodes =
+            Vec::from_iter(members(self.directory.machine().topology(), stripe).iter().map(|it| it.id));
+        let mut search = Search::new(goal, self.layout, nodes, chunks.len());
+        let (question, mut next_tick) =
+            (Message::Locate { search: id, chunks, references }, Instant::now() + TICK);
+        loop {
+            while let Some(member) = search.poll_question() {
+                self.links.send(member, Channel::Fragments, &question);
+            }
+            if search.is_over() {
+                return search;
+            }
+            match timeout_at(next_tick, news.recv()).await {
+                Ok(Some((from, Some(holdings)))) => search.answered(from, holdings),
+                Ok(Some((from, None))) => search.gone(from),
+                Ok(None) | Err(_) => {
+                    let is_deposed = |node| self.directory.machine().topology().is_deposed(node);
+                    search.tick(|node| self.links.pulse(node), is_deposed);
+                    next_tick = Instant::now() + TICK;
+                }
+            }
+        }
+    }
+}
+
+/// Ends a search however its caller leaves.
+struct Close<'a>(&'a Locator, u64);
+
+impl Drop for Close<'_> {
+    fn drop(&mut self) {
+        self.0.searches.borrow_mut().remove(&self.1);
+    }
+}

@@ -1,0 +1,77 @@
+//! Reads which blocks some chunks have, without reading the chunks.
+//!
+//! That is nearly always in the first page of the first fragment. If not, or if that is lacking, it is put together
+//! from the starts of all the fragments.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tensorkeel_core::{BlockInfo, ChunkRef, NodeId};
+use tensorkeel_protocol::disk::{Fragment, FragmentId, Locations};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::encoding::{Bytes, Decoder, MAX_HEADER_BYTES, blocks_in, slice};
+use super::exchange::Exchange;
+use crate::store::cargo::describes;
+use crate::store::remote::Remote;
+
+/// It fits in one page with the record's own header, and has room for a full chunk with keys of 32 bytes.
+const USUAL_HEADER_BYTES: u32 = 3600;
+const FRAGMENTS_IN_A_REQUEST: usize = 32;
+const REQUESTS_AT_ONCE: usize = 16;
+const TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The blocks of each of `chunks` that can be restored from its `locations`.
+pub(super) async fn read(
+    exchange: &Exchange,
+    chunks: &[ChunkRef],
+    locations: &[Locations],
+) -> Vec<Option<Arc<[BlockInfo]>>> {
+    let mut found: Vec<Option<Arc<[BlockInfo]>>> = vec![None; chunks.len()];
+    for is_thorough in [false, true] {
+        let mut by_holder = BTreeMap::<NodeId, Vec<_>>::new();
+        for (place, chunk) in chunks.iter().enumerate().filter(|(place, _)| found[*place].is_none()) {
+            let usable = locations[place].usable().filter(|(_, it)| is_thorough || it.index() == 0);
+            for (holder, fragment) in usable {
+                by_holder.entry(holder).or_default().push((place, FragmentId { chunk: chunk.id, fragment }));
+            }
+        }
+        let len = if is_thorough { MAX_HEADER_BYTES } else { USUAL_HEADER_BYTES };
+        for (place, starts) in read_starts(exchange, by_holder, len).await {
+            let blocks = match is_thorough {
+                true => Decoder::new(starts).map(|(blocks, _)| blocks),
+                false => blocks_in(slice(&starts[0].1)),
+            };
+            found[place] = blocks.filter(|blocks| describes(blocks, chunks[place])).map(Arc::from);
+        }
+    }
+    found
+}
+
+async fn read_starts(
+    exchange: &Exchange,
+    by_holder: BTreeMap<NodeId, Vec<(usize, FragmentId)>>,
+    len: u32,
+) -> BTreeMap<usize, Vec<(Fragment, Bytes)>> {
+    let requests = by_holder
+        .iter()
+        .flat_map(|(holder, all)| all.chunks(FRAGMENTS_IN_A_REQUEST).map(|it| (*holder, it.to_vec())));
+    let answers =
+        stream::iter(Vec::from_iter(requests)).map(async |(holder, asked): (_, Vec<(usize, FragmentId)>)| {
+            let (exchange, remote) = (exchange.clone(), Arc::new(Remote::default()));
+            let (_guard, ids) = (remote.cancel_on_drop(), asked.iter().map(|(_, id)| *id).collect());
+            let read =
+                spawn_blocking(move || exchange.read_starts(holder, ids, len, &remote).unwrap_or_default());
+            asked.into_iter().zip(timeout(TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default())
+        });
+    let mut starts = BTreeMap::<_, Vec<_>>::new();
+    for ((place, id), bytes) in
+        answers.buffer_unordered(REQUESTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten()
+    {
+        bytes.into_iter().for_each(|bytes| starts.entry(place).or_default().push((id.fragment, bytes)));
+    }
+    starts
+}

@@ -1,0 +1,251 @@
+//! The disk tier: the drives of all hosts keep each chunk, so that eviction from memory costs a read and not a
+//! recomputation. [`tensorkeel_protocol::disk`] decides, and [`tensorkeel_disk`] keeps one host's files.
+//!
+//! | as | a node has | which |
+//! |---|---|---|
+//! | a writer | `writer`, `forks` | write what is appended here, and have it kept for forks |
+//! | a holder | `holder`, `sweep`, `repair` | keep fragments while they are listed, and make up for lost ones |
+//! | a reader | `reader`, `manifests` | bring chunks back, or say what they hold. Neither needs drives of its own |
+//!
+//! They share `encoding`, the `locator` that finds fragments, the `placer` that finds room for them, and the `exchange`
+//! that moves them. Only the last touches a drive or a stream, and never on the control thread.
+
+mod encoding;
+mod exchange;
+mod forks;
+mod holder;
+mod locator;
+mod manifests;
+mod placer;
+mod reader;
+mod repair;
+mod sweep;
+mod wire;
+mod writer;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tensorkeel_core::engine::DiskStatus;
+use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stamp, Stripe};
+use tensorkeel_disk::Options;
+use tensorkeel_protocol::disk::{Goal, Reference, References, stripe_of};
+use tensorkeel_transport::Transport;
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::{sleep, timeout};
+
+use self::exchange::Exchange;
+use self::forks::Forks;
+use self::holder::Holder;
+use self::locator::Locator;
+use self::placer::Placer;
+use self::reader::Reader;
+use self::repair::Repair;
+use self::sweep::Sweep;
+use self::writer::Writer;
+use super::Memory;
+use super::promises::Promises;
+use crate::Config;
+use crate::clock::Clock;
+use crate::directory::Directory;
+
+/// How often notes are written and quotas enforced.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+const FLUSH_POLL: Duration = Duration::from_millis(5);
+/// A stop waits no longer for what is yet to be written.
+const FLUSH_TIME: Duration = Duration::from_secs(20);
+const CLOSE_TIME: Duration = Duration::from_secs(2);
+
+/// This node's part in the disk tier.
+pub(crate) struct Disks {
+    /// `None` if it has no drives, in which case it writes nothing.
+    stripe: Option<Stripe>,
+    /// A quota of memory allows this many times as much on the drives.
+    quota_factor: f64,
+    quotas: RefCell<BTreeMap<Namespace, u64>>,
+    holder: Arc<Holder>,
+    exchange: Exchange,
+    locator: Rc<Locator>,
+    writer: Rc<Writer>,
+    forks: Rc<Forks>,
+    reader: Rc<Reader>,
+}
+
+impl Disks {
+    pub(super) fn start(
+        config: &Config,
+        cluster: ClusterId,
+        clock: Clock,
+        transport: &Transport,
+        directory: Rc<Directory>,
+        memory: Rc<Memory>,
+        promises: Rc<Promises>,
+    ) -> io::Result<Rc<Self>> {
+        let (Transport { links, streams }, own, layout) =
+            (transport.clone(), config.cache_disk.as_ref(), config.cache_stripe);
+        let me = links.id();
+        let owner = (u128::from(cluster.0) << u64::BITS | u128::from(me.key.0)).to_le_bytes();
+        let options = own.map(|own| Options {
+            dirs: own.dirs.clone(),
+            capacity_bytes: own.capacity_bytes,
+            bytes_per_s: own.bytes_per_s,
+            owner,
+        });
+        let holder = Holder::start(clock, options)?;
+        let exchange = Exchange::start(me, holder.clone(), streams);
+        let locator = Locator::start(layout, links.clone(), directory.clone(), holder.clone());
+        let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
+        let sweep = Sweep::new(clock, directory.clone(), holder.clone());
+        let placer = Rc::new(Placer {
+            exchange: exchange.clone(),
+            links,
+            directory,
+            locator: locator.clone(),
+            passed_over: RefCell::default(),
+        });
+        let budget = own.and_then(|own| own.write_budget_bytes_per_s);
+        let writer = Writer::start(clock, layout, budget, memory, placer.clone());
+        let forks =
+            Forks { locator: locator.clone(), sweep: sweep.clone(), writer: writer.clone(), open: 0.into() };
+        let this = Rc::new(Self {
+            stripe: own.map(|_| stripe_of(me.key)),
+            quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
+            quotas: RefCell::default(),
+            holder: holder.clone(),
+            exchange,
+            locator,
+            writer,
+            forks: Rc::new(forks),
+            reader,
+        });
+        if own.is_some() {
+            spawn_local(sweep.clone().confirm());
+            spawn_local(sweep.clone().run());
+            spawn_local(
+                Repair { me, clock, layout, grace: config.upkeep.repair_after, holder, placer, sweep }.run(),
+            );
+            spawn_local(this.clone().keep_up());
+        }
+        Ok(this)
+    }
+
+    /// The stripe for chunks of `bytes` in all that are about to be appended after `previous`, if they are to be written.
+    pub(crate) fn choose_stripe(&self, bytes: u64, previous: Option<ChunkRef>) -> Option<Stripe> {
+        self.stripe.filter(|_| bytes > 0 && self.writer.admit(bytes, previous.map(|it| it.stripe.is_some())))
+    }
+
+    /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.
+    pub(crate) fn appended(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
+        self.writer.cut(session, stamp, at);
+        self.writer.push(striped(session, stamp, at, chunks));
+    }
+
+    /// A commit has created `session` from chunks that others have.
+    pub(crate) fn forked(&self, session: &SessionId, stamp: Stamp, chunks: &[ChunkRef]) {
+        let striped = striped(session, stamp, 0, chunks);
+        if !striped.is_empty() {
+            spawn_local(self.forks.refer(striped));
+        }
+    }
+
+    /// As of a commit, `session` has kept only its first `blocks` blocks. The others are not written any more.
+    pub(crate) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
+        self.writer.cut(session, as_of, blocks);
+    }
+
+    /// The blocks of each of `chunks` that could be read now.
+    pub(super) async fn describe(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
+        let found = self.locator.find(chunks, &[], Goal::Readable).await;
+        manifests::read(&self.exchange, chunks, &found.locations).await
+    }
+
+    /// Whether any of `chunks` could be read, now or once a member is back.
+    pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
+        !self.locator.find(chunks, &[], Goal::Readable).await.is_all_lost
+    }
+
+    /// Each is a share of memory, and allows the same share of the drives.
+    pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
+        self.quotas.replace(quotas.clone());
+    }
+
+    /// The size of the chunks that are being read and have yet to be given memory.
+    pub(super) fn incoming_bytes(&self) -> u64 {
+        self.reader.incoming_bytes()
+    }
+
+    pub(crate) fn status(&self) -> DiskStatus {
+        let usage = self.holder.usage();
+        DiskStatus {
+            capacity_bytes: usage.capacity_bytes,
+            used_bytes: usage.used_bytes,
+            erasing_bytes: usage.erasing_bytes,
+            fragments: self.holder.look(References::fragment_count) as u64,
+            queued_bytes: self.writer.queued_bytes(),
+            unwritten_bytes: self.writer.unwritten_bytes(),
+            restored_bytes: self.reader.restored_bytes(),
+            errors: usage.errors,
+            failed_drives: usage.failed_drives,
+            slow_drives: usage.slow_drives,
+        }
+    }
+
+    /// All that has been written to this node's drives, and read from them.
+    pub(crate) fn written_and_read_bytes(&self) -> (u64, u64) {
+        let usage = self.holder.usage();
+        (usage.written_bytes, usage.read_bytes)
+    }
+
+    /// Writes all that waits, because the node is about to stop.
+    pub(crate) async fn flush(&self) {
+        drop(timeout(FLUSH_TIME, self.written()).await);
+    }
+
+    /// The last thing before it stops.
+    pub(crate) async fn close(&self) {
+        let holder = self.holder.clone();
+        drop(timeout(CLOSE_TIME, self.written()).await);
+        drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
+    }
+
+    async fn written(&self) {
+        self.writer.hurry();
+        while self.writer.queued_bytes() > 0 || self.forks.open.get() > 0 {
+            sleep(FLUSH_POLL).await;
+        }
+    }
+
+    async fn keep_up(self: Rc<Self>) {
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            let quota = |namespace: &_| {
+                Some((*self.quotas.borrow().get(namespace)? as f64 * self.quota_factor) as u64)
+            };
+            self.holder.enforce(quota);
+            if self.holder.has_unnoted() {
+                let holder = self.holder.clone();
+                drop(spawn_blocking(move || holder.write_notes()).await);
+            }
+        }
+    }
+}
+
+/// Those of `chunks` that have a stripe, each with its reference. The first of all is at position `at`.
+fn striped(
+    session: &SessionId,
+    stamp: Stamp,
+    mut at: u32,
+    chunks: &[ChunkRef],
+) -> Vec<(ChunkRef, Reference)> {
+    let refer = |chunk: &ChunkRef| {
+        at += chunk.blocks;
+        chunk
+            .stripe
+            .map(|_| (*chunk, Reference { session: session.clone(), stamp, position: at - chunk.blocks }))
+    };
+    chunks.iter().filter_map(refer).collect()
+}

@@ -1,0 +1,186 @@
+//! Makes lost fragments again, and hands this node's over while it is being drained. Both run in the background.
+//!
+//! Either goes through the sessions one by one. It tells the other holders of each reference as it asks what they
+//! have, so a fragment that several sessions share is moved once and kept for all of them.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stripe};
+use tensorkeel_protocol::disk::{FragmentId, Goal, Layout, Locations, Siblings, Stored, to_rebuild};
+use tensorkeel_transport::Urgency;
+use tokio::sync::Notify;
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::{sleep, timeout};
+use tracing::info;
+
+use super::encoding::{Bytes, rebuild, slice};
+use super::holder::Holder;
+use super::placer::{Load, Placer};
+use super::sweep::Sweep;
+use super::wire::Put;
+use crate::clock::Clock;
+use crate::directory::News;
+use crate::store::remote::Remote;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A member that has just restarted is given this long to find its files.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+const FRAGMENTS_AT_ONCE: usize = 4;
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// This holder's care for its stripes.
+pub(super) struct Repair {
+    pub(super) me: NodeId,
+    pub(super) clock: Clock,
+    pub(super) layout: Layout,
+    /// How long a member may be away before its fragments are made again.
+    pub(super) grace: Duration,
+    pub(super) holder: Arc<Holder>,
+    pub(super) placer: Rc<Placer>,
+    pub(super) sweep: Rc<Sweep>,
+}
+
+/// One fragment.
+struct Single(Put, Vec<u8>);
+
+impl Repair {
+    pub(super) async fn run(self) {
+        let (mut siblings, changed) = (Siblings::default(), Rc::new(Notify::new()));
+        let wake = changed.clone();
+        self.placer.directory.listen(move |news| {
+            if matches!(news, News::Members) {
+                wake.notify_one();
+            }
+        });
+        loop {
+            let stripes = self.holder.look(|references| Vec::from_iter(references.stripes()));
+            let hit = siblings.review(
+                self.clock.now(),
+                self.placer.directory.machine().topology(),
+                stripes,
+                self.layout,
+                self.grace,
+            );
+            if self.is_leaving() {
+                self.each_session(async |session| self.hand_over(session).await).await;
+            } else if !hit.is_empty() && self.layout.has_parity() {
+                sleep(SETTLING_TIME).await;
+                let mut rebuilt = 0;
+                self.each_session(async |session| rebuilt += self.repair(session, &hit).await).await;
+                info!(rebuilt, "has looked for fragments that were lost with a member");
+            }
+            drop(timeout(INTERVAL, changed.notified()).await);
+        }
+    }
+
+    /// A node that only stops keeps its disk.
+    fn is_leaving(&self) -> bool {
+        let directory = self.placer.directory.machine();
+        directory.topology().member(self.me.key).is_some_and(|me| me.draining && !me.stopping)
+    }
+
+    /// It ends early if a drain begins or ends.
+    async fn each_session(&self, mut visit: impl AsyncFnMut(&SessionId)) {
+        let (mut last, was_leaving) = (None, self.is_leaving());
+        while self.is_leaving() == was_leaving
+            && let Some(next) =
+                self.holder.look(|references| references.sessions(last.as_ref()).next().cloned())
+        {
+            visit(last.insert(next)).await;
+            yield_now().await;
+        }
+    }
+
+    /// What `session` refers to here in the stripes that are `wanted`, and who else has what of those chunks.
+    async fn survey(&self, session: &SessionId, wanted: impl Fn(Stripe) -> bool) -> Vec<(Put, Locations)> {
+        let puts = || {
+            let all = self.holder.look(|references| Vec::from_iter(references.of_session(session)));
+            let all = all.into_iter().map(|(stored, reference)| Put { stored, reference });
+            Vec::from_iter(all.filter(|put| wanted(put.stored.stripe)))
+        };
+        if !puts().is_empty() {
+            // Nothing that was freed is written again.
+            self.sweep.judge(std::slice::from_ref(session)).await;
+        }
+        let puts = puts();
+        let chunk = |stored: Stored| ChunkRef {
+            stripe: Some(stored.stripe),
+            ..ChunkRef::bare(stored.id.chunk, 1, 0)
+        };
+        let (chunks, references): (Vec<_>, Vec<_>) =
+            puts.iter().map(|it| (chunk(it.stored), it.reference.clone())).unzip();
+        let found = self.placer.locator.find(&chunks, &references, Goal::Whole).await;
+        puts.into_iter().zip(found.locations).collect()
+    }
+
+    /// Returns how many fragments it has made.
+    async fn repair(&self, session: &SessionId, stripes: &[Stripe]) -> usize {
+        let chunks = stream::iter(self.survey(session, |stripe| stripes.contains(&stripe)).await);
+        let repairs =
+            chunks.map(|(put, locations)| self.rebuild(put, locations)).buffer_unordered(FRAGMENTS_AT_ONCE);
+        repairs.fold(0, async |count, made| count + usize::from(made == Some(true))).await
+    }
+
+    async fn rebuild(&self, mut put: Put, locations: Locations) -> Option<bool> {
+        let (lost, left) = to_rebuild(self.me, &locations)?;
+        let have: Vec<_> = locations.0.iter().map(|(holder, _)| *holder).collect();
+        let candidates =
+            Some(self.placer.candidates(put.stored.stripe, &have)).filter(|it| !it.is_empty())?;
+        let reads = left
+            .into_iter()
+            .map(|(holder, fragment)| self.read(holder, FragmentId { fragment, ..put.stored.id }));
+        let others: Vec<_> = join_all(reads).await.into_iter().collect::<Option<_>>()?;
+        let bytes = spawn_blocking(move || rebuild(&others)).await.ok()?;
+        let bytes = bytes.filter(|bytes| bytes.len() == put.stored.bytes as usize)?;
+        put.stored.id.fragment = lost;
+        Some(self.placer.place(Single(put, bytes), candidates.into_iter()).await)
+    }
+
+    async fn hand_over(&self, session: &SessionId) {
+        let fragments = stream::iter(self.survey(session, |_| true).await);
+        let handovers = fragments.map(async |(put, locations)| {
+            let id = put.stored.id;
+            self.pass_on(put, locations).await.then_some(id)
+        });
+        let handed: Vec<_> = handovers.buffer_unordered(FRAGMENTS_AT_ONCE).collect().await;
+        let handed: BTreeSet<_> = handed.into_iter().flatten().collect();
+        self.holder.change(|references| references.handed_over(session, &handed));
+    }
+
+    /// Returns whether the fragment is no longer needed here.
+    async fn pass_on(&self, put: Put, Locations(locations): Locations) -> bool {
+        let Stored { id, stripe, .. } = put.stored;
+        let have: Vec<_> = locations.iter().map(|(holder, _)| *holder).filter(|it| *it != self.me).collect();
+        let staying = self.placer.candidates(stripe, &[]);
+        if !self.placer.has_other_disks(stripe)
+            || staying.iter().any(|it| locations.contains(&(*it, id.fragment)))
+        {
+            return true;
+        }
+        // Two fragments on one host are better than one fewer.
+        let candidates = self.placer.candidates(stripe, &have).into_iter().chain(staying);
+        match self.read(self.me, id).await {
+            Some(bytes) => self.placer.place(Single(put, slice(&bytes).into()), candidates).await,
+            // A drive that fails must not hold up its own replacement.
+            None => true,
+        }
+    }
+
+    async fn read(&self, holder: NodeId, id: FragmentId) -> Option<Bytes> {
+        let (exchange, remote) = (self.placer.exchange.clone(), Arc::new(Remote::default()));
+        let _guard = remote.cancel_on_drop();
+        let read = spawn_blocking(move || exchange.read(holder, vec![id], Urgency::Background, &remote));
+        timeout(READ_TIMEOUT, read).await.ok()?.ok()?.ok()?.pop()?
+    }
+}
+
+impl Load for Single {
+    fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
+        (vec![self.0.clone()], vec![vec![&self.1]])
+    }
+}

@@ -1,0 +1,152 @@
+//! Asks the directory, round after round, what it still lists of the sessions whose fragments are here.
+//!
+//! That erases what was freed or cut off, confirms what a restart has found, and shows which sessions are in use.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::engine::Retention;
+use tensorkeel_core::{ChunkId, SessionId, Stamp};
+use tensorkeel_protocol::disk::Listing;
+use tensorkeel_protocol::state::ShardState;
+use tensorkeel_transport::Channel;
+use tokio::time::sleep;
+
+use super::holder::Holder;
+use crate::clock::Clock;
+use crate::directory::{Directory, Peek};
+
+/// A round takes this long for each session, within the bounds that follow.
+const TIME_PER_SESSION: Duration = Duration::from_millis(15);
+const MIN_ROUND: Duration = Duration::from_secs(1);
+/// What is freed is noticed within two of these.
+const MAX_ROUND: Duration = Duration::from_secs(50);
+/// Bounds the control thread's work for one step.
+const MAX_STEP_SESSIONS: usize = 256;
+const FIRST_CONFIRMATION_PAUSE: Duration = Duration::from_millis(10);
+const MAX_CONFIRMATION_PAUSE: Duration = Duration::from_millis(250);
+
+/// The start of a chunk's id. If two chunks of one session share it, one may stay on disk for as long as the other.
+type Fingerprint = [u8; 4];
+
+/// Both ends of the holders' questions.
+pub(super) struct Sweep {
+    clock: Clock,
+    directory: Rc<Directory>,
+    holder: Arc<Holder>,
+    peek: Peek<Vec<Fingerprint>, (Stamp, Option<Standing>)>,
+}
+
+/// A session that exists.
+#[derive(Serialize, Deserialize)]
+struct Standing {
+    /// Those of the question that it does not list.
+    unlisted: Vec<Fingerprint>,
+    activity: u64,
+    is_pinned: bool,
+}
+
+impl Sweep {
+    /// Starts to answer for this node's shards.
+    pub(super) fn new(clock: Clock, directory: Rc<Directory>, holder: Arc<Holder>) -> Rc<Self> {
+        let peek = Peek::start(directory.clone(), Channel::Sweeps, answer);
+        Rc::new(Self { clock, directory, holder, peek })
+    }
+
+    /// Goes from owner to owner, at an even pace.
+    pub(super) async fn run(self: Rc<Self>) {
+        loop {
+            let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+            for session in self.holder.look(|references| Vec::from_iter(references.sessions(None).cloned())) {
+                let owner = self.directory.machine().topology().shard_at(session.slot()).map(|it| it.owner);
+                by_owner.entry(owner).or_default().push(session);
+            }
+            let steps: Vec<_> = by_owner.values().flat_map(|all| all.chunks(MAX_STEP_SESSIONS)).collect();
+            let sessions = steps.iter().map(|step| step.len() as u32).sum::<u32>();
+            let round = (TIME_PER_SESSION * sessions).clamp(MIN_ROUND, MAX_ROUND);
+            let pause = round / steps.len().max(1) as u32;
+            sleep(pause).await;
+            for (index, step) in steps.into_iter().enumerate() {
+                tokio::join!(self.judge(step), sleep(pause * u32::from(index > 0)));
+            }
+        }
+    }
+
+    /// Asks about what a restart has found, at once and until there is an answer.
+    pub(super) async fn confirm(self: Rc<Self>) {
+        let mut pause = FIRST_CONFIRMATION_PAUSE;
+        loop {
+            let is_open = self.holder.is_open();
+            let sessions = self.holder.look(|references| Vec::from_iter(references.unconfirmed().cloned()));
+            if is_open && sessions.is_empty() {
+                return;
+            }
+            for step in sessions.chunks(MAX_STEP_SESSIONS) {
+                self.judge(step).await;
+            }
+            sleep(pause).await;
+            pause = MAX_CONFIRMATION_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// Those of `chunks` that the directory has just listed for `session`.
+    pub(super) async fn listed(
+        &self,
+        session: SessionId,
+        mut chunks: BTreeSet<ChunkId>,
+    ) -> BTreeSet<ChunkId> {
+        let answer =
+            self.peek.ask(vec![(session, chunks.iter().copied().map(fingerprint).collect())]).await.pop();
+        let unlisted =
+            answer.flatten().and_then(|(_, standing)| Some(BTreeSet::from_iter(standing?.unlisted)));
+        chunks.retain(|&chunk| {
+            unlisted.as_ref().is_some_and(|unlisted| !unlisted.contains(&fingerprint(chunk)))
+        });
+        chunks
+    }
+
+    /// Brings the references of `sessions` up to date, as far as their shards answer.
+    pub(super) async fn judge(&self, sessions: &[SessionId]) {
+        let chunks_of = |session| {
+            self.holder.look(|it| Vec::from_iter(it.of_session(session).map(|(it, _)| it.id.chunk)))
+        };
+        let questions =
+            sessions.iter().map(|it| (it.clone(), chunks_of(it).into_iter().map(fingerprint).collect()));
+        let answers = self.peek.ask(questions.collect()).await;
+        for (session, (as_of, standing)) in
+            sessions.iter().zip(answers).filter_map(|(id, it)| Some((id, it?)))
+        {
+            let unlisted: BTreeSet<_> = standing.iter().flat_map(|standing| &standing.unlisted).collect();
+            self.holder.change(|references| {
+                // What has come since the question was not asked about, and so passes for listed.
+                let chunks = references.of_session(session).map(|(stored, _)| stored.id.chunk);
+                let chunks = &chunks.filter(|&chunk| !unlisted.contains(&fingerprint(chunk))).collect();
+                let listing = standing.as_ref().map(|it| Listing {
+                    chunks,
+                    activity: it.activity,
+                    is_pinned: it.is_pinned,
+                });
+                references.judge(self.clock.now(), session, as_of, listing);
+            });
+        }
+    }
+}
+
+fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (Stamp, Option<Standing>) {
+    let standing = state.session(id).map(|session| {
+        let mut listed: Vec<_> = session.chunks.iter().map(|chunk| fingerprint(chunk.id)).collect();
+        let last = listed.last().map_or(0, |last| u32::from_le_bytes(*last));
+        listed.sort_unstable();
+        asked.retain(|chunk| listed.binary_search(chunk).is_err());
+        let activity = session.epoch.index << u32::BITS | u64::from(last);
+        Standing { unlisted: asked, activity, is_pinned: session.retention == Retention::Pinned }
+    });
+    (state.stamp(), standing)
+}
+
+fn fingerprint(ChunkId(digest): ChunkId) -> Fingerprint {
+    std::array::from_fn(|index| digest.0[index])
+}

@@ -1,0 +1,57 @@
+//! What the disk tiers of two nodes say to each other.
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::ChunkId;
+use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, Stored};
+use tensorkeel_transport::Urgency;
+
+/// The most chunks or fragments that one message names.
+pub(super) const MAX_ITEMS: usize = 1024;
+/// The most bytes of fragments in one exchange. The largest block fits, with a batch of others.
+pub(super) const MAX_EXCHANGE_BYTES: u64 = 80 << 20;
+
+/// A message on the control link.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message {
+    /// Asks which fragments of these chunks a node has.
+    Locate {
+        search: u64,
+        chunks: Vec<ChunkId>,
+        /// None, or one for each chunk, which the holder adds to whatever it has of that.
+        references: Vec<Reference>,
+    },
+    Located {
+        search: u64,
+        holdings: Holdings,
+    },
+}
+
+/// Begins an exchange on a stream.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// The reply is, for each, its length as a `u32` in a frame and then its bytes. Zero means that it is lacking.
+    Read(Vec<FragmentId>, Urgency),
+    /// The same for no more than so many first bytes of each, which the holder has not checked.
+    ReadStarts(Vec<FragmentId>, u32),
+    /// Their bytes follow. The reply is a [`Receipt`].
+    Write(Vec<Put>),
+}
+
+/// A fragment to keep.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Put {
+    pub(super) stored: Stored,
+    pub(super) reference: Reference,
+}
+
+/// Whether all of a write is on the holder's drives.
+pub(super) type Receipt = Result<(), Refusal>;
+
+/// Why it is not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Refusal {
+    /// The node has no drives, and will have none in this life.
+    NoDisk,
+    /// Its drives are full of what is pinned, are failing or are far behind, or it does not answer.
+    Unable,
+}

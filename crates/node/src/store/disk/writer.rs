@@ -1,0 +1,194 @@
+//! Writes each chunk that this node appends, soon after its commit. [`WriteBudget`] and [`WriteQueue`] decide.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tensorkeel_core::{ChunkRef, SessionId, Stamp, Stripe};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::disk::{
+    Fragment, FragmentId, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
+};
+use tensorkeel_protocol::residency::Class;
+use tokio::sync::Notify;
+use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::timeout_at;
+use tracing::warn;
+
+use super::encoding::Encoded;
+use super::placer::{Load, Placer};
+use super::wire::Put;
+use crate::clock::Clock;
+use crate::store::{Cached, Memory};
+
+/// How often a batch is cut anew, for the holders that are left, if too few of its fragments were taken.
+const MAX_ATTEMPTS: usize = 3;
+
+/// This node's write-behind.
+pub(super) struct Writer {
+    clock: Clock,
+    layout: Layout,
+    memory: Rc<Memory>,
+    placer: Rc<Placer>,
+    budget: Option<RefCell<WriteBudget>>,
+    queue: RefCell<WriteQueue<Cached>>,
+    is_hurried: Cell<bool>,
+    /// The next batch may be due sooner than it was.
+    changed: Notify,
+    unwritten_bytes: Cell<u64>,
+}
+
+/// One fragment of each chunk of a batch.
+struct Share {
+    batch: Arc<Vec<(Encoded, ChunkRef, Reference)>>,
+    stripe: Stripe,
+    fragment: Fragment,
+}
+
+impl Writer {
+    pub(super) fn start(
+        clock: Clock,
+        layout: Layout,
+        budget_bytes_per_s: Option<u64>,
+        memory: Rc<Memory>,
+        placer: Rc<Placer>,
+    ) -> Rc<Self> {
+        let budget = budget_bytes_per_s.map(|rate| RefCell::new(WriteBudget::new(clock.now(), rate)));
+        let queue = RefCell::new(WriteQueue::default());
+        let (is_hurried, changed, unwritten_bytes) = Default::default();
+        let this = Rc::new(Self {
+            clock,
+            layout,
+            memory,
+            placer,
+            budget,
+            queue,
+            is_hurried,
+            changed,
+            unwritten_bytes,
+        });
+        spawn_local(this.clone().run());
+        this
+    }
+
+    /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
+    pub(super) fn admit(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
+        let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
+        let is_admitted = !self.queue.borrow().is_full(now)
+            && self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, follows_disk));
+        self.unwritten_bytes.update(|total| total + if is_admitted { 0 } else { bytes });
+        is_admitted
+    }
+
+    /// `chunks` have stripes, and their references are all of one session.
+    pub(super) fn push(&self, chunks: Vec<(ChunkRef, Reference)>) {
+        let Some(session) = chunks.first().map(|(_, reference)| Arc::new(reference.session.clone())) else {
+            return;
+        };
+        let mut queue = self.queue.borrow_mut();
+        let due = queue.poll_timeout();
+        for (chunk, reference) in chunks {
+            queue.push(
+                self.clock.now(),
+                chunk,
+                reference,
+                self.memory.refer(&session, chunk, Class::Unwritten),
+            );
+        }
+        if queue.poll_timeout() != due {
+            self.changed.notify_one();
+        }
+    }
+
+    /// See [`WriteQueue::cut`].
+    pub(super) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
+        self.queue.borrow_mut().cut(session, as_of, blocks);
+    }
+
+    /// From now on nothing waits for company.
+    pub(super) fn hurry(&self) {
+        self.is_hurried.set(true);
+        self.changed.notify_one();
+    }
+
+    pub(super) fn queued_bytes(&self) -> u64 {
+        self.queue.borrow().queued_bytes()
+    }
+
+    /// The chunks that were refused or given up since the node started.
+    pub(super) fn unwritten_bytes(&self) -> u64 {
+        self.unwritten_bytes.get()
+    }
+
+    async fn run(self: Rc<Self>) {
+        loop {
+            while let Some(batch) = { self.queue.borrow_mut().take(self.clock.now(), self.is_hurried.get()) }
+            {
+                spawn_local(self.clone().write(batch));
+            }
+            let due = self.queue.borrow().poll_timeout();
+            match due {
+                Some(due) => drop(timeout_at(self.clock.instant(due), self.changed.notified()).await),
+                None => self.changed.notified().await,
+            }
+        }
+    }
+
+    async fn write(self: Rc<Self>, batch: Vec<Queued<Cached>>) {
+        let size = |chunk: &ChunkRef| u64::from(chunk.bytes);
+        let (stripe, bytes) = (batch[0].chunk.stripe, batch.iter().map(|it| size(&it.chunk)).sum::<u64>());
+        let mut unwritten = bytes;
+        // The references are kept to the end, so that a reservation knows what it is waiting for.
+        let resident = |it: &Queued<Cached>| Some((it.bytes.get()?, it.chunk, it.reference.clone()));
+        let (batch, _references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
+        if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
+            for _ in 0..MAX_ATTEMPTS {
+                if self.attempt(stripe, batch.clone()).await {
+                    unwritten -= batch.iter().map(|(_, chunk, _)| size(chunk)).sum::<u64>();
+                    break;
+                }
+            }
+        }
+        if unwritten > 0 && self.unwritten_bytes.get() == 0 {
+            warn!("some chunks were not written to disk, because the drives are behind or failing");
+        }
+        self.unwritten_bytes.update(|total| total + unwritten);
+        self.queue.borrow_mut().done(bytes);
+        self.changed.notify_one();
+    }
+
+    /// Returns whether enough fragments were taken to restore the chunks.
+    async fn attempt(&self, stripe: Stripe, batch: Vec<(Chunk, ChunkRef, Reference)>) -> bool {
+        let mut holders = self.placer.candidates(stripe, &[]);
+        if holders.is_empty() {
+            return false;
+        }
+        let layout = self.layout.on_hosts(holders.len());
+        let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
+        let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
+        else {
+            return false;
+        };
+        let stand_ins = RefCell::new(VecDeque::from(holders.split_off(layout.fragments().len())));
+        let writes = layout.fragments().zip(holders).map(|(fragment, holder)| {
+            let others = std::iter::from_fn(|| stand_ins.borrow_mut().pop_front());
+            self.placer
+                .place(Share { batch: batch.clone(), stripe, fragment }, [holder].into_iter().chain(others))
+        });
+        join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count() <= layout.has_parity().into()
+    }
+}
+
+impl Load for Share {
+    fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
+        let Self { batch, stripe, fragment } = self;
+        let fragments = batch.iter().map(|(encoded, chunk, reference)| {
+            let (id, parts) = (FragmentId { chunk: chunk.id, fragment: *fragment }, encoded.parts(*fragment));
+            let bytes = parts.iter().map(|part| part.len() as u32).sum();
+            (Put { stored: Stored { id, stripe: *stripe, bytes }, reference: reference.clone() }, parts)
+        });
+        fragments.unzip()
+    }
+}

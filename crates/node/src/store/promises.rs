@@ -1,0 +1,158 @@
+//! The chunks that are on their way into memory, and which tiers may still bring each.
+//!
+//! Peers' memory is tried first. The drives are tried once every peer lacks the chunk, or as soon as all that are left
+//! are late, so no turn waits for a silent peer to be given up. A chunk is missing only when both tiers have failed.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace};
+use tensorkeel_memory::Chunk;
+use tensorkeel_transport::Urgency;
+use tokio::sync::Notify;
+
+use super::arrival::{Arrival, FetchError, Promise};
+use super::cargo::Cargo;
+use super::{Memory, Need, Purpose};
+
+/// One promise for each chunk, however many want it.
+pub(super) struct Promises {
+    memory: Rc<Memory>,
+    pending: RefCell<HashMap<ChunkId, Pending>>,
+    /// The chunks that the disk tier has yet to hear of.
+    for_disk: RefCell<Vec<ChunkRef>>,
+    has_some_for_disk: Notify,
+}
+
+struct Pending {
+    promise: Promise,
+    chunk: ChunkRef,
+    namespace: Namespace,
+    urgency: Urgency,
+    peers_may_have: bool,
+    disks: Disks,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Disks {
+    OutOfTheQuestion,
+    Untried,
+    Trying,
+}
+
+impl Promises {
+    pub(super) fn new(memory: Rc<Memory>) -> Rc<Self> {
+        let (pending, for_disk, has_some_for_disk) = Default::default();
+        Rc::new(Self { memory, pending, for_disk, has_some_for_disk })
+    }
+
+    /// The peers are about to be asked for `chunk`. It is sought on disk too if it has a stripe.
+    pub(super) fn expect(&self, namespace: &Namespace, chunk: ChunkRef, purpose: Purpose) -> Arrival {
+        let (mut all, urgency) = (self.pending.borrow_mut(), purpose.urgency());
+        let pending = all.entry(chunk.id).or_insert_with(|| Pending {
+            promise: Promise::default(),
+            chunk,
+            namespace: namespace.clone(),
+            urgency,
+            peers_may_have: true,
+            disks: Disks::OutOfTheQuestion,
+        });
+        if chunk.stripe.is_some() && pending.disks == Disks::OutOfTheQuestion {
+            (pending.chunk, pending.disks) = (chunk, Disks::Untried);
+        }
+        if urgency < pending.urgency && pending.disks == Disks::Trying {
+            self.tell_disks(pending.chunk);
+        }
+        (pending.urgency, pending.peers_may_have) = (urgency.min(pending.urgency), true);
+        pending.promise.arrival(purpose == Purpose::Turn)
+    }
+
+    /// Whether a chunk is on its way.
+    pub(super) fn is_pending(&self, chunk: ChunkId) -> bool {
+        self.pending.borrow().contains_key(&chunk)
+    }
+
+    /// The same, but a chunk that nobody waits for or refers to is given up first.
+    pub(super) fn is_wanted(&self, chunk: ChunkId) -> bool {
+        let mut all = self.pending.borrow_mut();
+        if all.get(&chunk).is_some_and(|it| it.promise.is_abandoned() && !self.memory.is_wanted(chunk)) {
+            all.remove(&chunk);
+        }
+        all.contains_key(&chunk)
+    }
+
+    pub(super) fn chunk(&self, chunk: ChunkId) -> Option<ChunkRef> {
+        self.pending.borrow().get(&chunk).map(|pending| pending.chunk)
+    }
+
+    pub(super) fn urgency(&self, chunk: ChunkId) -> Option<Urgency> {
+        self.pending.borrow().get(&chunk).map(|pending| pending.urgency)
+    }
+
+    /// An only copy is evicted for `chunk` only while a turn holds one of its arrivals.
+    pub(super) fn need(&self, chunk: ChunkId, urgency: Urgency) -> Need<'static> {
+        let while_held = self.pending.borrow().get(&chunk).and_then(|pending| pending.promise.insistence());
+        Need { is_urgent: urgency == Urgency::Turn && while_held.is_some(), while_held, ..Need::default() }
+    }
+
+    /// Memory for a chunk that is on its way.
+    pub(super) async fn reserve(&self, chunk: ChunkId, blocks: Arc<[BlockInfo]>) -> Option<Cargo> {
+        let (namespace, urgency) =
+            self.pending.borrow().get(&chunk).map(|it| (it.namespace.clone(), it.urgency))?;
+        Cargo::reserve(&self.memory, chunk, namespace, blocks, self.need(chunk, urgency)).await
+    }
+
+    pub(super) fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
+        let pending = self.pending.borrow_mut().remove(&chunk);
+        if let Some(Pending { promise, .. }) = pending {
+            // An engine may have written the same chunk here in the meantime.
+            let result = result.or_else(|error| self.memory.arena().get(chunk).ok_or(error));
+            result.iter().for_each(|chunk| self.memory.admit(chunk));
+            promise.keep(result);
+        }
+    }
+
+    /// Every peer that may still have `chunk` is slow to answer.
+    pub(super) fn peers_are_late(&self, chunk: ChunkId) {
+        if let Some(pending) =
+            self.pending.borrow_mut().get_mut(&chunk).filter(|it| it.disks == Disks::Untried)
+        {
+            pending.disks = Disks::Trying;
+            self.tell_disks(pending.chunk);
+        }
+    }
+
+    pub(super) fn peers_lack(&self, chunk: ChunkId) {
+        self.peers_are_late(chunk);
+        self.rule_out(chunk, |pending| pending.peers_may_have = false);
+    }
+
+    pub(super) fn disks_lack(&self, chunk: ChunkId) {
+        self.rule_out(chunk, |pending| pending.disks = Disks::OutOfTheQuestion);
+    }
+
+    /// Waits for chunks that should be read from disk, or whose reading has become more urgent.
+    pub(super) async fn next_for_disk(&self) -> Vec<ChunkRef> {
+        while self.for_disk.borrow().is_empty() {
+            self.has_some_for_disk.notified().await;
+        }
+        self.for_disk.take()
+    }
+
+    fn tell_disks(&self, chunk: ChunkRef) {
+        self.for_disk.borrow_mut().push(chunk);
+        self.has_some_for_disk.notify_one();
+    }
+
+    fn rule_out(&self, chunk: ChunkId, tier: impl FnOnce(&mut Pending)) {
+        let is_missing = self.pending.borrow_mut().get_mut(&chunk).is_some_and(|pending| {
+            tier(pending);
+            !pending.peers_may_have && pending.disks == Disks::OutOfTheQuestion
+        });
+        if is_missing {
+            self.settle(chunk, Err(FetchError::Missing));
+        }
+    }
+}

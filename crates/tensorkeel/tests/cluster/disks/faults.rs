@@ -1,0 +1,141 @@
+//! Holders that die, fall silent, lose their disks or return wrong bytes.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use anyhow::Context;
+
+use super::*;
+
+/// Changes one byte in every 64 KiB of what a host has written, apart from the start of each record.
+fn flip_bits(cluster: &Fixture, host: usize) -> Result<()> {
+    let folder = cluster.data_dir(host)?.join("cache/tensorkeel-cache");
+    let path = fs::read_dir(folder)?.next().context("there is no file")??.path();
+    let (bytes, file) = (fs::read(&path)?, fs::File::options().write(true).open(&path)?);
+    for at in (40_000..bytes.len()).step_by(64 << 10).filter(|&at| bytes[at..at + 16] != [0; 16]) {
+        file.write_all_at(&[bytes[at] ^ 1], at as u64)?;
+    }
+    Ok(file.sync_all()?)
+}
+
+#[tokio::test]
+async fn sessions_and_keys_outlast_the_host_that_wrote_them() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    cluster.caches[0].put(blocks(10..13, MIB)).await?;
+    append(&cluster, 0, "agent", 0..4).await?;
+
+    cluster.kill(0).await?;
+
+    assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2, 3]);
+    eventually("the keys are found", async || {
+        Ok(numbers(&cluster.caches[2].resolve(&keys(10..13)).await?) == [10, 11, 12])
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_silent_home_and_holder_is_read_around_and_written_around() -> Result<()> {
+    let cluster = start(with_disks(5)).await?;
+    append(&cluster, 0, "agent", 0..4).await?;
+    cluster.pause(0)?;
+
+    for host in 1..5 {
+        eventually("its shard answers", async || Ok(cluster.caches[host].home("agent").await.is_ok()))
+            .await?;
+    }
+    assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2, 3]);
+    let before: u64 = fragments(&cluster, 1..5).await?.iter().sum();
+    let appends = (1..5).map(|host| append_as_host(&cluster, host));
+    futures::future::try_join_all(appends).await?;
+
+    assert_eq!(fragments(&cluster, 1..5).await?.iter().sum::<u64>(), before + 4 * 4);
+    Ok(())
+}
+
+async fn append_as_host(cluster: &Fixture, host: usize) -> Result<()> {
+    let name = cluster.name_owned_by(host, "other").await?;
+    append(cluster, host, &name, 10 + host as u32..11 + host as u32).await
+}
+
+#[tokio::test]
+async fn a_wiped_host_s_fragments_are_made_again_so_that_another_may_be_lost() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    append(&cluster, 0, "agent", 0..4).await?;
+    cluster.caches[0].fork("agent", "child", Some(2)).await?;
+    push_out(&cluster, 0).await?;
+
+    cluster.kill(1).await?;
+    cluster.restart(1, true).await?;
+    eventually("it has them again", async || Ok(fragments(&cluster, 0..4).await? == [4; 4])).await?;
+    cluster.caches[0].free("agent").await?;
+    eventually("the child's are left", async || Ok(fragments(&cluster, 0..4).await? == [2; 4])).await?;
+    cluster.wait_ready().await?;
+    cluster.kill(2).await?;
+
+    assert_eq!(read(&cluster, 3, "child").await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restarted_host_serves_what_is_still_listed_and_erases_what_was_freed_meanwhile() -> Result<()> {
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..with_disks(3) }).await?;
+    append(&cluster, 0, "kept", 0..3).await?;
+    append(&cluster, 0, "freed", 3..6).await?;
+    cluster.kill(0).await?;
+    assert_eq!(cluster.caches[1].read("kept").await?.missed(), 3);
+    cluster.caches[1].free("freed").await?;
+    cluster.caches[1].open("kept").await?.truncate(2).await?;
+
+    cluster.restart(0, false).await?;
+
+    assert_eq!(read(&cluster, 2, "kept").await?, [0, 1]);
+    assert!(matches!(cluster.caches[2].read("freed").await, Err(Error::Miss(_))));
+    eventually("only those are left", async || Ok(fragments(&cluster, 0..3).await? == [2, 0, 0])).await
+}
+
+#[tokio::test]
+async fn flipped_bits_on_one_host_cost_nothing_and_on_two_a_miss() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+
+    flip_bits(&cluster, 1)?;
+    assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
+    assert!(disk(&cluster, 1).await?.errors > 0);
+
+    push_out(&cluster, 1).await?;
+    flip_bits(&cluster, 2)?;
+    assert_eq!(cluster.caches[3].read("agent").await?.missed(), 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_host_that_is_told_to_stop_writes_what_waits_and_keeps_its_fragments() -> Result<()> {
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..with_disks(3) }).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..3, 4096)).await?;
+
+    cluster.terminate(0).await?;
+    cluster.restart(0, false).await?;
+
+    eventually("it has found it", async || Ok(fragments(&cluster, 0..3).await? == [1, 0, 0])).await
+}
+
+#[tokio::test]
+async fn sessions_and_keys_outlast_a_stop_of_the_whole_cluster_and_what_was_freed_does_not() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    append(&cluster, 0, "freed", 0..2).await?;
+    append(&cluster, 1, "agent", 2..4).await?;
+    cluster.caches[2].open("agent").await?.append(blocks(4..6, 4096)).await?;
+    cluster.caches[3].put(blocks(10..13, 4096)).await?;
+    cluster.caches[0].free("freed").await?;
+
+    cluster.stop().await?;
+    cluster.start_again().await?;
+
+    assert_eq!(read(&cluster, 0, "agent").await?, [2, 3, 4, 5]);
+    assert_eq!(numbers(&cluster.caches[1].resolve(&keys(10..13)).await?), [10, 11, 12]);
+    assert!(matches!(cluster.caches[0].read("freed").await, Err(Error::Miss(_))));
+    Ok(())
+}

@@ -1,0 +1,185 @@
+//! The disk tier: what memory has lost comes back from the drives, and what was freed leaves them.
+
+mod faults;
+mod upkeep;
+
+use std::ops::Range;
+
+use anyhow::Result;
+use tensorkeel_client::{Error, Key};
+use tensorkeel_cluster::ClusterOptions;
+use tensorkeel_core::engine::DiskStatus;
+
+use crate::fixture::{Fixture, blocks, eventually, numbers, options};
+
+const MIB: usize = 1 << 20;
+const MEMORY_MIB: u32 = 12;
+
+fn with_disks(hosts: usize) -> ClusterOptions {
+    ClusterOptions { memory_bytes: u64::from(MEMORY_MIB) << 20, disk_bytes: 64 << 20, ..options(hosts) }
+}
+
+/// No session moves unless the test says so.
+async fn start(options: ClusterOptions) -> Result<Fixture> {
+    let cluster = Fixture::with(options).await?;
+    cluster.switch_relief(false).await?;
+    Ok(cluster)
+}
+
+async fn disk(cluster: &Fixture, host: usize) -> Result<DiskStatus> {
+    Ok(cluster.status(host).await?.disk)
+}
+
+/// The fragments on each of `hosts`.
+async fn fragments(cluster: &Fixture, hosts: impl IntoIterator<Item = usize>) -> Result<Vec<u64>> {
+    let mut counts = Vec::new();
+    for host in hosts {
+        counts.push(disk(cluster, host).await?.fragments);
+    }
+    Ok(counts)
+}
+
+/// Appends each block of 1 MiB as a chunk of its own, and waits until it is written.
+async fn append(cluster: &Fixture, host: usize, name: &str, numbers: Range<u32>) -> Result<()> {
+    let session = cluster.caches[host].open(name).await?;
+    for number in numbers {
+        session.append(blocks(number..number + 1, MIB)).await?;
+        written(cluster, host).await?;
+    }
+    Ok(())
+}
+
+async fn written(cluster: &Fixture, host: usize) -> Result<()> {
+    eventually("all is written", async || Ok(disk(cluster, host).await?.queued_bytes == 0)).await
+}
+
+/// Has `host` evict all that it can, for something that leaves no trace.
+async fn push_out(cluster: &Fixture, host: usize) -> Result<()> {
+    let filler = cluster.clients[host].cache("filler")?;
+    let session = filler.open("filler").await?;
+    session.append(blocks(0..1, MEMORY_MIB as usize * MIB)).await?;
+    filler.free("filler").await?;
+    eventually("its memory is empty", async || Ok(cluster.status(host).await?.used_bytes == 0)).await
+}
+
+async fn read(cluster: &Fixture, host: usize, name: &str) -> Result<Vec<u32>> {
+    Ok(numbers(&cluster.caches[host].read(name).await?))
+}
+
+fn keys(numbers: Range<u32>) -> Vec<Key> {
+    blocks(numbers, 1).into_iter().map(|(key, _)| key).collect()
+}
+
+#[tokio::test]
+async fn an_evicted_session_comes_back_on_any_host_and_is_written_only_once() -> Result<()> {
+    let cluster = start(with_disks(5)).await?;
+    let session = cluster.caches[0].open("agent").await?;
+    session.append(blocks(0..70, 64)).await?;
+    append(&cluster, 0, "agent", 70..76).await?;
+    let mut written_bytes = 0;
+    for host in 0..5 {
+        written_bytes += cluster.status(host).await?.disk_written_bytes;
+    }
+    assert!((8 << 20..9 << 20).contains(&written_bytes), "{written_bytes}");
+
+    for host in [0, 3] {
+        push_out(&cluster, 0).await?;
+        assert_eq!(
+            numbers(&cluster.caches[host].open("agent").await?.resolve().await?),
+            Vec::from_iter(0..76)
+        );
+        assert!(disk(&cluster, host).await?.restored_bytes >= 6 << 20);
+    }
+
+    eventually("each chunk has four fragments", async || {
+        Ok(fragments(&cluster, 0..5).await?.iter().sum::<u64>() == 4 * 8)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn blocks_that_were_put_are_counted_and_found_on_disk() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    cluster.caches[0].put(blocks(0..5, MIB)).await?;
+    cluster.caches[1].put_after(keys(4..5).pop(), blocks(5..8, MIB)).await?;
+    for host in 0..2 {
+        written(&cluster, host).await?;
+        push_out(&cluster, host).await?;
+    }
+
+    assert_eq!(cluster.caches[2].prefix_len(&keys(0..10)).await?, 8);
+    assert_eq!(cluster.caches[2].prefix_len(&[keys(0..6), keys(20..22)].concat()).await?, 6);
+    assert_eq!(cluster.status(2).await?.used_bytes, 0, "counting brings nothing into memory");
+    for host in [3, 0] {
+        assert_eq!(numbers(&cluster.caches[host].resolve(&keys(0..10)).await?), Vec::from_iter(0..8));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_and_a_prefetch_read_from_disk() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    append(&cluster, 0, "moved", 0..3).await?;
+    append(&cluster, 0, "prefetched", 3..5).await?;
+    push_out(&cluster, 0).await?;
+
+    cluster.caches[0].move_to("moved", "host-1").await?;
+    cluster.caches[0].prefetch("prefetched", "host-2").await?;
+
+    assert_eq!((cluster.status(1).await?.blocks, cluster.status(2).await?.blocks), (3, 2));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_fork_writes_no_block_and_outlasts_its_parent_and_a_restart() -> Result<()> {
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..with_disks(3) }).await?;
+    append(&cluster, 0, "parent", 0..4).await?;
+    let before = cluster.status(0).await?.disk_written_bytes;
+
+    cluster.caches[1].fork("parent", "child", Some(3)).await?;
+    eventually("it is noted", async || Ok(cluster.status(0).await?.disk_written_bytes > before)).await?;
+    assert!(cluster.status(0).await?.disk_written_bytes < before + MIB as u64);
+    cluster.caches[1].free("parent").await?;
+    eventually("the rest is gone", async || Ok(fragments(&cluster, 0..3).await? == [3, 0, 0])).await?;
+    cluster.kill(0).await?;
+    cluster.restart(0, false).await?;
+    push_out(&cluster, 1).await?;
+
+    assert_eq!(read(&cluster, 2, "child").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_fork_is_written_if_its_parent_is_freed_before_its_turn() -> Result<()> {
+    let cluster = start(with_disks(2)).await?;
+    cluster.caches[0].open("parent").await?.append(blocks(0..3, 4096)).await?;
+    cluster.caches[0].fork("parent", "child", None).await?;
+    cluster.caches[0].free("parent").await?;
+
+    eventually("it is written", async || Ok(fragments(&cluster, 0..2).await? == [1, 1])).await?;
+    push_out(&cluster, 0).await?;
+
+    assert_eq!(read(&cluster, 1, "child").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_is_over_the_write_budget_is_left_out_by_whole_sessions() -> Result<()> {
+    let cluster = start(ClusterOptions { write_budget_bytes_per_s: Some(200_000), ..with_disks(1) }).await?;
+    append(&cluster, 0, "first", 0..3).await?;
+    append(&cluster, 0, "second", 3..6).await?;
+    assert_eq!(
+        (fragments(&cluster, [0]).await?, disk(&cluster, 0).await?.unwritten_bytes),
+        (vec![3], 3 << 20)
+    );
+
+    push_out(&cluster, 0).await?;
+
+    assert_eq!(
+        [read(&cluster, 0, "first").await?, read(&cluster, 0, "second").await?],
+        [vec![0, 1, 2], vec![]]
+    );
+    assert!(matches!(cluster.caches[0].fork("second", "child", None).await, Err(Error::Miss(_))));
+    Ok(())
+}
