@@ -195,22 +195,22 @@ impl Lane {
         is_packed: bool,
     ) -> io::Result<()> {
         let len = shard.blob.chunk_len(index);
+        let mut wire_bytes = if is_packed { 0 } else { len };
         let mut read = |into: &mut [u8]| match is_packed {
-            true => stream.read_packed(into, URGENCY),
-            false => stream.read_exact(into, URGENCY).map(|()| len),
+            true => stream.read_packed(into, URGENCY, |count| wire_bytes += count),
+            false => stream.read_exact(into, URGENCY),
         };
-        let wire_bytes = match self.draft(shard, index)? {
+        match self.draft(shard, index)? {
             Some(mut chunk) => {
-                let wire_bytes = read(chunk.bytes_mut())?;
+                read(chunk.bytes_mut())?;
                 let hashes = shard.hashes.get().expect("they precede the first chunk");
                 if Safeguard::VerifyRelayed.is_on() && !hashes.verify(index, chunk.bytes_mut()) {
                     return Err(wrong("a chunk"));
                 }
                 shard.seal(chunk);
-                wire_bytes
             }
             None => read(&mut vec![0; len])?,
-        };
+        }
         self.feed.intake.bytes.fetch_add(wire_bytes as u64, Relaxed);
         Ok(())
     }

@@ -11,7 +11,6 @@ use crate::handshake::invalid_data;
 
 /// The raw bytes in a piece. Both of its forms fit in a core's cache.
 pub const PACKED_PIECE_BYTES: usize = 256 << 10;
-const LENGTH_BYTES: usize = size_of::<u32>();
 
 impl Stream {
     /// Writes `prefix` as it is, and then `parts` as one packed payload.
@@ -44,22 +43,33 @@ impl Stream {
     }
 
     /// Fills `raw` from a packed payload: with all that is left of it, or with a multiple of [`PACKED_PIECE_BYTES`].
-    /// Returns how many bytes that took of the link.
-    pub fn read_packed(&mut self, raw: &mut [u8], urgency: Urgency) -> io::Result<usize> {
-        let mut wire_bytes = 0;
+    /// `arrived` is told of the link's bytes as they come.
+    pub fn read_packed(
+        &mut self,
+        raw: &mut [u8],
+        urgency: Urgency,
+        mut arrived: impl FnMut(usize),
+    ) -> io::Result<()> {
+        let mut read = |mut gap: &mut [u8]| {
+            while !gap.is_empty() {
+                let count = self.read(gap, urgency)?;
+                arrived(count);
+                gap = &mut gap[count..];
+            }
+            io::Result::Ok(())
+        };
         for raw in raw.chunks_mut(PACKED_PIECE_BYTES) {
-            let mut length = [0; LENGTH_BYTES];
-            self.read_exact(&mut length, urgency)?;
+            let mut length = [0; size_of::<u32>()];
+            read(&mut length)?;
             let length = u32::from_le_bytes(length) as usize;
             // At worst every byte was a part of its own.
             if length > raw.len() * max_packed_bytes(1) {
                 return Err(invalid_data("a packed piece is too long"));
             }
             let mut piece = vec![0; length];
-            self.read_exact(&mut piece, urgency)?;
+            read(&mut piece)?;
             unpack(&piece, raw).map_err(invalid_data)?;
-            wire_bytes += LENGTH_BYTES + length;
         }
-        Ok(wire_bytes)
+        Ok(())
     }
 }

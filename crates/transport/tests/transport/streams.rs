@@ -73,9 +73,10 @@ fn a_packed_payload_arrives_whole_in_three_quarters_of_the_bytes() {
                 let (mut prefix, mut bytes) = ([9], vec![0; len]);
                 stream.send(&len, Turn)?;
                 stream.read_exact(&mut prefix, Turn)?;
-                let parts = bytes.chunks_mut(2 * PACKED_PIECE_BYTES);
-                let wire_bytes =
-                    parts.map(|part| stream.read_packed(part, Turn)).sum::<io::Result<usize>>()?;
+                let mut wire_bytes = 0;
+                for part in bytes.chunks_mut(2 * PACKED_PIECE_BYTES) {
+                    stream.read_packed(part, Turn, |count| wire_bytes += count)?;
+                }
                 assert!((len * 3 / 4..len * 77 / 100 + 10).contains(&wire_bytes));
                 assert!(prefix == [0] && bytes == numbers(len));
                 Ok(())
@@ -97,7 +98,7 @@ fn a_packed_piece_of_a_false_length_is_an_error() {
         for length in [0, 100, u32::MAX] {
             let read = call(&a, b.id(), move |stream| {
                 stream.send(&length, Turn)?;
-                stream.read_packed(&mut [0; 1000], Turn)
+                stream.read_packed(&mut [0; 1000], Turn, drop)
             });
             assert_eq!(read.await.unwrap_err().kind(), ErrorKind::InvalidData);
         }

@@ -8,7 +8,7 @@ use tensorkeel_core::ChunkId;
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_transport::{Stream, Urgency};
 
-use super::wire::{Description, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
+use super::wire::{Description, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
 
 /// Shorter stretches of the arena are gathered and copied, which saves a system call for each.
 const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
@@ -52,11 +52,36 @@ pub(super) fn send_chunks(arena: &Arena, stream: &mut Stream) -> io::Result<()> 
         return Err(io::ErrorKind::InvalidData.into());
     }
     let chunks = Arc::new(Vec::from_iter(chunks.into_iter().map(|id| arena.get(id))));
-    let lengths: Lengths = chunks.iter().map(|chunk| chunk.as_ref().map_or(0, Chunk::bytes)).collect();
+    let length =
+        |chunk: &Chunk| Length { bytes: chunk.bytes(), is_packed: stream.should_pack(blocks(chunk)) };
+    let lengths: Lengths =
+        chunks.iter().map(|chunk| chunk.as_ref().map(length).unwrap_or_default()).collect();
     stream.send(&lengths, urgency)?;
 
+    let mut raw = Vec::new();
+    for (chunk, length) in chunks.iter().zip(lengths) {
+        let Some(chunk) = chunk else { continue };
+        if length.is_packed {
+            send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
+            stream.write_packed(&[], blocks(chunk), urgency)?;
+        } else {
+            raw.extend(placed_blocks(chunk));
+        }
+    }
+    send_raw(arena, stream, &raw, &chunks, urgency)?;
+    // The socket reads the arena itself, so the stream holds the chunks until this arrives or the peer is gone.
+    stream.receive(Urgency::Turn).map(|Receipt| ())
+}
+
+/// Sends blocks of `chunks` as they are.
+fn send_raw(
+    arena: &Arena,
+    stream: &mut Stream,
+    placed: &[(Range<u64>, &[u8])],
+    chunks: &Arc<Vec<Option<Chunk>>>,
+    urgency: Urgency,
+) -> io::Result<()> {
     let ([file, _], mut small) = (arena.descriptors(), Vec::new());
-    let placed: Vec<_> = chunks.iter().flatten().flat_map(placed_blocks).collect();
     for adjacent in placed.chunk_by(|(before, _), (after, _)| before.end == after.start) {
         let range = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
         if range.end - range.start < MIN_UNCOPIED_BYTES {
@@ -66,9 +91,11 @@ pub(super) fn send_chunks(arena: &Arena, stream: &mut Stream) -> io::Result<()> 
             stream.write_file(file, range, chunks.clone(), urgency)?;
         }
     }
-    stream.write_all_vectored(small, urgency)?;
-    // The socket reads the arena itself, so the stream holds the chunks until this arrives or the peer is gone.
-    stream.receive(Urgency::Turn).map(|Receipt| ())
+    stream.write_all_vectored(small, urgency)
+}
+
+fn blocks(chunk: &Chunk) -> impl Iterator<Item = &[u8]> + Clone {
+    (0..chunk.len()).map(|block| chunk.data(block))
 }
 
 /// Each block's place in the arena, and its bytes.

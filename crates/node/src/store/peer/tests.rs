@@ -134,6 +134,27 @@ fn each_chunk_comes_from_whoever_has_it() {
 }
 
 #[test]
+fn numbers_cross_a_slow_link_packed_between_chunks_that_do_not() {
+    on_control_thread(async {
+        let mut chunks = samples(8, &[270_001, 1, 30_000]);
+        for Sample { blocks, data } in chunks.iter_mut().step_by(2) {
+            for (block, data) in blocks.iter_mut().zip(data) {
+                data.iter_mut().skip(1).step_by(2).for_each(|byte| *byte = *byte & 0x81 | 0x3c);
+                block.version = Version::of(&namespace(), block.key.as_bytes(), data);
+            }
+        }
+        let source = Node::start("source", Some(500_000_000)).holding(&chunks);
+        source.fetcher(&[]);
+        let here = Node::start("here", None);
+
+        assert_eq!(fetch(&here.fetcher(&[&source]), &chunks, &[&source]).await, Ok(()));
+
+        // Each of four has saved a quarter of its 300 kB.
+        assert!((2_100_000..2_115_000).contains(&source.sent_bytes()), "{}", source.sent_bytes());
+    });
+}
+
+#[test]
 fn fetches_of_the_same_chunks_share_them() {
     on_control_thread(async {
         let chunks = samples(8, LARGE);

@@ -3,11 +3,11 @@
 use std::io;
 
 use tensorkeel_core::{ChunkId, NodeId};
-use tensorkeel_transport::{Service, Streams, Urgency};
+use tensorkeel_transport::{PACKED_PIECE_BYTES, Service, Streams, Urgency};
 use tracing::debug;
 
 use super::plan::Failure;
-use super::wire::{Lengths, Pull, Receipt};
+use super::wire::{Length, Lengths, Pull, Receipt};
 use crate::store::cargo::{Buffer, Cargo, Outcome};
 use crate::store::remote::Remote;
 
@@ -24,12 +24,17 @@ pub(super) fn run(
         let mut stream = remote.attach(streams.connect(source, Service::Chunks)?)?;
         stream.send(&Pull { chunks: load.iter().map(|cargo| cargo.id).collect(), urgency }, Urgency::Turn)?;
         let lengths: Lengths = stream.receive(urgency)?;
-        let expected = |(&len, cargo): (&u32, &Cargo)| len == 0 || len as usize == cargo.bytes();
+        let expected =
+            |(len, cargo): (&Length, &Cargo)| len.bytes == 0 || len.bytes as usize == cargo.bytes();
         if lengths.len() != load.len() || !lengths.iter().zip(&load).all(expected) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the source announced wrong lengths"));
         }
         let mut buffer = Buffer::new();
-        let mut read = |mut gap: &mut [u8]| {
+        let mut read = |mut gap: &mut [u8], is_packed| {
+            if is_packed {
+                const { assert!(size_of::<Buffer>().is_multiple_of(PACKED_PIECE_BYTES)) };
+                return stream.read_packed(gap, urgency, |_| remote.note_progress());
+            }
             while !gap.is_empty() {
                 let count = stream.read(gap, urgency)?;
                 remote.note_progress();
@@ -38,9 +43,9 @@ pub(super) fn run(
             Ok(())
         };
         for (cargo, len) in load.into_iter().zip(lengths) {
-            let id = cargo.id;
+            let (id, read) = (cargo.id, |gap: &mut [u8]| read(gap, len.is_packed));
             outcomes
-                .push((id, if len == 0 { Outcome::Lacking } else { cargo.fill(&mut buffer, &mut read)? }));
+                .push((id, if len.bytes == 0 { Outcome::Lacking } else { cargo.fill(&mut buffer, read)? }));
         }
         stream.send(&Receipt, Urgency::Turn)?;
         streams.release(stream);

@@ -41,8 +41,15 @@ pub(super) struct Pull {
     pub(super) urgency: Urgency,
 }
 
-/// How many bytes follow for each chunk of a pull: none for one that the source lacks.
-pub(super) type Lengths = Vec<u32>;
+/// What follows for each chunk of a pull.
+pub(super) type Lengths = Vec<Length>;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Length {
+    /// Before any packing. It is zero if the source lacks the chunk.
+    pub(super) bytes: u32,
+    pub(super) is_packed: bool,
+}
 
 /// All the bytes of a pull have been read.
 #[derive(Debug, Serialize, Deserialize)]
