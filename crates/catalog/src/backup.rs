@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::weights::{Model, ModelName, Parcel, Upload, UploadState};
+use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadState};
 use tensorkeel_core::{ClusterId, Digest, Member};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
@@ -33,7 +33,7 @@ pub struct Backup {
     rules: Option<Bytes>,
     models: BTreeMap<ModelName, Model>,
     uploads: Vec<Upload>,
-    parcels: Vec<Parcel>,
+    placement_groups: Vec<PlacementGroup>,
 }
 
 /// A cluster and its members.
@@ -96,8 +96,12 @@ impl Catalog {
         // abandoned and its files deleted. Files of which there is no record are kept.
         let mut uploads = under(&records, keys.uploads()).map(decode).collect::<Result<Vec<Upload>>>()?;
         uploads.retain(|upload| upload.state != UploadState::Open);
-        let mut parcels = under(&records, keys.all_parcels()).map(decode).collect::<Result<Vec<Parcel>>>()?;
-        parcels.retain(|parcel| uploads.binary_search_by_key(&parcel.id.upload, |upload| upload.id).is_ok());
+        let mut placement_groups = under(&records, keys.all_placement_groups())
+            .map(decode)
+            .collect::<Result<Vec<PlacementGroup>>>()?;
+        placement_groups.retain(|placement_group| {
+            uploads.binary_search_by_key(&placement_group.id.upload, |upload| upload.id).is_ok()
+        });
         let model = |record| {
             let mut model: Model = decode(record)?;
             model.versions.retain(|_, upload| upload.state != UploadState::Open);
@@ -105,7 +109,7 @@ impl Catalog {
         };
         let models = under(&records, keys.models()).map(model).collect::<Result<_>>()?;
         let rules = under(&records, keys.rules()).next().map(|record| record.value.clone());
-        Ok(Backup { census, rules, models, uploads, parcels })
+        Ok(Backup { census, rules, models, uploads, placement_groups })
     }
 
     /// Replaces all that the store holds of the cluster with `backup`, and returns the new generation's id.
@@ -176,8 +180,11 @@ impl Catalog {
         let rules = backup.rules.iter().map(|rules| (self.keys.rules(), rules.clone()));
         let models = backup.models.iter().map(|(name, model)| (self.keys.model(name), encode(model)));
         let uploads = backup.uploads.iter().map(|upload| (self.keys.upload(upload.id), encode(upload)));
-        let parcels = backup.parcels.iter().map(|parcel| (self.keys.parcel(parcel.id), encode(parcel)));
-        rules.chain(models).chain(uploads).chain(parcels)
+        let placement_groups = backup
+            .placement_groups
+            .iter()
+            .map(|placement_group| (self.keys.placement_group(placement_group.id), encode(placement_group)));
+        rules.chain(models).chain(uploads).chain(placement_groups)
     }
 }
 
@@ -196,8 +203,8 @@ mod tests {
     #[test]
     fn a_file_that_is_cut_short_or_has_any_byte_changed_is_refused() {
         let census = Census { cluster: ClusterId::first(7), initial_hosts: 3, members: Vec::new() };
-        let (models, uploads, parcels) = Default::default();
-        let backup = Backup { census, rules: Some("rules".into()), models, uploads, parcels };
+        let (models, uploads, placement_groups) = Default::default();
+        let backup = Backup { census, rules: Some("rules".into()), models, uploads, placement_groups };
         let file = backup.encode();
         assert_eq!(Backup::decode(&file), Ok(backup));
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tensorkeel_core::ShardConfig;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::weights::{Model, Parcel, Upload};
+use tensorkeel_core::weights::{Model, PlacementGroup, Upload};
 
 use crate::DEFAULT_PREFIX;
 use crate::etcd::kv::KeyValue;
@@ -16,5 +16,5 @@ pub fn read_record(bytes: &[u8]) {
     let record = KeyValue { key: [&keys.models(), bytes].concat().into(), mod_revision: 1, value };
     let _ = (keys.parse(&[&keys.map(), bytes].concat()), keys.model_name(&record), Founding::read(&record));
     let _ = (decode_member(&record), decode::<ShardConfig>(&record), decode::<Rules>(&record));
-    let _ = (decode::<Model>(&record), decode::<Upload>(&record), decode::<Parcel>(&record));
+    let _ = (decode::<Model>(&record), decode::<Upload>(&record), decode::<PlacementGroup>(&record));
 }

@@ -9,7 +9,7 @@
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
-//! | `weights/p/<upload>/<index>` | a parcel's shards and holders | no |
+//! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
 //!
 //! Values are postcard, which is compact and gives one value one encoding, so etcd can compare them.
 
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tensorkeel_core::weights::{ModelName, ParcelId, UploadId};
+use tensorkeel_core::weights::{ModelName, PlacementGroupId, UploadId};
 use tensorkeel_core::{Member, Name, NodeKey, ShardId};
 
 use crate::etcd::kv::KeyValue;
@@ -103,16 +103,16 @@ impl Keys {
         self.key(format_args!("weights/u/{upload}"))
     }
 
-    pub(crate) fn all_parcels(&self) -> Bytes {
+    pub(crate) fn all_placement_groups(&self) -> Bytes {
         self.key(format_args!("weights/p/"))
     }
 
-    pub(crate) fn parcels(&self, upload: UploadId) -> Bytes {
+    pub(crate) fn placement_groups(&self, upload: UploadId) -> Bytes {
         self.key(format_args!("weights/p/{upload}/"))
     }
 
-    pub(crate) fn parcel(&self, parcel: ParcelId) -> Bytes {
-        self.key(format_args!("weights/p/{}/{:08x}", parcel.upload, parcel.index))
+    pub(crate) fn placement_group(&self, placement_group: PlacementGroupId) -> Bytes {
+        self.key(format_args!("weights/p/{}/{:08x}", placement_group.upload, placement_group.index))
     }
 
     pub(crate) fn parse(&self, key: &[u8]) -> Option<MapKey> {

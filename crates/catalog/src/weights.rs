@@ -1,6 +1,6 @@
-//! The catalog of weights: models, their uploads, and the parcels that say who holds which shards.
+//! The catalog of weights: models, their uploads, and the placement groups that say who holds which shards.
 //!
-//! A model and its uploads change together. Every write of a parcel also rewrites its upload, unchanged, so the
+//! A model and its uploads change together. Every write of a placement group also rewrites its upload, unchanged, so the
 //! small upload records are all that holders watch. Nodes that hold nothing watch nothing.
 
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::Stream;
 use tensorkeel_core::Member;
-use tensorkeel_core::weights::{Model, ModelName, Parcel, Upload, UploadId, UploadState};
+use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadId, UploadState};
 
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::etcd::{Changes, Watched};
@@ -19,19 +19,19 @@ use crate::{Catalog, Result};
 const MAX_COMPARED_MEMBERS: usize = 100;
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
-/// An upload and its parcels, at one moment.
+/// An upload and its placement groups, at one moment.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Shipment {
     /// The upload.
     pub upload: Upload,
     /// In the order of their ids. A tombstone has none.
-    pub parcels: Vec<Parcel>,
+    pub placement_groups: Vec<PlacementGroup>,
 }
 
 /// A reason to read uploads again. It proves nothing.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Touched {
-    /// These uploads, their parcels or their aliases were written.
+    /// These uploads, their placement groups or their aliases were written.
     These(Vec<UploadId>),
     /// The watch has just begun or resumed, so anything may have been.
     Any,
@@ -49,22 +49,24 @@ impl Catalog {
         reply.records.iter().map(|record| Ok((self.keys.model_name(record)?, decode(record)?))).collect()
     }
 
-    /// The upload `id` and its parcels, or `None` if the store has never heard of it.
+    /// The upload `id` and its placement groups, or `None` if the store has never heard of it.
     pub async fn shipment(&self, id: UploadId) -> Result<Option<Shipment>> {
         let key = self.keys.upload(id);
-        let reply = self.transact(vec![Op::get(key.clone()), Op::get_prefix(self.keys.parcels(id))]).await?;
-        let Some((upload, parcels)) = reply.records.split_first().filter(|(first, _)| first.key == key)
+        let reply =
+            self.transact(vec![Op::get(key.clone()), Op::get_prefix(self.keys.placement_groups(id))]).await?;
+        let Some((upload, placement_groups)) =
+            reply.records.split_first().filter(|(first, _)| first.key == key)
         else {
             return Ok(None);
         };
         Ok(Some(Shipment {
             upload: decode(upload)?,
-            parcels: parcels.iter().map(decode).collect::<Result<_>>()?,
+            placement_groups: placement_groups.iter().map(decode).collect::<Result<_>>()?,
         }))
     }
 
     /// Replaces a model's record and writes `uploads`, if the record is still `before` and each of `holders` was
-    /// still that very process at some one moment during the call. A tombstone takes its parcels with it.
+    /// still that very process at some one moment during the call. A tombstone takes its placement groups with it.
     ///
     /// Returns the model's record as it stands afterwards.
     pub async fn swap_model(
@@ -88,7 +90,7 @@ impl Catalog {
         for upload in uploads {
             writes.push(Op::put(self.keys.upload(upload.id), encode(upload)));
             if upload.state == UploadState::Deleted {
-                writes.push(Op::delete_prefix(self.keys.parcels(upload.id)));
+                writes.push(Op::delete_prefix(self.keys.placement_groups(upload.id)));
             }
         }
         let same = match before.generation {
@@ -100,18 +102,27 @@ impl Catalog {
         reply.records.last().map_or(Ok(Model::default()), decode)
     }
 
-    /// Records `holders` as the holders of `parcel`. This is the moment at which its shards are saved.
+    /// Records `holders` as the holders of `placement_group`. This is the moment at which its shards are saved.
     ///
-    /// It takes effect only if the upload and the parcel are as given, where stamp zero is no record, and
+    /// It takes effect only if the upload and the placement group are as given, where stamp zero is no record, and
     /// each holder is still the process that gave its receipt. Returns whether this very write stands afterwards.
-    pub async fn swap_parcel(&self, upload: &Upload, parcel: &Parcel, holders: &[Member]) -> Result<bool> {
+    pub async fn swap_placement_group(
+        &self,
+        upload: &Upload,
+        placement_group: &PlacementGroup,
+        holders: &[Member],
+    ) -> Result<bool> {
         let ids = holders.iter().map(|member| member.id).collect();
-        let after = Parcel { stamp: rand::random_range(1..=u64::MAX), holders: ids, ..parcel.clone() };
-        let (key, upload_key) = (self.keys.parcel(parcel.id), self.keys.upload(upload.id));
+        let after = PlacementGroup {
+            stamp: rand::random_range(1..=u64::MAX),
+            holders: ids,
+            ..placement_group.clone()
+        };
+        let (key, upload_key) = (self.keys.placement_group(placement_group.id), self.keys.upload(upload.id));
 
-        let same = match parcel.stamp {
+        let same = match placement_group.stamp {
             0 => Compare::modified_at(key.clone(), 0),
-            _ => Compare::value(key.clone(), encode(parcel)),
+            _ => Compare::value(key.clone(), encode(placement_group)),
         };
         let intended = Compare::value(upload_key.clone(), encode(upload));
         let writes = [Op::put(key.clone(), encode(&after)), Op::put(upload_key, encode(upload))];

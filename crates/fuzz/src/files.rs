@@ -87,11 +87,11 @@ fn saved_blob(bytes: &[u8]) {
     };
     let (contents, mut hasher) = (vec![1; CHUNK_BYTES + 1], BlobHasher::default());
     hasher.update(&contents);
-    let (hashes, parcel) = (hasher.finish(), scratch().join("weights-1/0000000000000001-0"));
+    let (hashes, placement_group) = (hasher.finish(), scratch().join("weights-1/0000000000000001-0"));
     let blob @ Blob { hash, .. } = hashes.blob();
-    fs::create_dir_all(&parcel).unwrap();
-    let _ = File::create(parcel.join(stray.replace('/', "")));
-    let file = File::create(parcel.join(format!("{hash}-{}", blob.len))).unwrap();
+    fs::create_dir_all(&placement_group).unwrap();
+    let _ = File::create(placement_group.join(stray.replace('/', "")));
+    let file = File::create(placement_group.join(format!("{hash}-{}", blob.len))).unwrap();
     file.write_all_at(&[&contents, hashes.as_bytes()].concat(), 0).unwrap();
     file.write_all_at(damage, at.into()).unwrap();
     len.into_iter().for_each(|len| file.set_len(len.into()).unwrap());
@@ -103,5 +103,5 @@ fn saved_blob(bytes: &[u8]) {
     });
     assert!(contents.starts_with(&read) && outcome.is_ok() == (read == contents));
     assert!(outcome.is_ok() || !damage.is_empty() || len.is_some(), "the layout on disk has changed");
-    fs::remove_dir_all(parcel).unwrap();
+    fs::remove_dir_all(placement_group).unwrap();
 }

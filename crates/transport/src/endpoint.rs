@@ -27,7 +27,7 @@ pub(crate) struct Endpoint {
     pub(crate) partition: RwLock<Partition>,
     addresses: RwLock<HashMap<NodeKey, (Incarnation, Arc<str>)>>,
     /// The helper of each link that has one.
-    detours: RwLock<HashMap<NodeId, NodeId>>,
+    relays: RwLock<HashMap<NodeId, NodeId>>,
 }
 
 /// Where a process can be found.
@@ -58,7 +58,7 @@ impl Endpoint {
             sent_bytes: AtomicU64::new(0),
             partition: RwLock::default(),
             addresses: RwLock::default(),
-            detours: RwLock::default(),
+            relays: RwLock::default(),
         }
     }
 
@@ -103,13 +103,13 @@ impl Endpoint {
     }
 
     pub(crate) fn via(&self, peer: NodeId) -> Option<NodeId> {
-        self.detours.read().get(&peer).copied()
+        self.relays.read().get(&peer).copied()
     }
 
     pub(crate) fn set_via(&self, peer: NodeId, via: Option<NodeId>) {
         match via {
-            Some(helper) => self.detours.write().insert(peer, helper),
-            None => self.detours.write().remove(&peer),
+            Some(helper) => self.relays.write().insert(peer, helper),
+            None => self.relays.write().remove(&peer),
         };
     }
 

@@ -39,7 +39,7 @@ pub(crate) enum Purpose {
     Link(Serial),
     Stream(Service),
     /// Asks the callee to be a helper, and to join this connection to that node.
-    Detour(NodeId),
+    Relay(NodeId),
     /// A link or a stream that comes through that helper.
     LinkVia(Serial, NodeId),
     StreamVia(Service, NodeId),

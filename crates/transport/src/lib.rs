@@ -7,13 +7,13 @@
 //! other talk through a third.
 
 mod descriptors;
-mod detour;
 mod endpoint;
 mod handshake;
+mod handshake_queue;
 mod links;
 mod listener;
-mod lobby;
 mod packing;
+mod relay;
 mod socket;
 mod streams;
 mod tls;

@@ -14,10 +14,10 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
-use crate::detour::Helper;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, Refusal};
-use crate::lobby::{Lobby, Seat};
+use crate::handshake_queue::{HandshakeQueue, Seat};
+use crate::relay::Helper;
 use crate::tls::Tls;
 use crate::{Links, Packing, Security, Streams, descriptors, socket};
 
@@ -97,7 +97,8 @@ impl Listener {
 }
 
 async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Transport) {
-    let (lobby, helper) = (Rc::new(Lobby::default()), Rc::new(Helper::new(endpoint.clone())));
+    let (handshake_queue, helper) =
+        (Rc::new(HandshakeQueue::default()), Rc::new(Helper::new(endpoint.clone())));
     loop {
         let (socket, caller) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -116,7 +117,7 @@ async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Trans
                 Err(error) => debug!(%caller, %error, "lost a caller"),
             }
         };
-        lobby.admit(caller, welcome).await;
+        handshake_queue.admit(caller, welcome).await;
     }
 }
 
@@ -154,10 +155,10 @@ async fn greet(
     transport.links.learn(hello.from, &hello.from_address);
     let via = match hello.purpose {
         Purpose::LinkVia(_, helper) | Purpose::StreamVia(_, helper) => Some(helper),
-        Purpose::Link(_) | Purpose::Stream(_) | Purpose::Detour(_) => None,
+        Purpose::Link(_) | Purpose::Stream(_) | Purpose::Relay(_) => None,
     };
     match hello.purpose {
-        Purpose::Detour(to) => {
+        Purpose::Relay(to) => {
             helper.carry(hello.from, to, socket, &on_the_wire(&Ok(None), &mut tls)?).await?
         }
         Purpose::Link(serial) | Purpose::LinkVia(serial, _) => {

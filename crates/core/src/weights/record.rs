@@ -76,9 +76,9 @@ impl fmt::Display for UploadId {
 
 /// Shards of one upload that are saved, recorded and repaired together.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parcel {
-    /// Which parcel.
-    pub id: ParcelId,
+pub struct PlacementGroup {
+    /// Which placement group.
+    pub id: PlacementGroupId,
     /// Drawn afresh for every write of this record, which so voids all receipts that were gathered before.
     /// Zero means that it has never been written.
     pub stamp: u64,
@@ -88,9 +88,9 @@ pub struct Parcel {
     pub holders: Vec<NodeId>,
 }
 
-/// Names a parcel.
+/// Names a placement group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ParcelId {
+pub struct PlacementGroupId {
     /// Its upload.
     pub upload: UploadId,
     /// Its place in the upload.
@@ -103,7 +103,7 @@ pub struct Located {
     /// The version, under its own name even if an alias was asked for.
     pub upload: Upload,
     /// Between them they hold every shard's blob once.
-    pub parcels: Vec<Parcel>,
+    pub placement_groups: Vec<PlacementGroup>,
     /// The metadata store did not answer. The contents are right for the version's name, but it may since have
     /// been deleted, its holders may have changed, and an alias may have moved on.
     pub stale: bool,
@@ -112,8 +112,12 @@ pub struct Located {
 impl Located {
     /// Every node that holds some of it. Each of them has the manifest.
     pub fn holders(&self) -> Vec<NodeKey> {
-        let mut keys: Vec<_> =
-            self.parcels.iter().flat_map(|parcel| &parcel.holders).map(|id| id.key).collect();
+        let mut keys: Vec<_> = self
+            .placement_groups
+            .iter()
+            .flat_map(|placement_group| &placement_group.holders)
+            .map(|id| id.key)
+            .collect();
         keys.sort_unstable();
         keys.dedup();
         keys

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, stream};
 use tensorkeel_core::engine::{ModelsRequest, PolicyRequest, PolicyResponse, Response};
 use tensorkeel_core::inspect::{HotSession, MemberView, Overview, SavedVersion};
-use tensorkeel_core::weights::{Located, Model, ModelName, Parcel, VersionName};
+use tensorkeel_core::weights::{Located, Model, ModelName, PlacementGroup, VersionName};
 use tensorkeel_core::{Error, NodeId};
 use tensorkeel_protocol::directory::Topology;
 use tokio::time::Instant;
@@ -128,8 +128,8 @@ fn saved_version(
     topology: &Topology,
     answering: &BTreeSet<NodeId>,
 ) -> SavedVersion {
-    let copies = |parcel: &Parcel| {
-        let counted = parcel.holders.iter().filter(|holder| answering.contains(holder));
+    let copies = |placement_group: &PlacementGroup| {
+        let counted = placement_group.holders.iter().filter(|holder| answering.contains(holder));
         let hosts = counted.filter_map(|holder| Some(&topology.member(holder.key)?.host));
         hosts.collect::<BTreeSet<_>>().len() as u32
     };
@@ -141,6 +141,6 @@ fn saved_version(
         bytes: located.upload.bytes,
         shards: located.upload.shards,
         holders: holders.map(|member| member.name.to_string()).collect(),
-        copies: located.parcels.iter().map(copies).min().unwrap_or(0),
+        copies: located.placement_groups.iter().map(copies).min().unwrap_or(0),
     }
 }

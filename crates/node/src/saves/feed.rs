@@ -1,4 +1,4 @@
-//! The node's end of a publisher's connection, which the parcels of one publish share. Everything here blocks.
+//! The node's end of a publisher's connection, which the placement groups of one publish share. Everything here blocks.
 
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;

@@ -1,19 +1,19 @@
 //! Saved weights: promise 1. `docs/weights.md` gives the protocol and the argument for it.
 //!
-//! A parcel's holders change in one way only, whether for a publish, a repair or a drain: each new holder gives a
-//! fresh receipt, and then one transaction checks the upload, the parcel's stamp and the holders' incarnations.
+//! A placement group's holders change in one way only, whether for a publish, a repair or a drain: each new holder gives a
+//! fresh receipt, and then one transaction checks the upload, the placement group's stamp and the holders' incarnations.
 //! Intact files are deleted in two ways only: on their upload's tombstone, or by a node whose own such transaction has
 //! just named two other holders. Loading weights into memory is not done here.
 
-mod chore;
 mod disk;
 mod feed;
-mod keeper;
 mod models;
 mod order;
 mod partners;
 mod publish;
-mod steward;
+mod repair_task;
+mod repairer;
+mod replica_writer;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -28,7 +28,7 @@ use futures::StreamExt;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
-use tensorkeel_core::weights::{Located, ModelName, Parcel, Upload, UploadState, VersionName};
+use tensorkeel_core::weights::{Located, ModelName, PlacementGroup, Upload, UploadState, VersionName};
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::Hosts;
 use tensorkeel_transport::{Service, Streams};
@@ -37,11 +37,11 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 pub(crate) use self::disk::Disk;
-use self::keeper::Keeper;
 use self::models::{Models, within};
 use self::order::{Asker, Keep, Refusal};
-use self::steward::Steward;
-pub(crate) use self::steward::Tally;
+use self::repairer::Repairer;
+pub(crate) use self::repairer::Tally;
+use self::replica_writer::ReplicaWriter;
 use crate::Config;
 use crate::engines::socket::Socket;
 
@@ -49,7 +49,7 @@ const CONCURRENT_PINGS: usize = 16;
 
 /// This node's part in keeping weights. A node that holds none has no thread, timer or watch for it.
 pub(crate) struct Saves {
-    keeper: Keeper,
+    replica_writer: ReplicaWriter,
     models: Models,
     members: Box<dyn Fn() -> Vec<Member>>,
     members_changed: Notify,
@@ -70,14 +70,14 @@ impl Saves {
     ) -> io::Result<Rc<Self>> {
         // SAFETY: ignoring a signal installs no handler. A limit on file size then fails a write, not the node.
         unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-        let keeper = Keeper { me, disk, streams };
-        let serving = keeper.clone();
-        keeper.streams.serve(Service::Saves, move |_, stream| serving.serve(stream));
+        let replica_writer = ReplicaWriter { me, disk, streams };
+        let serving = replica_writer.clone();
+        replica_writer.streams.serve(Service::Saves, move |_, stream| serving.serve(stream));
 
         // Until the catalog has been read, everything on the disk may matter.
-        let blobs = keeper.disk.blobs() as u64;
+        let blobs = replica_writer.disk.blobs() as u64;
         let saves = Rc::new(Self {
-            keeper,
+            replica_writer,
             models: Models::new(catalog),
             members: Box::new(members),
             members_changed: Notify::new(),
@@ -85,7 +85,7 @@ impl Saves {
         });
         let publishers = Socket::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
-        spawn_local(Steward::new(saves.clone(), config.upkeep).run());
+        spawn_local(Repairer::new(saves.clone(), config.upkeep).run());
         Ok(saves)
     }
 
@@ -96,7 +96,7 @@ impl Saves {
 
     /// This node's disk.
     pub(crate) fn disk(&self) -> &Arc<Disk> {
-        &self.keeper.disk
+        &self.replica_writer.disk
     }
 
     /// A saved version by its name or an alias. While etcd is away, what this node last knew, marked stale.
@@ -121,15 +121,15 @@ impl Saves {
 
     /// Of how many saved shards this node is a listed holder, as etcd says now. The tally may lag behind that.
     pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<u64> {
-        let (held, me) = (BTreeSet::from_iter(self.disk().parcels()), self.keeper.me.key);
+        let (held, me) = (BTreeSet::from_iter(self.disk().placement_groups()), self.replica_writer.me.key);
         let mut shards = 0;
-        for id in held.iter().map(|parcel| parcel.upload).collect::<BTreeSet<_>>() {
+        for id in held.iter().map(|placement_group| placement_group.upload).collect::<BTreeSet<_>>() {
             let shipment = within(deadline, self.models.shipment(id)).await??;
             let saved = shipment.filter(|it| it.upload.state == UploadState::Saved);
-            let parcels = saved.iter().flat_map(|shipment| &shipment.parcels);
-            let listed =
-                parcels.filter(|it| held.contains(&it.id) && it.holders.iter().any(|id| id.key == me));
-            shards += listed.map(|parcel| parcel.blobs.len() as u64).sum::<u64>();
+            let placement_groups = saved.iter().flat_map(|shipment| &shipment.placement_groups);
+            let listed = placement_groups
+                .filter(|it| held.contains(&it.id) && it.holders.iter().any(|id| id.key == me));
+            shards += listed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
         }
         Ok(shards)
     }
@@ -145,13 +145,19 @@ impl Saves {
         nodes.into_iter().filter(|&key| seen.insert(key)).filter_map(present).collect()
     }
 
-    /// An order to hold `parcel`, with the `likely` nodes and then its listed holders as sources.
-    fn order(&self, upload: &Upload, parcel: &Parcel, likely: impl IntoIterator<Item = NodeKey>) -> Keep {
-        let own = parcel.blobs.iter().copied().filter(|&blob| blob != upload.manifest);
+    /// An order to hold `placement_group`, with the `likely` nodes and then its listed holders as sources.
+    fn order(
+        &self,
+        upload: &Upload,
+        placement_group: &PlacementGroup,
+        likely: impl IntoIterator<Item = NodeKey>,
+    ) -> Keep {
+        let own = placement_group.blobs.iter().copied().filter(|&blob| blob != upload.manifest);
         Keep {
-            parcel: parcel.id,
+            placement_group: placement_group.id,
             blobs: [upload.manifest].into_iter().chain(own).collect(),
-            sources: self.processes(likely.into_iter().chain(parcel.holders.iter().map(|id| id.key))),
+            sources: self
+                .processes(likely.into_iter().chain(placement_group.holders.iter().map(|id| id.key))),
             supplied: false,
         }
     }
@@ -163,17 +169,17 @@ impl Saves {
         order: Keep,
         mut asker: impl Asker + Send + 'static,
     ) -> Result<(), Refusal> {
-        let keeper = self.keeper.clone();
-        blocking(move || keeper.ask(holder, &order, &mut asker)).await
+        let replica_writer = self.replica_writer.clone();
+        blocking(move || replica_writer.ask(holder, &order, &mut asker)).await
     }
 
     /// Those of `peers` that do not answer.
     async fn silent_among(&self, peers: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let ping = |peer| {
-            let streams = self.keeper.streams.clone();
+            let streams = self.replica_writer.streams.clone();
             blocking(move || (!wire::ping(&streams, peer)).then_some(peer))
         };
-        let pings = peers.into_iter().filter(|&peer| peer != self.keeper.me).map(ping);
+        let pings = peers.into_iter().filter(|&peer| peer != self.replica_writer.me).map(ping);
         futures::stream::iter(pings)
             .buffer_unordered(CONCURRENT_PINGS)
             .filter_map(std::future::ready)

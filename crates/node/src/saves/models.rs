@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tensorkeel_catalog::{Catalog, CatalogError, Shipment};
 use tensorkeel_core::engine::{ModelsRequest, Response};
-use tensorkeel_core::weights::{Located, Model, ModelName, Parcel, UploadId, UploadState, VersionName};
+use tensorkeel_core::weights::{
+    Located, Model, ModelName, PlacementGroup, UploadId, UploadState, VersionName,
+};
 use tensorkeel_core::{Error, Member, Result};
 use tensorkeel_protocol::saving::Edit;
 use tokio::time::{Instant, timeout_at};
@@ -29,7 +31,7 @@ pub(super) struct Models {
 #[derive(Default)]
 struct Known {
     model: Model,
-    parcels: BTreeMap<UploadId, Vec<Parcel>>,
+    placement_groups: BTreeMap<UploadId, Vec<PlacementGroup>>,
 }
 
 impl Models {
@@ -112,14 +114,14 @@ impl Models {
         self.catalog.shipment(id).await.map_err(failed)
     }
 
-    /// Keeps the parcels of a version for lookups, until its model is next seen without it.
-    pub(super) fn remember_parcels(&self, Shipment { upload, parcels }: &Shipment) {
+    /// Keeps the placement groups of a version for lookups, until its model is next seen without it.
+    pub(super) fn remember_placement_groups(&self, Shipment { upload, placement_groups }: &Shipment) {
         self.known
             .borrow_mut()
             .entry(upload.model.clone())
             .or_default()
-            .parcels
-            .insert(upload.id, parcels.clone());
+            .placement_groups
+            .insert(upload.id, placement_groups.clone());
     }
 
     async fn look_up(&self, name: &ModelName, version: &VersionName) -> Result<Located> {
@@ -132,8 +134,12 @@ impl Models {
             if let Some(saved) =
                 self.shipment(upload.id).await?.filter(|it| it.upload.state == UploadState::Saved)
             {
-                self.remember_parcels(&saved);
-                return Ok(Located { upload: saved.upload, parcels: saved.parcels, stale: false });
+                self.remember_placement_groups(&saved);
+                return Ok(Located {
+                    upload: saved.upload,
+                    placement_groups: saved.placement_groups,
+                    stale: false,
+                });
             }
         }
         Err(Error::Unavailable(format!("the record of {name} keeps changing")))
@@ -144,7 +150,7 @@ impl Models {
         let mut known = self.known.borrow_mut();
         if model.generation > known.get(name).map_or(0, |known| known.model.generation) {
             let known = known.entry(name.clone()).or_default();
-            known.parcels.retain(|id, _| model.versions.values().any(|upload| upload.id == *id));
+            known.placement_groups.retain(|id, _| model.versions.values().any(|upload| upload.id == *id));
             known.model = model.clone();
         }
     }
@@ -152,7 +158,11 @@ impl Models {
     fn recall(&self, name: &ModelName, version: &VersionName) -> Option<Located> {
         let known = self.known.borrow();
         let upload = known.get(name)?.model.resolve(version)?.clone();
-        Some(Located { parcels: known[name].parcels.get(&upload.id)?.clone(), upload, stale: true })
+        Some(Located {
+            placement_groups: known[name].placement_groups.get(&upload.id)?.clone(),
+            upload,
+            stale: true,
+        })
     }
 }
 

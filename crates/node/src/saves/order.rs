@@ -4,13 +4,13 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::{Blob, ParcelId};
+use tensorkeel_core::weights::{Blob, PlacementGroupId};
 
-/// An order to hold a parcel.
+/// An order to hold a placement group.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Keep {
-    pub(super) parcel: ParcelId,
-    /// The upload's manifest, and the parcel's own blobs.
+    pub(super) placement_group: PlacementGroupId,
+    /// The upload's manifest, and the placement group's own blobs.
     pub(super) blobs: Vec<Blob>,
     /// Nodes that may have them, best first.
     pub(super) sources: Vec<NodeId>,
@@ -20,7 +20,7 @@ pub(super) struct Keep {
 
 /// Whoever waits for a receipt. An error from it ends the order.
 pub(super) trait Asker {
-    /// The keeper is still at work, and has dealt with `bytes` more that were not supplied.
+    /// The replica writer is still at work, and has dealt with `bytes` more that were not supplied.
     fn advanced(&mut self, bytes: u64) -> io::Result<()>;
 
     /// Passes the bytes of `blob` to `sink`.

@@ -1,6 +1,6 @@
 //! The publisher's node: it drives one upload from intent to commit.
 //!
-//! It works in rounds. Each reads the upload's parcels afresh, and saves whatever is missing or no longer has two
+//! It works in rounds. Each reads the upload's placement groups afresh, and saves whatever is missing or no longer has two
 //! copies that count. So a first attempt, a resumed one, a repeat of a finished one and two at once are all the
 //! same code, and a holder that fails or restarts along the way costs one more round.
 
@@ -13,9 +13,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::Shipment;
 use tensorkeel_core::weights::publish::Offer;
-use tensorkeel_core::weights::{Blob, Manifest, Model, Parcel, ParcelId, Upload, UploadId, UploadState};
+use tensorkeel_core::weights::{
+    Blob, Manifest, Model, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
+};
 use tensorkeel_core::{Error, Member, NodeId, PROTOCOL_VERSION, Result};
-use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Planned, Safeguard, plan_parcels};
+use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Planned, Safeguard, plan_placement_groups};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_local;
@@ -29,8 +31,8 @@ use crate::engines::socket::Socket;
 
 /// Further publishers wait to be accepted.
 const MAX_PUBLISHERS: usize = 16;
-/// While one parcel arrives from the publisher, the ones before it travel on to their second holder.
-const CONCURRENT_PARCELS: usize = 4;
+/// While one placement group arrives from the publisher, the ones before it travel on to their second holder.
+const CONCURRENT_PLACEMENT_GROUPS: usize = 4;
 const MAX_ROUNDS: usize = 64;
 /// The wait after a round that went wrong, in which this node's list of members can catch up.
 const SETBACK_PAUSE: Duration = Duration::from_millis(100);
@@ -73,13 +75,13 @@ struct Publish<'a> {
     feed: Feed,
     upload: Upload,
     manifest: Manifest,
-    /// The parcels of the model's other versions.
-    earlier: Vec<Parcel>,
-    /// Parcels for which this publish has had receipts.
-    verified: RefCell<BTreeSet<ParcelId>>,
+    /// The placement groups of the model's other versions.
+    earlier: Vec<PlacementGroup>,
+    /// Placement groups for which this publish has had receipts.
+    verified: RefCell<BTreeSet<PlacementGroupId>>,
     /// Processes that have failed this publish, and are not asked again.
     refusals: RefCell<BTreeMap<NodeId, (Member, Refusal)>>,
-    /// Held for a parcel's first copy, so that no holder waits for the publisher while it serves another.
+    /// Held for a placement group's first copy, so that no holder waits for the publisher while it serves another.
     first_copy: Mutex<()>,
 }
 
@@ -119,7 +121,7 @@ impl<'a> Publish<'a> {
         let mut model = saves.models.edit(&name, intent, &[]).await.map_err(invisible)?;
         let upload = model.versions.remove(&version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
-        let earlier = parcels_of(saves, &model).await?;
+        let earlier = placement_groups_of(saves, &model).await?;
         let (verified, refusals, first_copy) = Default::default();
         Ok(Self { saves, feed, upload, manifest, earlier, verified, refusals, first_copy })
     }
@@ -142,7 +144,7 @@ impl<'a> Publish<'a> {
             }
 
             let saving = stream::iter(work).map(|planned| self.save(&shipment.upload, planned));
-            let mut outcomes = saving.buffer_unordered(CONCURRENT_PARCELS);
+            let mut outcomes = saving.buffer_unordered(CONCURRENT_PLACEMENT_GROUPS);
             while let Some(saved) = outcomes.try_next().await? {
                 smooth &= saved;
             }
@@ -153,28 +155,35 @@ impl<'a> Publish<'a> {
         Err(self.too_few_hosts())
     }
 
-    /// The parcels that are missing, that this publish has not yet verified, or that have lost a copy.
-    fn outstanding(&self, Shipment { upload, parcels }: &Shipment, hosts: &Hosts) -> Vec<Planned> {
-        let (me, verified) = (self.saves.keeper.me.key, self.verified.borrow());
-        let doubtful =
-            |parcel: &&Parcel| !verified.contains(&parcel.id) || hosts.counted(parcel).len() < COPIES;
-        let again = parcels.iter().filter(doubtful).map(|parcel| Planned {
-            parcel: parcel.clone(),
-            preferred: hosts.preferred(parcel, me),
+    /// The placement groups that are missing, that this publish has not yet verified, or that have lost a copy.
+    fn outstanding(&self, Shipment { upload, placement_groups }: &Shipment, hosts: &Hosts) -> Vec<Planned> {
+        let (me, verified) = (self.saves.replica_writer.me.key, self.verified.borrow());
+        let doubtful = |placement_group: &&PlacementGroup| {
+            !verified.contains(&placement_group.id) || hosts.counted(placement_group).len() < COPIES
+        };
+        let again = placement_groups.iter().filter(doubtful).map(|placement_group| Planned {
+            placement_group: placement_group.clone(),
+            preferred: hosts.preferred(placement_group, me),
             seed: upload.id.0,
         });
-        again.chain(plan_parcels(upload.id, &self.manifest, parcels, &self.earlier, me)).collect()
+        again
+            .chain(plan_placement_groups(upload.id, &self.manifest, placement_groups, &self.earlier, me))
+            .collect()
     }
 
-    /// Returns whether the parcel was saved. If not, the next round sees to it.
-    async fn save(&self, upload: &Upload, Planned { parcel, preferred, seed }: Planned) -> Result<bool> {
+    /// Returns whether the placement group was saved. If not, the next round sees to it.
+    async fn save(
+        &self,
+        upload: &Upload,
+        Planned { placement_group, preferred, seed }: Planned,
+    ) -> Result<bool> {
         let mut turn = Some(self.first_copy.lock().await);
         let holders =
             self.hosts().choose(preferred.iter().copied(), seed).ok_or_else(|| self.too_few_hosts())?;
         for (place, holder) in holders.iter().enumerate() {
             let sources =
                 holders[..place].iter().map(|member| member.id.key).chain(preferred.iter().copied());
-            let mut order = Keep { supplied: true, ..self.saves.order(upload, &parcel, sources) };
+            let mut order = Keep { supplied: true, ..self.saves.order(upload, &placement_group, sources) };
             // The publisher has every byte, so a source that was silent is not worth another wait.
             order
                 .sources
@@ -188,7 +197,7 @@ impl<'a> Publish<'a> {
                 Ok(()) => {}
                 // One remote holder may have met a fault on the wire. Otherwise the source itself is wrong.
                 Err(Refusal::Lacking(blob))
-                    if holder.id == self.saves.keeper.me || self.was_lacking(blob) =>
+                    if holder.id == self.saves.replica_writer.me || self.was_lacking(blob) =>
                 {
                     return Err(self.changed(blob));
                 }
@@ -198,17 +207,23 @@ impl<'a> Publish<'a> {
                 }
             }
         }
-        let recorded =
-            self.saves.models.catalog.swap_parcel(upload, &parcel, &holders).await.map_err(failed)?;
-        if recorded || parcel.stamp != 0 {
-            self.verified.borrow_mut().insert(parcel.id);
+        let recorded = self
+            .saves
+            .models
+            .catalog
+            .swap_placement_group(upload, &placement_group, &holders)
+            .await
+            .map_err(failed)?;
+        if recorded || placement_group.stamp != 0 {
+            self.verified.borrow_mut().insert(placement_group.id);
         }
         Ok(recorded)
     }
 
     /// Makes the version visible, unless a holder has gone since it gave its receipt.
     async fn commit(&self, shipment: &Shipment, hosts: &Hosts) -> Result<Option<Upload>> {
-        let counted = shipment.parcels.iter().flat_map(|parcel| hosts.counted(parcel));
+        let counted =
+            shipment.placement_groups.iter().flat_map(|placement_group| hosts.counted(placement_group));
         let holders: BTreeMap<_, _> = counted.map(|member| (member.id, member.clone())).collect();
         let feed = self.feed.clone();
         blocking(move || feed.confirm()).await.map_err(|_| publisher_left())?;
@@ -222,7 +237,7 @@ impl<'a> Publish<'a> {
         let (upload, holders) = (&shipment.upload, Vec::from_iter(holders.into_values()));
         let model =
             self.saves.models.edit(&upload.model, || Ok(Edit::Commit(upload.clone())), &holders).await?;
-        self.saves.models.remember_parcels(shipment);
+        self.saves.models.remember_placement_groups(shipment);
         Ok(model.resolve(&upload.version).cloned())
     }
 
@@ -255,10 +270,10 @@ impl<'a> Publish<'a> {
     }
 }
 
-async fn parcels_of(saves: &Saves, model: &Model) -> Result<Vec<Parcel>> {
+async fn placement_groups_of(saves: &Saves, model: &Model) -> Result<Vec<PlacementGroup>> {
     let reads = stream::iter(model.versions.values()).map(|upload| saves.models.shipment(upload.id));
-    let shipments: Vec<_> = reads.buffered(CONCURRENT_PARCELS).try_collect().await?;
-    Ok(shipments.into_iter().flatten().flat_map(|shipment| shipment.parcels).collect())
+    let shipments: Vec<_> = reads.buffered(CONCURRENT_PLACEMENT_GROUPS).try_collect().await?;
+    Ok(shipments.into_iter().flatten().flat_map(|shipment| shipment.placement_groups).collect())
 }
 
 /// An intent that may have landed changes nothing that a reader can see.

@@ -1,8 +1,8 @@
-//! A keeper among peers that lie, over real sockets.
+//! A replica writer among peers that lie, over real sockets.
 
 use std::io;
 
-use tensorkeel_core::weights::{Blob, CHUNK_BYTES, ParcelId, UploadId};
+use tensorkeel_core::weights::{Blob, CHUNK_BYTES, PlacementGroupId, UploadId};
 use tensorkeel_core::{ClusterId, Incarnation, Name};
 use tensorkeel_transport::{Listener, Stream, Transport, Urgency};
 use tokio::task::LocalSet;
@@ -39,20 +39,28 @@ async fn a_bit_that_flips_on_the_wire_earns_no_receipt() {
         let (blob, mut flipped) = (Blob::of(&bytes), bytes.clone());
         flipped[CHUNK_BYTES + 1] ^= 1;
         let ((liar, _lying), (honest, _serving)) = (source("liar", flipped), source("honest", bytes.clone()));
-        let ((me, transport), dir) = (start("keeper"), tempfile::tempdir().unwrap());
+        let ((me, transport), dir) = (start("replica_writer"), tempfile::tempdir().unwrap());
         [&liar, &honest].into_iter().for_each(|peer| transport.links.set_member(peer));
-        let keeper =
-            Keeper { me: me.id, disk: Disk::load(dir.path()).unwrap(), streams: transport.streams.clone() };
+        let replica_writer = ReplicaWriter {
+            me: me.id,
+            disk: Disk::load(dir.path()).unwrap(),
+            streams: transport.streams.clone(),
+        };
 
         blocking(move || {
-            let parcel = ParcelId { upload: UploadId(1), index: 0 };
-            let order = |sources| Keep { parcel, blobs: vec![blob], sources, supplied: false };
-            assert_eq!(keeper.keep(&order(vec![liar.id]), &mut Patient), Err(Refusal::Lacking(blob)));
-            assert!(!keeper.disk.has(&blob));
+            let placement_group = PlacementGroupId { upload: UploadId(1), index: 0 };
+            let order = |sources| Keep { placement_group, blobs: vec![blob], sources, supplied: false };
+            assert_eq!(replica_writer.keep(&order(vec![liar.id]), &mut Patient), Err(Refusal::Lacking(blob)));
+            assert!(!replica_writer.disk.has(&blob));
 
-            assert_eq!(keeper.keep(&order(vec![liar.id, honest.id]), &mut Patient), Ok(()));
+            assert_eq!(replica_writer.keep(&order(vec![liar.id, honest.id]), &mut Patient), Ok(()));
             let mut kept = Vec::new();
-            keeper.disk.open(blob).unwrap().read_all(|chunk| io::Write::write_all(&mut kept, chunk)).unwrap();
+            replica_writer
+                .disk
+                .open(blob)
+                .unwrap()
+                .read_all(|chunk| io::Write::write_all(&mut kept, chunk))
+                .unwrap();
             assert_eq!(kept, bytes);
         })
         .await;

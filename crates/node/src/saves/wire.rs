@@ -21,8 +21,8 @@ const PAYLOAD: Urgency = Urgency::Background;
 const GREETING: Duration = Duration::from_secs(3);
 /// How long a source may stall in the middle of a blob.
 const SOURCE_STALL: Duration = Duration::from_secs(10);
-/// How long a keeper or its asker may be silent. It covers a stalled source and a slow `fsync`.
-const KEEPER_STALL: Duration = Duration::from_secs(20);
+/// How long a replica writer or its asker may be silent. It covers a stalled source and a slow `fsync`.
+const REPLICA_WRITER_STALL: Duration = Duration::from_secs(20);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +81,7 @@ pub(super) fn keep(
     exchange(streams, holder, &Order::Keep(order.clone()), |stream| {
         loop {
             let report = stream.receive(FRAMES)?;
-            stream.set_timeout(KEEPER_STALL)?;
+            stream.set_timeout(REPLICA_WRITER_STALL)?;
             match report {
                 Report::Advanced(bytes) => asker.advanced(bytes)?,
                 Report::Want(blob) if order.blobs.contains(&blob) => {
@@ -100,7 +100,7 @@ pub(super) fn serve(
     disk: &Arc<Disk>,
     keep: impl FnOnce(&Keep, &mut dyn Asker) -> Result<(), Refusal>,
 ) -> io::Result<()> {
-    stream.set_timeout(KEEPER_STALL)?;
+    stream.set_timeout(REPLICA_WRITER_STALL)?;
     match stream.receive(FRAMES)? {
         Order::Ping => stream.send(&(), FRAMES),
         Order::Fetch(blob) => {

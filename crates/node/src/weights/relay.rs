@@ -96,7 +96,7 @@ impl Relay {
     }
 }
 
-/// Waits only for what is on its way down the line of `topic`, in which feeds form no cycle. Another version's line
+/// Waits only for what is on its way down the broadcast chain of `topic`, in which feeds form no cycle. Another version's broadcast chain
 /// may have this node take the same shard from the very node that is asking.
 fn send_from_memory(stream: &mut Stream, topic: Topic, resident: &Resident, part: &Part) -> io::Result<bool> {
     for (position, &index) in part.chunks.iter().enumerate() {

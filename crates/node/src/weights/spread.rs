@@ -309,15 +309,16 @@ impl Spread {
             let nodes = located.holders().into_iter().filter_map(|key| members.get(&key).copied());
             return vec![((0..1).into(), nodes.collect())];
         }
-        let parcels = located.parcels.iter().enumerate();
-        let parcel_of: HashMap<_, _> =
-            parcels.flat_map(|(at, parcel)| parcel.blobs.iter().map(move |blob| (blob, at))).collect();
-        let mut shards = vec![Vec::new(); located.parcels.len()];
+        let placement_groups = located.placement_groups.iter().enumerate();
+        let placement_group_of: HashMap<_, _> = placement_groups
+            .flat_map(|(at, placement_group)| placement_group.blobs.iter().map(move |blob| (blob, at)))
+            .collect();
+        let mut shards = vec![Vec::new(); located.placement_groups.len()];
         for (shard, blob) in (0..).zip(&self.blobs) {
-            parcel_of.get(blob).inspect(|&&at| shards[at].push(shard));
+            placement_group_of.get(blob).inspect(|&&at| shards[at].push(shard));
         }
-        let groups = shards.into_iter().zip(&located.parcels).map(|(shards, parcel)| {
-            let nodes = parcel.holders.iter().filter_map(|holder| members.get(&holder.key).copied());
+        let groups = shards.into_iter().zip(&located.placement_groups).map(|(shards, placement_group)| {
+            let nodes = placement_group.holders.iter().filter_map(|holder| members.get(&holder.key).copied());
             (shards.into_iter().collect(), nodes.collect())
         });
         groups.collect()

@@ -1,4 +1,4 @@
-//! The evidence on which a line decides who is at fault for a bad feed.
+//! The evidence on which a broadcast chain decides who is at fault for a bad feed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,19 +1,19 @@
 //! Fan-out: who takes which shards of a model from whom, so that no link carries more than one copy.
 //!
-//! The replicas of a [`Topic`] stand in a line of *rows*. Each member of a row takes its own [`Stripe`] of
+//! The replicas of a [`Topic`] stand in a broadcast chain of *rows*. Each member of a row takes its own [`Stripe`] of
 //! the chunks from the nearest row ahead that wants the same shard, or from a durable holder if there is
 //! none, and relays it to its neighbours and to the row behind while it is still receiving. Latecomers
 //! form new rows at the back. Whoever is dead, silent, lying or slow loses its place, and rejoins at
 //! the back if it can, where it holds up nobody.
 //!
-//! A [`Tracker`] keeps the line. It is an ordinary node, chosen by hashing, and all that it knows is
+//! A [`Tracker`] keeps the broadcast chain. It is an ordinary node, chosen by hashing, and all that it knows is
 //! repeated in each [`Replica`]'s reports, so the next node takes over when it falls silent.
 //!
 //! Nothing here affects which bytes are served: every chunk is checked against the manifest on
 //! arrival. A wrong plan costs time.
 
 mod blame;
-mod line;
+mod broadcast_chain;
 mod replica;
 mod shard_set;
 mod stripe;
@@ -35,7 +35,7 @@ pub use tracker::{Tracker, rank_trackers};
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// How long a row waits to fill.
 const GATHER: Duration = Duration::from_millis(100);
-/// A member of a row has a feed from each of the others. Longer rows make a line shorter, and so less
+/// A member of a row has a feed from each of the others. Longer rows make a broadcast chain shorter, and so less
 /// exposed to the moments in which one link is busy with turns.
 const MAX_ROW_LEN: usize = 16;
 /// With fewer chunks in a stripe, a row would spend too much of its time starting and finishing.
@@ -49,7 +49,7 @@ pub const KEEPALIVE: Duration = Duration::from_millis(150);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Topic(pub Digest);
 
-/// How a line is wired.
+/// How a broadcast chain is wired.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Shape {
     /// Rows of up to so many replicas, each row feeding the next. Rows of one make a chain. It takes one
@@ -88,9 +88,9 @@ impl Shape {
 /// A replica's state, complete enough for a tracker that has never heard of it. It may be lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// The line.
+    /// The broadcast chain.
     pub topic: Topic,
-    /// The shape to give the line if it is new.
+    /// The shape to give the broadcast chain if it is new.
     pub shape: Shape,
     /// The replica's place, or `None` to ask for one at the back.
     pub ticket: Option<Ticket>,
@@ -134,7 +134,7 @@ pub enum Fault {
 /// A tracker's word to one replica: the answer to a report, or news of a change. It may be lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
-    /// The line.
+    /// The broadcast chain.
     pub topic: Topic,
     /// `None` if there is nothing new, or nothing yet: carry on as before.
     pub plan: Option<Plan>,
@@ -162,7 +162,7 @@ pub struct Supply {
     pub express: bool,
 }
 
-/// A place in a line.
+/// A place in a broadcast chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     /// The tracker that gave it out.

@@ -252,7 +252,7 @@ impl Replica {
     fn report(&mut self, now: Time, news: News) {
         // A tracker has no timers, so it takes a report to end a row's gathering.
         self.next_report = now + if self.plan.is_some() { REPORT_PERIOD } else { GATHER / 2 };
-        // A holder's link is busy with the front of the line, so it must not relay the same shards in a row.
+        // A holder's link is busy with the front of the broadcast chain, so it must not relay the same shards in a row.
         let wants = self.wants.without(&self.on_disk());
         if wants.is_empty() {
             return;

@@ -1,6 +1,6 @@
-//! The tracker: keeps the lines of the topics that hash to this node.
+//! The tracker: keeps the broadcast chains of the topics that hash to this node.
 //!
-//! It has no timers. It acts only on reports, and while anybody depends on a line they keep coming.
+//! It has no timers. It acts only on reports, and while anybody depends on a broadcast chain they keep coming.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -8,33 +8,37 @@ use std::time::Duration;
 
 use tensorkeel_core::{Digest, NodeId};
 
-use super::line::Line;
+use super::broadcast_chain::BroadcastChain;
 use super::{Place, Report, Topic};
 use crate::Time;
 
-/// A line that has been quiet for this long is forgotten, and a latecomer starts a new one.
-const LINE_LIFETIME: Duration = Duration::from_secs(3600);
+/// A broadcast chain that has been quiet for this long is forgotten, and a latecomer starts a new one.
+const BROADCAST_CHAIN_LIFETIME: Duration = Duration::from_secs(3600);
 
-/// One node's lines.
+/// One node's broadcast chains.
 #[derive(Debug)]
 pub struct Tracker {
     me: NodeId,
-    lines: BTreeMap<Topic, Line>,
+    broadcast_chains: BTreeMap<Topic, BroadcastChain>,
     outbox: VecDeque<(NodeId, Place)>,
 }
 
 impl Tracker {
     /// A tracker on the node `me`.
     pub fn new(me: NodeId) -> Self {
-        Self { me, lines: BTreeMap::new(), outbox: VecDeque::new() }
+        Self { me, broadcast_chains: BTreeMap::new(), outbox: VecDeque::new() }
     }
 
     /// Takes in a replica's report.
     pub fn handle_report(&mut self, now: Time, from: NodeId, report: Report) {
         let topic = report.topic;
-        self.lines.retain(|_, line| now < line.heard() + LINE_LIFETIME);
-        let line = self.lines.entry(topic).or_insert_with(|| Line::new(now, self.me, report.shape));
-        let plans = line.handle_report(now, from, report);
+        self.broadcast_chains
+            .retain(|_, broadcast_chain| now < broadcast_chain.heard() + BROADCAST_CHAIN_LIFETIME);
+        let broadcast_chain = self
+            .broadcast_chains
+            .entry(topic)
+            .or_insert_with(|| BroadcastChain::new(now, self.me, report.shape));
+        let plans = broadcast_chain.handle_report(now, from, report);
         self.outbox.extend(plans.into_iter().map(|(to, plan)| (to, Place { topic, plan })));
     }
 

@@ -1,9 +1,9 @@
-//! Which copies of a parcel count, and who should hold it when too few do.
+//! Which copies of a placement group count, and who should hold it when too few do.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tensorkeel_core::weights::Parcel;
+use tensorkeel_core::weights::PlacementGroup;
 use tensorkeel_core::{Digest, Member, NodeId, NodeKey};
 
 use super::Safeguard;
@@ -27,13 +27,13 @@ impl Hosts {
     }
 
     /// The holders whose copies count: usable, on different hosts, and still the very processes that vouched.
-    pub fn counted(&self, parcel: &Parcel) -> Vec<&Member> {
+    pub fn counted(&self, placement_group: &PlacementGroup) -> Vec<&Member> {
         let vouched = |id: &NodeId| {
             self.usable
                 .get(&id.key)
                 .filter(|member| member.id == *id || !Safeguard::VouchAfterRestart.is_on())
         };
-        on_different_hosts(parcel.holders.iter().filter_map(vouched))
+        on_different_hosts(placement_group.holders.iter().filter_map(vouched))
     }
 
     /// Holders on different hosts: first `preferred` in order, then others in an order that `seed` fixes.
@@ -46,25 +46,26 @@ impl Hosts {
         (chosen.len() == COPIES).then(|| chosen.into_iter().cloned().collect())
     }
 
-    /// Whether `me`, which has files of `parcel`, has something to settle: too few copies count, or its own does
+    /// Whether `me`, which has files of `placement_group`, has something to settle: too few copies count, or its own does
     /// not, and so must be vouched for again or given up.
-    pub fn is_unsettled(&self, parcel: &Parcel, me: NodeId) -> bool {
-        let counted = self.counted(parcel);
+    pub fn is_unsettled(&self, placement_group: &PlacementGroup, me: NodeId) -> bool {
+        let counted = self.counted(placement_group);
         counted.len() < COPIES || counted.iter().all(|member| member.id != me)
     }
 
-    /// The holders that `me`, which has files of `parcel`, should bring about.
+    /// The holders that `me`, which has files of `placement_group`, should bring about.
     ///
-    /// Parcels with the same holders get the same newcomer, which keeps a version on few pairs of hosts.
-    pub fn repair(&self, parcel: &Parcel, me: NodeKey) -> Option<Vec<Member>> {
-        let seed = parcel.holders.iter().fold(parcel.id.upload.0, |seed, id| seed ^ id.key.0);
-        self.choose(self.preferred(parcel, me), seed)
+    /// Placement groups with the same holders get the same newcomer, which keeps a version on few pairs of hosts.
+    pub fn repair(&self, placement_group: &PlacementGroup, me: NodeKey) -> Option<Vec<Member>> {
+        let seed =
+            placement_group.holders.iter().fold(placement_group.id.upload.0, |seed, id| seed ^ id.key.0);
+        self.choose(self.preferred(placement_group, me), seed)
     }
 
-    /// Who has the bytes of `parcel`, likeliest first: holders that count, restarted ones, and then `me`.
-    pub fn preferred(&self, parcel: &Parcel, me: NodeKey) -> Vec<NodeKey> {
-        let counted = self.counted(parcel).into_iter().map(|member| &member.id);
-        counted.chain(&parcel.holders).map(|id| id.key).chain([me]).collect()
+    /// Who has the bytes of `placement_group`, likeliest first: holders that count, restarted ones, and then `me`.
+    pub fn preferred(&self, placement_group: &PlacementGroup, me: NodeKey) -> Vec<NodeKey> {
+        let counted = self.counted(placement_group).into_iter().map(|member| &member.id);
+        counted.chain(&placement_group.holders).map(|id| id.key).chain([me]).collect()
     }
 }
 
@@ -82,7 +83,7 @@ fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<&'a 
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::weights::{ParcelId, UploadId};
+    use tensorkeel_core::weights::{PlacementGroupId, UploadId};
     use tensorkeel_core::{Incarnation, Name};
 
     use super::*;
@@ -101,54 +102,66 @@ mod tests {
         (0..).zip(hosts.chars()).map(member).collect()
     }
 
-    fn parcel_on(members: &[Member]) -> Parcel {
+    fn placement_group_on(members: &[Member]) -> PlacementGroup {
         let holders = members.iter().map(|member| member.id).collect();
-        Parcel { id: ParcelId { upload: UploadId(7), index: 0 }, stamp: 1, blobs: Vec::new(), holders }
+        PlacementGroup {
+            id: PlacementGroupId { upload: UploadId(7), index: 0 },
+            stamp: 1,
+            blobs: Vec::new(),
+            holders,
+        }
     }
 
-    fn repair(members: &[Member], silent: &[usize], parcel: &Parcel, me: usize) -> Option<Vec<u64>> {
+    fn repair(
+        members: &[Member],
+        silent: &[usize],
+        placement_group: &PlacementGroup,
+        me: usize,
+    ) -> Option<Vec<u64>> {
         let hosts = Hosts::new(members.to_vec(), &silent.iter().map(|&index| members[index].id).collect());
-        assert!(hosts.is_unsettled(parcel, members[me].id));
-        Some(hosts.repair(parcel, members[me].id.key)?.iter().map(|member| member.id.key.0).collect())
+        assert!(hosts.is_unsettled(placement_group, members[me].id));
+        Some(
+            hosts.repair(placement_group, members[me].id.key)?.iter().map(|member| member.id.key.0).collect(),
+        )
     }
 
     #[test]
     fn two_nodes_on_one_host_are_one_copy() {
         let all = members("aaab");
-        let parcel = parcel_on(&all[..2]);
-        assert_eq!(repair(&all, &[], &parcel, 0), Some(vec![0, 3]));
-        assert_eq!(repair(&all[..3], &[], &parcel, 0), None);
+        let placement_group = placement_group_on(&all[..2]);
+        assert_eq!(repair(&all, &[], &placement_group, 0), Some(vec![0, 3]));
+        assert_eq!(repair(&all[..3], &[], &placement_group, 0), None);
     }
 
     #[test]
     fn a_restarted_holder_does_not_count_but_is_asked_first() {
         let mut all = members("abcdef");
-        let parcel = parcel_on(&all[..2]);
-        assert!(!Hosts::new(all.clone(), &BTreeSet::new()).is_unsettled(&parcel, all[1].id));
+        let placement_group = placement_group_on(&all[..2]);
+        assert!(!Hosts::new(all.clone(), &BTreeSet::new()).is_unsettled(&placement_group, all[1].id));
 
         all[0].id.incarnation = Incarnation(2);
 
-        assert_eq!(repair(&all, &[], &parcel, 0), Some(vec![1, 0]));
-        assert_eq!(repair(&all, &[], &parcel, 1), Some(vec![1, 0]));
+        assert_eq!(repair(&all, &[], &placement_group, 0), Some(vec![1, 0]));
+        assert_eq!(repair(&all, &[], &placement_group, 1), Some(vec![1, 0]));
     }
 
     #[test]
     fn both_holders_pick_the_same_heir_for_one_that_drains() {
         let mut all = members("abcdef");
-        let parcel = parcel_on(&all[..2]);
+        let placement_group = placement_group_on(&all[..2]);
         all[0].draining = true;
 
-        let chosen = repair(&all, &[], &parcel, 0).unwrap();
+        let chosen = repair(&all, &[], &placement_group, 0).unwrap();
 
         assert!(chosen[0] == 1 && chosen[1] > 1);
-        assert_eq!(repair(&all, &[], &parcel, 1), Some(chosen));
+        assert_eq!(repair(&all, &[], &placement_group, 1), Some(chosen));
     }
 
     #[test]
     fn an_unlisted_copy_is_used_if_one_is_lacking_and_otherwise_given_up() {
         let all = members("abcdef");
-        let parcel = parcel_on(&all[..2]);
-        assert_eq!(repair(&all, &[0], &parcel, 5), Some(vec![1, 5]));
-        assert_eq!(repair(&all, &[], &parcel, 5), Some(vec![0, 1]));
+        let placement_group = placement_group_on(&all[..2]);
+        assert_eq!(repair(&all, &[0], &placement_group, 5), Some(vec![1, 5]));
+        assert_eq!(repair(&all, &[], &placement_group, 5), Some(vec![0, 1]));
     }
 }

@@ -5,10 +5,10 @@
 
 mod edit;
 mod holders;
-mod parcels;
+mod placement_groups;
 mod safeguard;
 
 pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
 pub use holders::{COPIES, Hosts};
-pub use parcels::{Planned, plan_parcels};
+pub use placement_groups::{Planned, plan_placement_groups};
 pub use safeguard::Safeguard;

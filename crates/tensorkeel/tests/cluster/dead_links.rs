@@ -40,7 +40,7 @@ async fn a_host_goes_on_writing_to_an_owner_that_it_cannot_reach() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_detour_outlives_a_pause_of_any_helper() -> Result<()> {
+async fn a_relay_outlives_a_pause_of_any_helper() -> Result<()> {
     let cluster = Fixture::start(6).await?;
     let (name, far) = far_from_its_owner(&cluster).await?;
     cluster.partition(&[vec![0], vec![far]], false).await?;

@@ -37,7 +37,7 @@ pub(super) struct Connection {
     generation: u32,
     tls: Option<Box<Tls>>,
     sends: bool,
-    detoured: bool,
+    relayed: bool,
     awaits_answer: bool,
     unfinished_frame: Vec<u8>,
     read_pause: Pause,
@@ -67,7 +67,7 @@ impl Connection {
             };
             match dialled {
                 Ok((Path { socket, via }, tls)) => {
-                    Self { tls, detoured: via.is_some(), ..connection }.run(socket)
+                    Self { tls, relayed: via.is_some(), ..connection }.run(socket)
                 }
                 Err(error) => connection.fail(&error),
             }
@@ -83,7 +83,7 @@ impl Connection {
         answer: Vec<u8>,
         sends: bool,
     ) {
-        let mut connection = Self { tls, detoured: via.is_some(), ..Self::new(links, peer, sends) };
+        let mut connection = Self { tls, relayed: via.is_some(), ..Self::new(links, peer, sends) };
         let answered = match &mut connection.tls {
             _ if sends => {
                 connection.links.set_via(&connection.peer, via);
@@ -107,7 +107,7 @@ impl Connection {
             peer,
             tls: None,
             sends,
-            detoured: false,
+            relayed: false,
             awaits_answer: false,
             unfinished_frame: Vec::new(),
             read_pause: Pause(None),
@@ -285,7 +285,7 @@ impl Connection {
     }
 
     fn is_deaf(&self) -> bool {
-        !self.detoured && self.links.endpoint.is_deaf_to(self.peer.id)
+        !self.relayed && self.links.endpoint.is_deaf_to(self.peer.id)
     }
 
     fn watch(&self, cx: &Context) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Notices that a link gets nowhere, takes it through a helper, and brings it back.
 //!
 //! The evidence is TCP's own: a connect that hangs, or bytes that stay unacknowledged. A peer that is paused or busy
-//! still acknowledges, and a dead one refuses, so neither causes a detour and nothing is sent to find out.
+//! still acknowledges, and a dead one refuses, so neither causes a relay and nothing is sent to find out.
 //! A link is given up only once another way has been found. A change of way is a [`Down::Reset`] like any other.
 
 use std::cell::{Cell, RefCell};
@@ -21,8 +21,8 @@ use tracing::info;
 use super::connection::{Connection, Path};
 use super::peer::{Peer, Route};
 use super::{Channel, Down, Links};
-use crate::detour::{self, STALL};
 use crate::endpoint::Whereabouts;
+use crate::relay::{self, STALL};
 use crate::socket;
 
 const SWEEPS_IN_STALL: u8 = 3;
@@ -77,13 +77,13 @@ impl Links {
 
     /// Connects to `peer` at `address`, or through a helper if that is slow and this is quicker.
     pub(super) async fn find_path(&self, peer: &Peer, address: &str) -> io::Result<Path> {
-        let detoured = peer.route.via().is_some();
-        if detoured && self.endpoint.is_cut_from(peer.id) {
+        let relayed = peer.route.via().is_some();
+        if relayed && self.endpoint.is_cut_from(peer.id) {
             return self.search(peer).await;
         }
         let mut direct = pin!(async { Ok(Path { socket: socket::connect(address).await?, via: None }) });
-        let detour = async {
-            if !detoured {
+        let relay = async {
+            if !relayed {
                 sleep(STALL).await;
             }
             loop {
@@ -99,7 +99,7 @@ impl Links {
                 Ok(path) => return Ok(path),
                 Err(error) => error,
             },
-            path = detour => return Ok(path),
+            path = relay => return Ok(path),
         };
         match error.kind() {
             io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
@@ -200,7 +200,7 @@ impl Links {
 
     async fn search(&self, peer: &Peer) -> io::Result<Path> {
         let _search = Search::begin(&self.routes.searches).ok_or(io::ErrorKind::HostUnreachable)?;
-        let found = detour::through_any(&self.endpoint, &self.handshakes, self.helpers(peer), peer.id).await;
+        let found = relay::through_any(&self.endpoint, &self.handshakes, self.helpers(peer), peer.id).await;
         found.map(|(socket, helper)| Path { socket, via: Some(helper) })
     }
 

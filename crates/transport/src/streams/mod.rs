@@ -28,8 +28,8 @@ use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 pub use self::stream::{Canceller, Stream};
 use self::workers::Workers;
 use crate::Urgency;
-use crate::detour::{self, STALL};
 use crate::endpoint::{Endpoint, Whereabouts};
+use crate::relay::{self, STALL};
 use crate::socket::{self, CONNECT_TIMEOUT};
 use crate::tls::{Handshakes, Tls};
 
@@ -67,7 +67,7 @@ pub enum Service {
 
 impl Service {
     /// A save has other disks to go to.
-    fn may_detour(self) -> bool {
+    fn may_relay(self) -> bool {
         self != Self::Saves
     }
 }
@@ -94,7 +94,7 @@ impl Streams {
 
     /// The same, for a caller that has others to turn to.
     pub fn connect_within(&self, to: NodeId, service: Service, patience: Duration) -> io::Result<Stream> {
-        let via = self.0.endpoint.via(to).filter(|_| service.may_detour());
+        let via = self.0.endpoint.via(to).filter(|_| service.may_relay());
         while let Some(stream) = self.take_pooled(to, via, service) {
             if stream.is_quiet() {
                 return Ok(stream);
@@ -125,16 +125,16 @@ impl Streams {
         service: Service,
         patience: Duration,
     ) -> io::Result<Stream> {
-        let (endpoint, may_detour) = (&self.0.endpoint, service.may_detour());
+        let (endpoint, may_relay) = (&self.0.endpoint, service.may_relay());
         let address = match endpoint.locate(to) {
             Whereabouts::At(address) => address,
             Whereabouts::Unknown => return Err(io::Error::other(format!("{to:?} has no known address"))),
             Whereabouts::Superseded => return Err(io::ErrorKind::ConnectionRefused.into()),
         };
         if via.is_none() {
-            match self.connect_directly(to, &address, if may_detour { STALL } else { patience }) {
+            match self.connect_directly(to, &address, if may_relay { STALL } else { patience }) {
                 Ok(socket) => return Stream::call(endpoint.clone(), to, None, service, socket),
-                Err(error) if may_detour && error.kind() == io::ErrorKind::TimedOut => {}
+                Err(error) if may_relay && error.kind() == io::ErrorKind::TimedOut => {}
                 Err(error) => return Err(error),
             }
         }
@@ -168,7 +168,7 @@ impl Streams {
         let race = async {
             tokio::select! {
                 Ok(socket) = socket::connect(address), if via.is_none() => Ok((socket, None)),
-                Ok((socket, helper)) = detour::through_any(endpoint, &handshakes, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
+                Ok((socket, helper)) = relay::through_any(endpoint, &handshakes, via.into_iter().chain(near), to) => Ok((socket, Some(helper))),
                 else => Err(io::Error::from(io::ErrorKind::TimedOut)),
             }
         };
@@ -181,7 +181,7 @@ impl Streams {
     /// Puts a stream in the pool. Call it only between exchanges; to close a stream, drop it.
     pub fn release(&self, stream: Stream) {
         let Some(stream) = stream.renew() else { return };
-        if stream.is_detour_of_its_own() {
+        if stream.is_relay_of_its_own() {
             return;
         }
         let mut pool = self.0.pool.lock();

@@ -38,7 +38,7 @@ const MESSAGE_STEP_BYTES: usize = 64 << 10;
 pub struct Stream {
     endpoint: Arc<Endpoint>,
     peer: NodeId,
-    /// The helper, if this is a detour.
+    /// The helper, if this is a relay.
     via: Option<NodeId>,
     service: Service,
     wire: Arc<Wire>,
@@ -326,7 +326,7 @@ impl Stream {
     }
 
     /// The pool would never give such a stream out again.
-    pub(super) fn is_detour_of_its_own(&self) -> bool {
+    pub(super) fn is_relay_of_its_own(&self) -> bool {
         self.via.is_some() && self.via != self.endpoint.via(self.peer)
     }
 

@@ -1,7 +1,7 @@
 //! Links and streams between nodes that share a process, over real sockets.
 
-mod detours;
 mod links;
+mod relays;
 mod security;
 mod streams;
 

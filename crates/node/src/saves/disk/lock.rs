@@ -1,4 +1,4 @@
-//! The right to change one parcel's directory. At most one exists for each parcel at a time.
+//! The right to change one placement group's directory. At most one exists for each placement group at a time.
 //!
 //! A file is verified, fsynced and only then renamed, so a crash at any point leaves it whole or nameless. Files
 //! are fsynced in batches, because one commit of the file system's journal then covers them all.
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use tensorkeel_core::weights::{Blob, ParcelId};
+use tensorkeel_core::weights::{Blob, PlacementGroupId};
 use tensorkeel_protocol::saving::Safeguard;
 
 use super::Disk;
@@ -21,37 +21,46 @@ pub(super) const UNFINISHED: &str = ".part";
 const MAX_BATCH_FILES: usize = 64;
 const MAX_BATCH_BYTES: u64 = 64 << 20;
 
-/// One parcel's directory, locked.
-pub(in crate::saves) struct ParcelLock {
+/// One placement group's directory, locked.
+pub(in crate::saves) struct PlacementGroupLock {
     disk: Arc<Disk>,
-    parcel: ParcelId,
+    placement_group: PlacementGroupId,
     batch: Vec<BlobWriter>,
     removed: bool,
 }
 
 impl Disk {
-    /// The lock of `parcel`, unless somebody else has it. It touches no file.
-    pub(in crate::saves) fn try_lock(self: &Arc<Self>, parcel: ParcelId) -> Option<ParcelLock> {
+    /// The lock of `placement_group`, unless somebody else has it. It touches no file.
+    pub(in crate::saves) fn try_lock(
+        self: &Arc<Self>,
+        placement_group: PlacementGroupId,
+    ) -> Option<PlacementGroupLock> {
         let mut index = self.index.lock();
-        if !index.parcels.contains_key(&parcel) {
+        if !index.placement_groups.contains_key(&placement_group) {
             self.changed.notify_one();
         }
-        let taken = std::mem::replace(&mut index.parcels.entry(parcel).or_default().taken, true);
-        (!taken).then(|| ParcelLock { disk: self.clone(), parcel, batch: Vec::new(), removed: false })
+        let taken =
+            std::mem::replace(&mut index.placement_groups.entry(placement_group).or_default().taken, true);
+        (!taken).then(|| PlacementGroupLock {
+            disk: self.clone(),
+            placement_group,
+            batch: Vec::new(),
+            removed: false,
+        })
     }
 }
 
 /// Every method blocks.
-impl ParcelLock {
+impl PlacementGroupLock {
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
         if !self.disk.root.exists() {
             self.disk.is_root_durable.store(false, Ordering::SeqCst);
         }
-        fs::create_dir_all(self.disk.dir(self.parcel))
+        fs::create_dir_all(self.disk.dir(self.placement_group))
     }
 
-    /// Whether `blob` is intact in this directory, or now is because another parcel had it. `read` is told of each chunk.
+    /// Whether `blob` is intact in this directory, or now is because another placement group had it. `read` is told of each chunk.
     pub(in crate::saves) fn adopt(
         &mut self,
         blob: Blob,
@@ -61,9 +70,11 @@ impl ParcelLock {
             let Ok(raw) = RawBlob::open(path, blob) else { return false };
             each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |chunk| read(chunk.len())).is_ok()
         };
-        let path = self.disk.path(self.parcel, &blob);
+        let path = self.disk.path(self.placement_group, &blob);
         let mut found = if Safeguard::VerifyBeforeReceipt.is_on() { is_intact(&path) } else { path.exists() };
-        for other in self.disk.parcels_with(&blob).into_iter().filter(|&other| other != self.parcel) {
+        for other in
+            self.disk.placement_groups_with(&blob).into_iter().filter(|&other| other != self.placement_group)
+        {
             if found {
                 break;
             }
@@ -76,7 +87,7 @@ impl ParcelLock {
             let _ = fs::remove_file(link);
         }
         if found {
-            self.disk.index.lock().add(self.parcel, blob);
+            self.disk.index.lock().add(self.placement_group, blob);
         }
         Ok(found)
     }
@@ -104,7 +115,7 @@ impl ParcelLock {
         self.flush()?;
         // The first time, any directory on the way here may be new, the data directory included.
         let levels = if self.disk.is_root_durable.load(Ordering::SeqCst) { 2 } else { usize::MAX };
-        for dir in self.disk.dir(self.parcel).ancestors().take(levels) {
+        for dir in self.disk.dir(self.placement_group).ancestors().take(levels) {
             match File::open(dir).and_then(|dir| dir.sync_all()) {
                 Err(error) if dir.starts_with(self.disk.root.parent().unwrap_or(dir)) => return Err(error),
                 // Further up lie directories that may not be ours to read, or on read-only file systems.
@@ -117,8 +128,8 @@ impl ParcelLock {
 
     /// Deletes the files that are not what their names say. One that cannot be read just now is kept.
     pub(in crate::saves) fn remove_damaged(&mut self) -> io::Result<()> {
-        for blob in self.disk.blobs_of(self.parcel) {
-            let path = self.disk.path(self.parcel, &blob);
+        for blob in self.disk.blobs_of(self.placement_group) {
+            let path = self.disk.path(self.placement_group, &blob);
             let read = RawBlob::open(&path, blob)
                 .and_then(|raw| each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |_| Ok(())));
             match read.map_err(|error| error.kind()) {
@@ -126,17 +137,17 @@ impl ParcelLock {
                 Err(io::ErrorKind::NotFound) => {}
                 _ => continue,
             }
-            self.disk.index.lock().remove(self.parcel, blob);
+            self.disk.index.lock().remove(self.placement_group, blob);
         }
         Ok(())
     }
 
-    /// Deletes the parcel's files.
+    /// Deletes the placement group's files.
     pub(in crate::saves) fn remove(mut self) -> io::Result<()> {
-        for blob in self.disk.blobs_of(self.parcel) {
-            self.disk.index.lock().remove(self.parcel, blob);
+        for blob in self.disk.blobs_of(self.placement_group) {
+            self.disk.index.lock().remove(self.placement_group, blob);
         }
-        match fs::remove_dir_all(self.disk.dir(self.parcel)) {
+        match fs::remove_dir_all(self.disk.dir(self.placement_group)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => self.removed = true,
         }
@@ -146,29 +157,29 @@ impl ParcelLock {
     fn flush(&mut self) -> io::Result<()> {
         for writer in self.batch.drain(..) {
             let blob = writer.blob;
-            writer.persist(&self.disk.path(self.parcel, &blob))?;
-            self.disk.index.lock().add(self.parcel, blob);
+            writer.persist(&self.disk.path(self.placement_group, &blob))?;
+            self.disk.index.lock().add(self.placement_group, blob);
         }
         Ok(())
     }
 
-    /// A leftover of this name may be a link to another parcel's file, so it is unlinked and never truncated.
+    /// A leftover of this name may be a link to another placement group's file, so it is unlinked and never truncated.
     fn vacant_name(&self, blob: &Blob) -> PathBuf {
-        let mut name = self.disk.path(self.parcel, blob).into_os_string();
+        let mut name = self.disk.path(self.placement_group, blob).into_os_string();
         name.push(UNFINISHED);
         let _ = fs::remove_file(&name);
         name.into()
     }
 }
 
-impl Drop for ParcelLock {
+impl Drop for PlacementGroupLock {
     fn drop(&mut self) {
         // Unfinished files go before anybody else can have the lock.
         self.batch.clear();
         let mut index = self.disk.index.lock();
         if self.removed {
-            index.parcels.remove(&self.parcel);
-        } else if let Some(entry) = index.parcels.get_mut(&self.parcel) {
+            index.placement_groups.remove(&self.placement_group);
+        } else if let Some(entry) = index.placement_groups.get_mut(&self.placement_group) {
             (entry.taken, entry.last_used) = (false, Some(Instant::now()));
         }
     }

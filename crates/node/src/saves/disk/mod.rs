@@ -1,6 +1,6 @@
-//! The node's disk: a directory for each parcel, and in it a file for each blob, named by its contents.
+//! The node's disk: a directory for each placement group, and in it a file for each blob, named by its contents.
 //!
-//! Parcels that share a blob share its file through a hard link. So the file system counts references, and
+//! Placement groups that share a blob share its file through a hard link. So the file system counts references, and
 //! deleting one upload can never take bytes from another. Nothing that is read here is trusted: every chunk is
 //! verified before it leaves, and damage is reported for repair. Methods that block say so.
 
@@ -17,12 +17,12 @@ use std::{fs, io};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tensorkeel_core::weights::{Blob, ChunkHashes, Hash, MAX_BLOB_BYTES, ParcelId, UploadId};
+use tensorkeel_core::weights::{Blob, ChunkHashes, Hash, MAX_BLOB_BYTES, PlacementGroupId, UploadId};
 use tokio::sync::Notify;
 
 use file::RawBlob;
 pub(super) use file::each_chunk;
-pub(super) use lock::ParcelLock;
+pub(super) use lock::PlacementGroupLock;
 
 /// The directory's name ends in the version of its format.
 const DIRECTORY_PREFIX: &str = "weights-";
@@ -39,14 +39,14 @@ pub(crate) struct Disk {
 
 #[derive(Default)]
 struct Index {
-    parcels: BTreeMap<ParcelId, Entry>,
-    blobs: HashMap<Blob, SmallVec<[ParcelId; 1]>>,
-    damaged: BTreeSet<ParcelId>,
+    placement_groups: BTreeMap<PlacementGroupId, Entry>,
+    blobs: HashMap<Blob, SmallVec<[PlacementGroupId; 1]>>,
+    damaged: BTreeSet<PlacementGroupId>,
 }
 
 #[derive(Default)]
 struct Entry {
-    /// Somebody has its [`ParcelLock`].
+    /// Somebody has its [`PlacementGroupLock`].
     taken: bool,
     blobs: BTreeSet<Blob>,
     last_used: Option<Instant>,
@@ -55,7 +55,7 @@ struct Entry {
 /// A blob on this disk, open for reading. It stays readable even if its version is deleted.
 pub(crate) struct BlobFile {
     disk: Arc<Disk>,
-    parcel: ParcelId,
+    placement_group: PlacementGroupId,
     raw: RawBlob,
 }
 
@@ -75,12 +75,14 @@ impl Disk {
 
         let disk =
             Self { root, is_root_durable: false.into(), index: Mutex::default(), changed: Notify::new() };
-        for parcel in names_in(&disk.root)?.iter().filter_map(|name| parse_parcel(name)) {
-            disk.index.lock().parcels.entry(parcel).or_default();
-            for name in names_in(&disk.dir(parcel))? {
+        for placement_group in names_in(&disk.root)?.iter().filter_map(|name| parse_placement_group(name)) {
+            disk.index.lock().placement_groups.entry(placement_group).or_default();
+            for name in names_in(&disk.dir(placement_group))? {
                 match parse_blob(&name) {
-                    Some(blob) => disk.index.lock().add(parcel, blob),
-                    None if name.ends_with(lock::UNFINISHED) => fs::remove_file(disk.dir(parcel).join(name))?,
+                    Some(blob) => disk.index.lock().add(placement_group, blob),
+                    None if name.ends_with(lock::UNFINISHED) => {
+                        fs::remove_file(disk.dir(placement_group).join(name))?
+                    }
                     None => {}
                 }
             }
@@ -97,23 +99,30 @@ impl Disk {
     pub(crate) fn open(self: &Arc<Self>, blob: Blob) -> io::Result<BlobFile> {
         let mut failure =
             io::Error::new(io::ErrorKind::NotFound, format!("{:?} is not on this disk", blob.hash));
-        for parcel in self.parcels_with(&blob) {
-            match RawBlob::open(&self.path(parcel, &blob), blob) {
-                Ok(raw) => return Ok(BlobFile { disk: self.clone(), parcel, raw }),
-                Err(error) => failure = self.report_damage(parcel, error),
+        for placement_group in self.placement_groups_with(&blob) {
+            match RawBlob::open(&self.path(placement_group, &blob), blob) {
+                Ok(raw) => return Ok(BlobFile { disk: self.clone(), placement_group, raw }),
+                Err(error) => failure = self.report_damage(placement_group, error),
             }
         }
         Err(failure)
     }
 
-    /// Every parcel that has a directory here, or is about to.
-    pub(super) fn parcels(&self) -> Vec<ParcelId> {
-        self.index.lock().parcels.keys().copied().collect()
+    /// Every placement group that has a directory here, or is about to.
+    pub(super) fn placement_groups(&self) -> Vec<PlacementGroupId> {
+        self.index.lock().placement_groups.keys().copied().collect()
     }
 
-    /// The blobs of which `parcel` has a file.
-    pub(super) fn blobs_of(&self, parcel: ParcelId) -> Vec<Blob> {
-        self.index.lock().parcels.get(&parcel).into_iter().flat_map(|entry| &entry.blobs).copied().collect()
+    /// The blobs of which `placement_group` has a file.
+    pub(super) fn blobs_of(&self, placement_group: PlacementGroupId) -> Vec<Blob> {
+        self.index
+            .lock()
+            .placement_groups
+            .get(&placement_group)
+            .into_iter()
+            .flat_map(|entry| &entry.blobs)
+            .copied()
+            .collect()
     }
 
     /// How many different blobs there are.
@@ -121,66 +130,66 @@ impl Disk {
         self.index.lock().blobs.len()
     }
 
-    /// Whether nobody has had the lock of `parcel` for `period`.
-    pub(super) fn has_rested(&self, parcel: ParcelId, period: Duration) -> bool {
+    /// Whether nobody has had the lock of `placement_group` for `period`.
+    pub(super) fn has_rested(&self, placement_group: PlacementGroupId, period: Duration) -> bool {
         self.index
             .lock()
-            .parcels
-            .get(&parcel)
+            .placement_groups
+            .get(&placement_group)
             .is_some_and(|entry| !entry.taken && entry.last_used.is_none_or(|used| used.elapsed() >= period))
     }
 
-    /// The parcels in which a read has met damage since this was last asked.
-    pub(super) fn take_damaged(&self) -> BTreeSet<ParcelId> {
+    /// The placement groups in which a read has met damage since this was last asked.
+    pub(super) fn take_damaged(&self) -> BTreeSet<PlacementGroupId> {
         std::mem::take(&mut self.index.lock().damaged)
     }
 
-    /// Waits until a parcel has appeared or been found damaged. For one waiter only.
+    /// Waits until a placement group has appeared or been found damaged. For one waiter only.
     pub(super) async fn changed(&self) {
         self.changed.notified().await;
     }
 
-    /// Makes the next read of `parcel` come from the device instead of the page cache. Blocks.
-    pub(super) fn forget_cached(&self, parcel: ParcelId, blobs: &[Blob]) {
-        for file in blobs.iter().filter_map(|blob| fs::File::open(self.path(parcel, blob)).ok()) {
+    /// Makes the next read of `placement_group` come from the device instead of the page cache. Blocks.
+    pub(super) fn forget_cached(&self, placement_group: PlacementGroupId, blobs: &[Blob]) {
+        for file in blobs.iter().filter_map(|blob| fs::File::open(self.path(placement_group, blob)).ok()) {
             // It is only advice.
             let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
         }
     }
 
-    fn parcels_with(&self, blob: &Blob) -> SmallVec<[ParcelId; 1]> {
+    fn placement_groups_with(&self, blob: &Blob) -> SmallVec<[PlacementGroupId; 1]> {
         self.index.lock().blobs.get(blob).cloned().unwrap_or_default()
     }
 
-    fn report_damage(&self, parcel: ParcelId, error: io::Error) -> io::Error {
-        if self.index.lock().damaged.insert(parcel) {
-            tracing::warn!(dir = %self.dir(parcel).display(), %error, "saved weights are damaged");
+    fn report_damage(&self, placement_group: PlacementGroupId, error: io::Error) -> io::Error {
+        if self.index.lock().damaged.insert(placement_group) {
+            tracing::warn!(dir = %self.dir(placement_group).display(), %error, "saved weights are damaged");
         }
         self.changed.notify_one();
         error
     }
 
-    fn dir(&self, parcel: ParcelId) -> PathBuf {
-        self.root.join(format!("{}-{}", parcel.upload, parcel.index))
+    fn dir(&self, placement_group: PlacementGroupId) -> PathBuf {
+        self.root.join(format!("{}-{}", placement_group.upload, placement_group.index))
     }
 
-    fn path(&self, parcel: ParcelId, blob: &Blob) -> PathBuf {
-        self.dir(parcel).join(format!("{}-{}", blob.hash, blob.len))
+    fn path(&self, placement_group: PlacementGroupId, blob: &Blob) -> PathBuf {
+        self.dir(placement_group).join(format!("{}-{}", blob.hash, blob.len))
     }
 }
 
 impl Index {
-    fn add(&mut self, parcel: ParcelId, blob: Blob) {
-        if self.parcels.entry(parcel).or_default().blobs.insert(blob) {
-            self.blobs.entry(blob).or_default().push(parcel);
+    fn add(&mut self, placement_group: PlacementGroupId, blob: Blob) {
+        if self.placement_groups.entry(placement_group).or_default().blobs.insert(blob) {
+            self.blobs.entry(blob).or_default().push(placement_group);
         }
     }
 
-    fn remove(&mut self, parcel: ParcelId, blob: Blob) {
-        if self.parcels.entry(parcel).or_default().blobs.remove(&blob) {
-            let parcels = self.blobs.get_mut(&blob).expect("both maps list it");
-            parcels.retain(|other| *other != parcel);
-            if parcels.is_empty() {
+    fn remove(&mut self, placement_group: PlacementGroupId, blob: Blob) {
+        if self.placement_groups.entry(placement_group).or_default().blobs.remove(&blob) {
+            let placement_groups = self.blobs.get_mut(&blob).expect("both maps list it");
+            placement_groups.retain(|other| *other != placement_group);
+            if placement_groups.is_empty() {
                 self.blobs.remove(&blob);
             }
         }
@@ -195,7 +204,9 @@ impl BlobFile {
 
     /// Fills `buffer`, which has the chunk's length, with the chunk `index`. After an error it holds anything. Blocks.
     pub(crate) fn read_chunk(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
-        self.raw.read_chunk(index, buffer).map_err(|error| self.disk.report_damage(self.parcel, error))
+        self.raw
+            .read_chunk(index, buffer)
+            .map_err(|error| self.disk.report_damage(self.placement_group, error))
     }
 
     /// Passes every chunk to `sink`, in order and verified. Blocks.
@@ -214,9 +225,12 @@ fn names_in(dir: &Path) -> io::Result<Vec<String>> {
     }
 }
 
-fn parse_parcel(name: &str) -> Option<ParcelId> {
+fn parse_placement_group(name: &str) -> Option<PlacementGroupId> {
     let (upload, index) = name.split_once('-')?;
-    Some(ParcelId { upload: UploadId(u64::from_str_radix(upload, 16).ok()?), index: index.parse().ok()? })
+    Some(PlacementGroupId {
+        upload: UploadId(u64::from_str_radix(upload, 16).ok()?),
+        index: index.parse().ok()?,
+    })
 }
 
 fn parse_blob(name: &str) -> Option<Blob> {

@@ -4,8 +4,8 @@ use tensorkeel_core::weights::CHUNK_BYTES;
 
 use super::*;
 
-fn parcel(upload: u64) -> ParcelId {
-    ParcelId { upload: UploadId(upload), index: 0 }
+fn placement_group(upload: u64) -> PlacementGroupId {
+    PlacementGroupId { upload: UploadId(upload), index: 0 }
 }
 
 fn contents() -> (Vec<u8>, Blob) {
@@ -14,13 +14,13 @@ fn contents() -> (Vec<u8>, Blob) {
     (bytes, blob)
 }
 
-fn lock(disk: &Arc<Disk>, upload: u64) -> ParcelLock {
-    let lock = disk.try_lock(parcel(upload)).unwrap();
+fn lock(disk: &Arc<Disk>, upload: u64) -> PlacementGroupLock {
+    let lock = disk.try_lock(placement_group(upload)).unwrap();
     lock.prepare().unwrap();
     lock
 }
 
-fn put(lock: &mut ParcelLock, blob: Blob, bytes: &[u8]) -> bool {
+fn put(lock: &mut PlacementGroupLock, blob: Blob, bytes: &[u8]) -> bool {
     let mut writer = lock.writer(blob);
     writer.write(bytes);
     lock.put(writer).unwrap()
@@ -45,7 +45,7 @@ fn read(disk: &Arc<Disk>, blob: Blob) -> io::Result<Vec<u8>> {
 fn a_crash_leaves_a_file_whole_or_nameless() {
     let ((dir, disk), (bytes, blob)) = (saved(), contents());
     let mut lock = lock(&disk, 1);
-    assert!(disk.try_lock(parcel(1)).is_none());
+    assert!(disk.try_lock(placement_group(1)).is_none());
     assert!(!put(&mut lock, Blob::of(b"meant"), b"given"));
     assert!(put(&mut lock, Blob::of(b"late"), b"late"));
     std::mem::forget(lock);
@@ -53,17 +53,17 @@ fn a_crash_leaves_a_file_whole_or_nameless() {
     let disk = Disk::load(dir.path()).unwrap();
 
     assert_eq!(read(&disk, blob).unwrap(), bytes);
-    assert_eq!(names_in(&disk.dir(parcel(1))).unwrap().len(), 1);
+    assert_eq!(names_in(&disk.dir(placement_group(1))).unwrap().len(), 1);
 }
 
 #[test]
-fn a_shared_blob_is_stored_once_and_outlives_its_first_parcel() {
+fn a_shared_blob_is_stored_once_and_outlives_its_first_placement_group() {
     let ((_dir, disk), (bytes, blob)) = (saved(), contents());
     assert!(lock(&disk, 2).adopt(blob, |_| Ok(())).unwrap());
-    assert_eq!(fs::metadata(disk.path(parcel(2), &blob)).unwrap().nlink(), 2);
+    assert_eq!(fs::metadata(disk.path(placement_group(2), &blob)).unwrap().nlink(), 2);
 
     lock(&disk, 1).remove().unwrap();
-    assert_eq!((read(&disk, blob).unwrap(), disk.parcels()), (bytes, vec![parcel(2)]));
+    assert_eq!((read(&disk, blob).unwrap(), disk.placement_groups()), (bytes, vec![placement_group(2)]));
 
     lock(&disk, 2).remove().unwrap();
     assert!(!disk.has(&blob) && names_in(&disk.root).unwrap().is_empty());
@@ -75,13 +75,14 @@ fn damage_anywhere_in_a_file_is_reported_and_never_read_or_adopted() {
     let end = blob.len + blob.chunk_hashes_len() as u64;
     for offset in [0, CHUNK_BYTES as u64, blob.len - 1, blob.len, end - 1, end] {
         let (_dir, disk) = saved();
-        let file = fs::File::options().read(true).write(true).open(disk.path(parcel(1), &blob)).unwrap();
+        let file =
+            fs::File::options().read(true).write(true).open(disk.path(placement_group(1), &blob)).unwrap();
         let mut byte = [0];
         file.read_at(&mut byte, offset).unwrap();
         file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
 
         assert_eq!(read(&disk, blob).unwrap_err().kind(), io::ErrorKind::InvalidData);
-        assert_eq!(disk.take_damaged(), [parcel(1)].into());
+        assert_eq!(disk.take_damaged(), [placement_group(1)].into());
         assert!([1, 2].iter().all(|&upload| !lock(&disk, upload).adopt(blob, |_| Ok(())).unwrap()));
     }
 }

@@ -15,7 +15,7 @@ const TICK: Duration = Duration::from_millis(1);
 const CHUNK_BYTES: u64 = 64_000;
 /// A chunk takes five ticks.
 pub(super) const LINK_BYTES_PER_TICK: u64 = 12_800;
-const PARCEL_SHARDS: u32 = 512;
+const PLACEMENT_GROUP_SHARDS: u32 = 512;
 const MEAN_TURN_TICKS: u32 = 130;
 pub(super) const HOLDERS: [usize; 2] = [0, 1];
 
@@ -97,8 +97,8 @@ impl Fleet {
                 link_bytes_per_s: Some(LINK_BYTES_PER_TICK * 1000),
                 trackers: self.trackers().into_iter().map(id).collect(),
                 holders: (0..self.shards)
-                    .step_by(PARCEL_SHARDS as usize)
-                    .map(|first| ((first..first + PARCEL_SHARDS).into(), HOLDERS.map(id).to_vec()))
+                    .step_by(PLACEMENT_GROUP_SHARDS as usize)
+                    .map(|first| ((first..first + PLACEMENT_GROUP_SHARDS).into(), HOLDERS.map(id).to_vec()))
                     .collect(),
             };
             let now = self.now();

@@ -124,7 +124,7 @@ fn a_lying_replica_feeds_nobody() {
 }
 
 #[test]
-fn the_next_tracker_takes_over_the_line_as_it_stood() {
+fn the_next_tracker_takes_over_the_broadcast_chain_as_it_stood() {
     for health in [Health::Dead, Health::Paused] {
         let mut fleet = rollout(40, ROWS);
         let trackers: Vec<usize> = fleet.trackers();

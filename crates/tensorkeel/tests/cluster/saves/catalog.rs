@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::{Applicant, Catalog, DEFAULT_PREFIX};
 use tensorkeel_cluster::Metadata;
-use tensorkeel_core::weights::{Parcel, ParcelId, Upload, UploadId, UploadState};
+use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
 use tensorkeel_core::{Member, Name};
 use tensorkeel_protocol::saving::Edit;
 
@@ -54,11 +54,11 @@ async fn begin(catalog: &Catalog, model: u64, version: u64) -> Result<Upload> {
     Ok(upload)
 }
 
-fn parcel(upload: &Upload, index: u32, shards: u32) -> Parcel {
+fn placement_group(upload: &Upload, index: u32, shards: u32) -> PlacementGroup {
     let blobs = (0..shards)
         .map(|shard| Blob { len: 235_000_000, ..Blob::of(&(index * shards + shard).to_le_bytes()) });
-    Parcel {
-        id: ParcelId { upload: upload.id, index },
+    PlacementGroup {
+        id: PlacementGroupId { upload: upload.id, index },
         stamp: 0,
         blobs: blobs.collect(),
         holders: Vec::new(),
@@ -70,21 +70,24 @@ async fn receipts_are_void_after_a_restart_another_write_or_a_tombstone() -> Res
     let (_metadata, catalog) = start().await?;
     let mut holders = [join(&catalog, 0).await?, join(&catalog, 1).await?];
     let upload = begin(&catalog, 0, 0).await?;
-    let new = parcel(&upload, 0, 4);
+    let new = placement_group(&upload, 0, 4);
 
     let restarted = join(&catalog, 1).await?;
-    assert!(!catalog.swap_parcel(&upload, &new, &holders).await?);
+    assert!(!catalog.swap_placement_group(&upload, &new, &holders).await?);
     holders[1] = restarted;
-    assert!(catalog.swap_parcel(&upload, &new, &holders).await?);
+    assert!(catalog.swap_placement_group(&upload, &new, &holders).await?);
 
-    let read = catalog.shipment(upload.id).await?.unwrap().parcels.remove(0);
-    assert!(catalog.swap_parcel(&upload, &read, &holders).await?);
-    assert!(!catalog.swap_parcel(&upload, &read, &holders).await?, "even though it wants the same holders");
-    assert!(!catalog.swap_parcel(&upload, &new, &holders).await?);
+    let read = catalog.shipment(upload.id).await?.unwrap().placement_groups.remove(0);
+    assert!(catalog.swap_placement_group(&upload, &read, &holders).await?);
+    assert!(
+        !catalog.swap_placement_group(&upload, &read, &holders).await?,
+        "even though it wants the same holders"
+    );
+    assert!(!catalog.swap_placement_group(&upload, &new, &holders).await?);
 
     assert!(apply(&catalog, &upload, Edit::Abandon, &[]).await?);
-    assert!(!catalog.swap_parcel(&upload, &new, &holders).await?);
-    assert_eq!(catalog.shipment(upload.id).await?.unwrap().parcels, []);
+    assert!(!catalog.swap_placement_group(&upload, &new, &holders).await?);
+    assert_eq!(catalog.shipment(upload.id).await?.unwrap().placement_groups, []);
     Ok(())
 }
 
@@ -113,12 +116,16 @@ async fn eighteen_models_of_2000_shards_fit_several_times_over() -> Result<()> {
         let upload = begin(&catalog, model, version).await?;
         // Small shards make the largest records, and large shards the most.
         let shards = if model == 0 { 4 } else { 500 };
-        let saves = stream::iter(0..2000 / shards)
-            .map(async |index| catalog.swap_parcel(&upload, &parcel(&upload, index, shards), &holders).await);
+        let saves = stream::iter(0..2000 / shards).map(async |index| {
+            catalog.swap_placement_group(&upload, &placement_group(&upload, index, shards), &holders).await
+        });
         assert!(saves.buffered(32).try_all(async |recorded| recorded).await?);
         assert!(apply(&catalog, &upload, Edit::Commit, &holders).await?);
-        let parcels = catalog.shipment(upload.id).await?.unwrap().parcels;
-        assert_eq!(parcels.iter().map(|parcel| parcel.blobs.len()).sum::<usize>(), 2000);
+        let placement_groups = catalog.shipment(upload.id).await?.unwrap().placement_groups;
+        assert_eq!(
+            placement_groups.iter().map(|placement_group| placement_group.blobs.len()).sum::<usize>(),
+            2000
+        );
         anyhow::Ok(())
     };
 

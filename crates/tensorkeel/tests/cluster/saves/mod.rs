@@ -105,13 +105,15 @@ impl Files {
     }
 }
 
-/// The hosts, other than `gone`, whose running process is listed for every parcel.
+/// The hosts, other than `gone`, whose running process is listed for every placement group.
 async fn counted(cluster: &LocalCluster, located: &Located, gone: &[usize]) -> Result<Vec<usize>> {
     let mut hosts = Vec::new();
     for host in (0..cluster.hosts()).filter(|host| !gone.contains(host)) {
         let members = cluster.connect(host).await?.map().await?.members;
         let own = members.iter().find(|member| member.name.as_str() == cluster.name(host));
-        if own.is_some_and(|own| located.parcels.iter().all(|parcel| parcel.holders.contains(&own.id))) {
+        if own.is_some_and(|own| {
+            located.placement_groups.iter().all(|placement_group| placement_group.holders.contains(&own.id))
+        }) {
             hosts.push(host);
         }
     }

@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use tensorkeel_catalog::{Applicant, Catalog, DEFAULT_PREFIX};
-use tensorkeel_core::weights::{Blob, ParcelId, UploadId};
+use tensorkeel_core::weights::{Blob, PlacementGroupId, UploadId};
 use tensorkeel_core::{ChunkId, ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
 use tensorkeel_protocol::directory::Message;
 use tensorkeel_transport::Urgency::Turn;
@@ -141,8 +141,9 @@ async fn a_stranger_cannot_publish_to_a_disk() -> Result<()> {
         let keep = |stream: &mut Stream| {
             const KEEP: u8 = 2;
             const WANT: u8 = 1;
-            let (parcel, blob) = (ParcelId { upload: UploadId(1), index: 0 }, Blob::of(b"poison"));
-            stream.send(&(KEEP, parcel, vec![blob], Vec::<NodeId>::new(), true), Turn)?;
+            let (placement_group, blob) =
+                (PlacementGroupId { upload: UploadId(1), index: 0 }, Blob::of(b"poison"));
+            stream.send(&(KEEP, placement_group, vec![blob], Vec::<NodeId>::new(), true), Turn)?;
             loop {
                 let mut header = [0; 4];
                 stream.read_exact(&mut header, Turn)?;

@@ -1,51 +1,57 @@
-//! One piece of a steward's work, on one parcel.
+//! One piece of a repairer's work, on one placement group.
 
-use tensorkeel_core::weights::{Parcel, ParcelId, Upload};
+use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId, Upload};
 use tensorkeel_core::{Member, NodeId};
 use tracing::{info, warn};
 
-use super::disk::ParcelLock;
+use super::disk::PlacementGroupLock;
 use super::order::{Keep, Patient, Refusal};
 use super::{Saves, blocking};
 
-/// Why work on a parcel ended early.
+/// Why work on a placement group ended early.
 pub(super) enum Setback {
     Refused(NodeId, Refusal),
     /// Another writer won, a holder restarted, or etcd did not answer.
     NotRecorded,
 }
 
-/// Makes `holders` the holders of `parcel`, and deletes this node's copy if it is not one of them.
+/// Makes `holders` the holders of `placement_group`, and deletes this node's copy if it is not one of them.
 ///
 /// If that copy `is_suspect` and stays, it is verified too.
 pub(super) async fn settle(
     saves: &Saves,
     upload: &Upload,
-    parcel: &Parcel,
+    placement_group: &PlacementGroup,
     holders: &[Member],
     is_suspect: bool,
 ) -> Result<(), Setback> {
-    let me = saves.keeper.me;
-    let order =
-        saves.order(upload, parcel, [me.key].into_iter().chain(holders.iter().map(|member| member.id.key)));
+    let me = saves.replica_writer.me;
+    let order = saves.order(
+        upload,
+        placement_group,
+        [me.key].into_iter().chain(holders.iter().map(|member| member.id.key)),
+    );
     let leaving = holders.iter().all(|holder| holder.id != me);
     // After a restart the holders stay the same and no copy is given up, so the other's earlier receipt stands.
-    let is_renewal =
-        !leaving && parcel.holders.iter().all(|id| holders.iter().any(|holder| holder.id.key == id.key));
-    let has_vouched = |id| is_renewal && parcel.holders.contains(&id) && !(id == me && is_suspect);
+    let is_renewal = !leaving
+        && placement_group.holders.iter().all(|id| holders.iter().any(|holder| holder.id.key == id.key));
+    let has_vouched = |id| is_renewal && placement_group.holders.contains(&id) && !(id == me && is_suspect);
     for holder in holders.iter().filter(|holder| !has_vouched(holder.id)) {
         let receipt = saves.ask(holder.id, order.clone(), Patient).await;
         receipt.map_err(|refusal| Setback::Refused(holder.id, refusal))?;
     }
     // The lock is taken before the transaction and kept until the files are gone. The transaction voids every
     // receipt that this node gave before, and it can give none in between, so no record can come to rely on them.
-    let lock =
-        if leaving { Some(saves.disk().try_lock(parcel.id).ok_or(Setback::NotRecorded)?) } else { None };
-    if saves.models.catalog.swap_parcel(upload, parcel, holders).await != Ok(true) {
+    let lock = if leaving {
+        Some(saves.disk().try_lock(placement_group.id).ok_or(Setback::NotRecorded)?)
+    } else {
+        None
+    };
+    if saves.models.catalog.swap_placement_group(upload, placement_group, holders).await != Ok(true) {
         return Err(Setback::NotRecorded);
     }
     let names: Vec<_> = holders.iter().map(|holder| &holder.name).collect();
-    info!(%upload.model, %upload.version, parcel = parcel.id.index, holders = ?names, "settled a parcel");
+    info!(%upload.model, %upload.version, placement_group = placement_group.id.index, holders = ?names, "settled a placement group");
     if let Some(lock) = lock {
         remove(lock).await;
     }
@@ -53,23 +59,32 @@ pub(super) async fn settle(
 }
 
 /// Verifies this node's copy, and replaces what is damaged from the other holders. It needs no etcd.
-pub(super) async fn mend(saves: &Saves, upload: &Upload, parcel: &Parcel) -> Result<(), Setback> {
-    let me = saves.keeper.me;
+pub(super) async fn mend(
+    saves: &Saves,
+    upload: &Upload,
+    placement_group: &PlacementGroup,
+) -> Result<(), Setback> {
+    let me = saves.replica_writer.me;
     saves
-        .ask(me, saves.order(upload, parcel, []), Patient)
+        .ask(me, saves.order(upload, placement_group, []), Patient)
         .await
         .map_err(|refusal| Setback::Refused(me, refusal))
 }
 
 /// The same for files on which no saved version relies. What `holders` cannot replace is deleted, and a publish that
 /// resumes sends it again. Returns whether all the files are still there.
-pub(super) async fn mend_unsaved(saves: &Saves, parcel: ParcelId, holders: &[NodeId]) -> bool {
+pub(super) async fn mend_unsaved(
+    saves: &Saves,
+    placement_group: PlacementGroupId,
+    holders: &[NodeId],
+) -> bool {
     let sources = saves.processes(holders.iter().map(|id| id.key));
-    let order = Keep { parcel, blobs: saves.disk().blobs_of(parcel), sources, supplied: false };
-    let is_whole = saves.ask(saves.keeper.me, order, Patient).await.is_ok();
+    let order =
+        Keep { placement_group, blobs: saves.disk().blobs_of(placement_group), sources, supplied: false };
+    let is_whole = saves.ask(saves.replica_writer.me, order, Patient).await.is_ok();
     // If a publish has the lock by now, it verifies the files itself.
     if !is_whole
-        && let Some(mut lock) = saves.disk().try_lock(parcel)
+        && let Some(mut lock) = saves.disk().try_lock(placement_group)
         && let Err(error) = blocking(move || lock.remove_damaged()).await
     {
         warn!(%error, "cannot delete damaged weights");
@@ -77,8 +92,8 @@ pub(super) async fn mend_unsaved(saves: &Saves, parcel: ParcelId, holders: &[Nod
     is_whole
 }
 
-/// Deletes a parcel's files.
-pub(super) async fn remove(lock: ParcelLock) {
+/// Deletes a placement group's files.
+pub(super) async fn remove(lock: PlacementGroupLock) {
     if let Err(error) = blocking(|| lock.remove()).await {
         warn!(%error, "cannot delete weights");
     }

@@ -2,7 +2,7 @@
 //!
 //! The *helper* connects to the callee and from then on only copies bytes. The two ends greet each other
 //! through it as they would directly, so it changes nothing about order or loss, and TLS runs from end to end.
-//! A helper never takes a detour itself, and never passes on a refusal: that would be hearsay of a death.
+//! A helper never uses a relay itself, and never passes on a refusal: that would be hearsay of a death.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -70,7 +70,7 @@ async fn through(
 ) -> io::Result<TcpStream> {
     let ask = async {
         let mut socket = reach(endpoint, helper).await?;
-        let hello = Hello::encode(endpoint, helper, Purpose::Detour(to));
+        let hello = Hello::encode(endpoint, helper, Purpose::Relay(to));
         let answer = match &endpoint.security {
             Some(security) => {
                 let mut tls = security.call(&socket, handshakes).await?;
@@ -117,7 +117,7 @@ impl Helper {
         let legs = [blocking(caller)?, blocking(callee)?];
         let splice = Arc::new(Splice { endpoint: self.endpoint.clone(), ends: [from, to], legs, _place });
         for source in 0..2 {
-            let (builder, half) = (thread::Builder::new().name("detour".into()), splice.clone());
+            let (builder, half) = (thread::Builder::new().name("relay".into()), splice.clone());
             builder.stack_size(STACK_BYTES).spawn(move || half.run(source)).inspect_err(|_| splice.end())?;
         }
         Ok(())

@@ -1,6 +1,6 @@
-//! The holder's side of a save: it makes its copy of a parcel whole and durable, and says so.
+//! The holder's side of a save: it makes its copy of a placement group whole and durable, and says so.
 //!
-//! One order serves publishing, sharing between versions, repair, reconciliation and scrubbing. The keeper
+//! One order serves publishing, sharing between versions, repair, reconciliation and scrubbing. The replica writer
 //! verifies what it has, takes what it lacks from its peers, and turns to whoever asked only for what is left. Its
 //! `Ok` is a *receipt*: every blob was verified during this very call, and would survive a power cut.
 //! Everything here blocks.
@@ -13,22 +13,22 @@ use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::Blob;
 use tensorkeel_transport::{Stream, Streams};
 
-use super::disk::{Disk, ParcelLock};
+use super::disk::{Disk, PlacementGroupLock};
 use super::order::{Asker, Keep, Refusal};
 use super::wire;
 
-/// How often a keeper that waits for a lock looks again.
+/// How often a replica writer that waits for a lock looks again.
 const LOCK_WAIT: Duration = Duration::from_millis(20);
 
 /// This node's disk and its way to the others'.
 #[derive(Clone)]
-pub(super) struct Keeper {
+pub(super) struct ReplicaWriter {
     pub(super) me: NodeId,
     pub(super) disk: Arc<Disk>,
     pub(super) streams: Streams,
 }
 
-impl Keeper {
+impl ReplicaWriter {
     /// Has `holder`, which may be this node, carry out `order`.
     pub(super) fn ask(&self, holder: NodeId, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
         if holder == self.me {
@@ -44,7 +44,7 @@ impl Keeper {
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
         let mut lock = loop {
-            match self.disk.try_lock(order.parcel) {
+            match self.disk.try_lock(order.placement_group) {
                 Some(lock) => break lock,
                 None => asker.advanced(0).map_err(silent)?,
             }
@@ -57,7 +57,12 @@ impl Keeper {
         filled.and(synced)
     }
 
-    fn fill(&self, lock: &mut ParcelLock, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
+    fn fill(
+        &self,
+        lock: &mut PlacementGroupLock,
+        order: &Keep,
+        asker: &mut dyn Asker,
+    ) -> Result<(), Refusal> {
         let mut sources: Vec<_> = order.sources.iter().copied().filter(|&source| source != self.me).collect();
         let mut outcome = Ok(());
         for &blob in &order.blobs {
@@ -76,7 +81,7 @@ impl Keeper {
     /// Tries each source in turn, and strikes off those that are dead or silent.
     fn pull(
         &self,
-        lock: &mut ParcelLock,
+        lock: &mut PlacementGroupLock,
         blob: Blob,
         sources: &mut Vec<NodeId>,
         asker: &mut dyn Asker,
@@ -98,7 +103,7 @@ impl Keeper {
     }
 }
 
-fn take_supply(lock: &mut ParcelLock, blob: Blob, asker: &mut dyn Asker) -> Result<bool, Refusal> {
+fn take_supply(lock: &mut PlacementGroupLock, blob: Blob, asker: &mut dyn Asker) -> Result<bool, Refusal> {
     let mut writer = lock.writer(blob);
     let mut sink = |bytes: &[u8]| {
         writer.write(bytes);

@@ -1,4 +1,4 @@
-//! One topic's line: who stands in which row, and who has to go to the back.
+//! One topic's broadcast chain: who stands in which row, and who has to go to the back.
 //!
 //! Each chunk passes down the rows in order, and sideways only from the one member of a row that relays
 //! it, so feeds never form a cycle.
@@ -22,7 +22,7 @@ const SLOW: f64 = 0.6;
 
 /// The replicas of one topic.
 #[derive(Debug)]
-pub(super) struct Line {
+pub(super) struct BroadcastChain {
     tracker: NodeId,
     shape: Shape,
     /// By their numbers, the front first. None is empty.
@@ -55,7 +55,7 @@ struct Member {
     expires: Option<Time>,
 }
 
-impl Line {
+impl BroadcastChain {
     pub(super) fn new(now: Time, tracker: NodeId, shape: Shape) -> Self {
         Self {
             tracker,
@@ -87,7 +87,7 @@ impl Line {
         self.expire(now);
         let foreign = ticket.filter(|ticket| ticket.issuer != self.tracker);
         if now < self.adopting_until && (self.adopted_any || foreign.is_some()) {
-            // Plans made from half a line would have everybody change parents twice.
+            // Plans made from half a broadcast chain would have everybody change parents twice.
             if !std::mem::replace(&mut self.adopted_any, true) {
                 // Another tracker has been in charge, and whoever it left out has fallen behind.
                 self.unseat(|_, member| member.expires.is_some());

@@ -1,6 +1,6 @@
 //! Callers that have connected but not yet said who they are. Anybody can be one, so they get little.
 //!
-//! They hold at most a quarter of the process's descriptors. A newcomer to a full lobby displaces the oldest
+//! They hold at most a quarter of the process's descriptors. A newcomer to a full handshake queue displaces the oldest
 //! caller from the address that has the most there, so a flood displaces only itself. However many are
 //! refused, they cost one line of log a second.
 
@@ -26,7 +26,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The callers that are being greeted.
 #[derive(Default)]
-pub(crate) struct Lobby {
+pub(crate) struct HandshakeQueue {
     sources: RefCell<HashMap<IpAddr, Source>>,
     seated: Cell<usize>,
     last_number: Cell<u64>,
@@ -42,15 +42,15 @@ struct Source {
     queue: Rc<Queue>,
 }
 
-/// One caller's place. Dropping it leaves the lobby.
+/// One caller's place. Dropping it leaves the handshake queue.
 pub(crate) struct Seat {
-    lobby: Rc<Lobby>,
+    handshake_queue: Rc<HandshakeQueue>,
     caller: SocketAddr,
     number: u64,
     queue: Rc<Queue>,
 }
 
-impl Lobby {
+impl HandshakeQueue {
     /// Runs `greet` as a task, which is ended if its seat is needed.
     pub(crate) async fn admit<F>(self: &Rc<Self>, caller: SocketAddr, greet: impl FnOnce(Seat) -> F)
     where
@@ -69,7 +69,7 @@ impl Lobby {
         }
         let number = self.last_number.replace(self.last_number.get() + 1);
         let queue = self.sources.borrow_mut().entry(caller.ip()).or_default().queue.clone();
-        let greeting = spawn_local(greet(Seat { lobby: self.clone(), caller, number, queue }));
+        let greeting = spawn_local(greet(Seat { handshake_queue: self.clone(), caller, number, queue }));
         self.sources.borrow_mut().entry(caller.ip()).or_default().greetings.insert(number, greeting);
         self.seated.update(|seated| seated + 1);
     }
@@ -83,7 +83,7 @@ impl Lobby {
         let mut sources = self.sources.borrow_mut();
         let crowd = sources.iter_mut().max_by_key(|(_, source)| source.greetings.len());
         let oldest = crowd.and_then(|(address, source)| Some((*address, source.greetings.pop_first()?.1)));
-        oldest.expect("a full lobby has a caller")
+        oldest.expect("a full handshake queue has a caller")
     }
 
     fn complain(&self, caller: impl Display, reason: &dyn Display) {
@@ -103,14 +103,14 @@ impl Seat {
 
     /// Logs why this caller is turned away, unless another has just been.
     pub(crate) fn complain(&self, reason: &dyn Display) {
-        self.lobby.complain(self.caller, reason);
+        self.handshake_queue.complain(self.caller, reason);
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.lobby.seated.update(|seated| seated.saturating_sub(1));
-        let mut sources = self.lobby.sources.borrow_mut();
+        self.handshake_queue.seated.update(|seated| seated.saturating_sub(1));
+        let mut sources = self.handshake_queue.sources.borrow_mut();
         let Some(source) = sources.get_mut(&self.caller.ip()) else { return };
         source.greetings.remove(&self.number);
         if source.greetings.is_empty() {

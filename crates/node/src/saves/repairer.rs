@@ -1,6 +1,6 @@
 //! What a holder does unasked: it reconciles, repairs, scrubs, hands over when it drains, and deletes.
 //!
-//! There is no central repairer. Each node looks after the parcels of which it has files, and watches the nodes
+//! There is no central repairer. Each node looks after the placement groups of which it has files, and watches the nodes
 //! that it shares them with. A node that lost its disk needs to know nothing: its partners see its new incarnation.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,25 +11,25 @@ use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::{Shipment, Touched};
-use tensorkeel_core::weights::{Parcel, ParcelId, Upload, UploadId, UploadState};
+use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
 use tensorkeel_core::{NodeId, Result};
 use tensorkeel_protocol::saving::{Edit, Hosts, Safeguard};
 use tokio::time::{Instant, sleep_until};
 use tracing::{debug, info, warn};
 
-use super::chore::{self, Setback};
 use super::order::Refusal;
 use super::partners::Partners;
+use super::repair_task::{self, Setback};
 use super::{Saves, blocking};
 use crate::Upkeep;
 
 /// Partners are pinged, and failed work is tried again, at least this often.
 const LONGEST_TICK: Duration = Duration::from_secs(5);
 const SHORTEST_TICK: Duration = Duration::from_millis(100);
-/// Work on small parcels is mostly waiting for etcd and for `fsync`, so many go at once.
-const CONCURRENT_PARCELS: usize = 16;
-/// Beyond this many, the parcels that are being worked on must be small together.
-const CONCURRENT_LARGE_PARCELS: usize = 4;
+/// Work on small placement groups is mostly waiting for etcd and for `fsync`, so many go at once.
+const CONCURRENT_PLACEMENT_GROUPS: usize = 16;
+/// Beyond this many, the placement groups that are being worked on must be small together.
+const CONCURRENT_LARGE_PLACEMENT_GROUPS: usize = 4;
 const SMALL_BYTES: u64 = 256 << 20;
 /// For how long work is begun before the records are read again. What has begun is then waited for.
 const ROUND: Duration = Duration::from_secs(1);
@@ -47,22 +47,22 @@ pub(crate) struct Tally {
     pub(crate) unsettled_shards: u64,
 }
 
-pub(super) struct Steward {
+pub(super) struct Repairer {
     saves: Rc<Saves>,
     upkeep: Upkeep,
     /// The uploads of which the disk has files, as they were last read.
     uploads: BTreeMap<UploadId, Followed>,
     partners: Partners,
-    /// Parcels whose files here must be verified and mended.
-    suspect: BTreeSet<ParcelId>,
+    /// Placement groups whose files here must be verified and mended.
+    suspect: BTreeSet<PlacementGroupId>,
     /// Those of them for which that has failed.
-    unmended: BTreeSet<ParcelId>,
-    /// Unsaved parcels that have lost a damaged file, and are suspect if their version is ever saved.
-    incomplete: BTreeSet<ParcelId>,
-    /// Parcels that are left alone until the next tick, because work on them has failed.
-    resting: BTreeSet<ParcelId>,
-    /// The parcel that was scrubbed last, and when the next is due.
-    scrub: (Option<ParcelId>, Instant),
+    unmended: BTreeSet<PlacementGroupId>,
+    /// Unsaved placement groups that have lost a damaged file, and are suspect if their version is ever saved.
+    incomplete: BTreeSet<PlacementGroupId>,
+    /// Placement groups that are left alone until the next tick, because work on them has failed.
+    resting: BTreeSet<PlacementGroupId>,
+    /// The placement group that was scrubbed last, and when the next is due.
+    scrub: (Option<PlacementGroupId>, Instant),
 }
 
 struct Followed {
@@ -73,13 +73,13 @@ struct Followed {
     read_at: Instant,
 }
 
-/// How work on a parcel ended.
+/// How work on a placement group ended.
 enum Done {
     Saved { listed: Vec<NodeId>, settled: bool, outcome: Result<(), Setback> },
     Unsaved { is_whole: bool },
 }
 
-impl Steward {
+impl Repairer {
     pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep) -> Self {
         let (uploads, suspect, unmended, incomplete, resting) = Default::default();
         Self {
@@ -97,7 +97,7 @@ impl Steward {
 
     pub(super) async fn run(mut self) {
         loop {
-            if self.saves.disk().parcels().is_empty() {
+            if self.saves.disk().placement_groups().is_empty() {
                 self.saves.disk().changed().await;
             } else {
                 self.tend().await;
@@ -169,12 +169,12 @@ impl Steward {
 
     /// Reads the records of what is on the disk, and acts on tombstones and abandoned uploads.
     async fn reconcile(&mut self) -> Result<()> {
-        let held = BTreeSet::from_iter(self.saves.disk().parcels());
-        let ids: BTreeSet<_> = held.iter().map(|parcel| parcel.upload).collect();
+        let held = BTreeSet::from_iter(self.saves.disk().placement_groups());
+        let ids: BTreeSet<_> = held.iter().map(|placement_group| placement_group.upload).collect();
         self.uploads.retain(|id, _| ids.contains(id));
-        self.suspect.retain(|parcel| held.contains(parcel));
-        self.incomplete.retain(|parcel| held.contains(parcel));
-        self.unmended.retain(|parcel| self.suspect.contains(parcel));
+        self.suspect.retain(|placement_group| held.contains(placement_group));
+        self.incomplete.retain(|placement_group| held.contains(placement_group));
+        self.unmended.retain(|placement_group| self.suspect.contains(placement_group));
         for &id in &ids {
             self.uploads.entry(id).or_insert(Followed {
                 shipment: None,
@@ -194,10 +194,10 @@ impl Steward {
             } else if upload
                 .map_or(!Safeguard::DeleteOnlyOnTombstone.is_on(), |it| it.state == UploadState::Deleted)
             {
-                for &parcel in held.iter().filter(|parcel| parcel.upload == id) {
-                    // A parcel that is locked is found again at the next tick.
-                    if let Some(lock) = self.saves.disk().try_lock(parcel) {
-                        chore::remove(lock).await;
+                for &placement_group in held.iter().filter(|placement_group| placement_group.upload == id) {
+                    // A placement group that is locked is found again at the next tick.
+                    if let Some(lock) = self.saves.disk().try_lock(placement_group) {
+                        repair_task::remove(lock).await;
                     }
                 }
             }
@@ -209,11 +209,13 @@ impl Steward {
         let models = &self.saves.models;
         let outdated = Vec::from_iter(self.uploads.iter().filter(|(_, it)| it.outdated).map(|(&id, _)| id));
         for ids in outdated.chunks(READ_BATCH) {
-            let reads = stream::iter(ids).map(|&id| models.shipment(id)).buffered(CONCURRENT_PARCELS);
+            let reads =
+                stream::iter(ids).map(|&id| models.shipment(id)).buffered(CONCURRENT_PLACEMENT_GROUPS);
             let shipments: Vec<_> = reads.try_collect().await?;
-            shipments.iter().flatten().for_each(|shipment| models.remember_parcels(shipment));
+            shipments.iter().flatten().for_each(|shipment| models.remember_placement_groups(shipment));
             let names = BTreeSet::from_iter(shipments.iter().flatten().map(|it| &it.upload.model));
-            let reads = stream::iter(names).map(|name| models.read(name)).buffered(CONCURRENT_PARCELS);
+            let reads =
+                stream::iter(names).map(|name| models.read(name)).buffered(CONCURRENT_PLACEMENT_GROUPS);
             reads.try_for_each(async |_| Ok(())).await?;
             for (&id, shipment) in ids.iter().zip(shipments) {
                 if shipment.is_none() {
@@ -225,38 +227,48 @@ impl Steward {
         Ok(())
     }
 
-    /// The upload of `parcel` unless it is unknown or deleted, and the parcel's record if it has one.
-    fn records(&self, parcel: ParcelId) -> Option<(&Upload, Option<&Parcel>)> {
-        let Shipment { upload, parcels } = self.uploads.get(&parcel.upload)?.shipment.as_ref()?;
-        (upload.state != UploadState::Deleted).then(|| (upload, parcels.iter().find(|it| it.id == parcel)))
+    /// The upload of `placement_group` unless it is unknown or deleted, and the placement group's record if it has one.
+    fn records(&self, placement_group: PlacementGroupId) -> Option<(&Upload, Option<&PlacementGroup>)> {
+        let Shipment { upload, placement_groups } =
+            self.uploads.get(&placement_group.upload)?.shipment.as_ref()?;
+        (upload.state != UploadState::Deleted)
+            .then(|| (upload, placement_groups.iter().find(|it| it.id == placement_group)))
     }
 
-    /// The parcels of saved versions of which the disk has files. An open upload's copies are its publisher's concern.
-    fn saved(&self) -> Vec<(&Upload, &Parcel)> {
-        let held = BTreeSet::from_iter(self.saves.disk().parcels());
+    /// The placement groups of saved versions of which the disk has files. An open upload's copies are its publisher's concern.
+    fn saved(&self) -> Vec<(&Upload, &PlacementGroup)> {
+        let held = BTreeSet::from_iter(self.saves.disk().placement_groups());
         let shipments = self.uploads.values().filter_map(|followed| followed.shipment.as_ref());
         shipments
             .filter(|shipment| shipment.upload.state == UploadState::Saved)
-            .flat_map(|shipment| shipment.parcels.iter().map(|parcel| (&shipment.upload, parcel)))
-            .filter(|(_, parcel)| held.contains(&parcel.id))
+            .flat_map(|shipment| {
+                shipment.placement_groups.iter().map(|placement_group| (&shipment.upload, placement_group))
+            })
+            .filter(|(_, placement_group)| held.contains(&placement_group.id))
             .collect()
     }
 
     async fn ping_partners(&mut self) {
-        let partners = self.saved().into_iter().flat_map(|(_, parcel)| &parcel.holders).map(|id| id.key);
+        let partners = self
+            .saved()
+            .into_iter()
+            .flat_map(|(_, placement_group)| &placement_group.holders)
+            .map(|id| id.key);
         let silent = self.saves.silent_among(self.saves.processes(partners)).await;
         self.partners.note_silent(silent);
     }
 
-    /// Puts the next parcel under suspicion when its turn has come.
+    /// Puts the next placement group under suspicion when its turn has come.
     async fn schedule_scrub(&mut self) {
         let (last, due) = self.scrub;
         if Instant::now() < due {
             return;
         }
         let disk = self.saves.disk().clone();
-        let parcels = Vec::from_iter(disk.parcels().into_iter().filter(|&id| self.records(id).is_some()));
-        let Some(&id) = parcels.iter().find(|&&id| Some(id) > last).or(parcels.first()) else {
+        let placement_groups =
+            Vec::from_iter(disk.placement_groups().into_iter().filter(|&id| self.records(id).is_some()));
+        let Some(&id) = placement_groups.iter().find(|&&id| Some(id) > last).or(placement_groups.first())
+        else {
             self.scrub.1 = Instant::now() + self.upkeep.scrub_interval;
             return;
         };
@@ -264,13 +276,15 @@ impl Steward {
         let reading = Duration::from_secs_f64(
             blobs.iter().map(|blob| blob.len as f64).sum::<f64>() / SCRUB_BYTES_PER_S,
         );
-        self.scrub =
-            (Some(id), Instant::now() + reading.max(self.upkeep.scrub_interval / parcels.len() as u32));
+        self.scrub = (
+            Some(id),
+            Instant::now() + reading.max(self.upkeep.scrub_interval / placement_groups.len() as u32),
+        );
         blocking(move || disk.forget_cached(id, &blobs)).await;
         self.suspect.insert(id);
     }
 
-    /// Mends or settles parcels for one round. Returns whether there were any.
+    /// Mends or settles placement groups for one round. Returns whether there were any.
     async fn work(&mut self, touches: &mut (impl Stream<Item = Touched> + Unpin)) -> bool {
         self.suspect.extend(self.saves.disk().take_damaged());
         let (saves, until) = (self.saves.clone(), Instant::now() + ROUND);
@@ -278,8 +292,8 @@ impl Steward {
         let (mut due, mut running) = (self.survey(&hosts).into_iter(), FuturesUnordered::new());
         let (mut running_bytes, mut worked) = (0, false);
         loop {
-            while running.len() < CONCURRENT_PARCELS
-                && (running.len() < CONCURRENT_LARGE_PARCELS || running_bytes < SMALL_BYTES)
+            while running.len() < CONCURRENT_PLACEMENT_GROUPS
+                && (running.len() < CONCURRENT_LARGE_PLACEMENT_GROUPS || running_bytes < SMALL_BYTES)
                 && (!worked || Instant::now() < until)
                 && let Some(id) = due.next()
             {
@@ -316,28 +330,28 @@ impl Steward {
         }
     }
 
-    /// Renews the tally, and lists the parcels that may need work.
+    /// Renews the tally, and lists the placement groups that may need work.
     ///
-    /// Both holders of a parcel see the same need, so they go through what they share from opposite ends.
-    fn survey(&mut self, hosts: &Hosts) -> Vec<ParcelId> {
+    /// Both holders of a placement group see the same need, so they go through what they share from opposite ends.
+    fn survey(&mut self, hosts: &Hosts) -> Vec<PlacementGroupId> {
         let (me, mut tally, mut forwards, mut backwards) =
-            (self.saves.keeper.me, Tally::default(), vec![], vec![]);
+            (self.saves.replica_writer.me, Tally::default(), vec![], vec![]);
         let now_saved =
             self.saved().into_iter().map(|(_, it)| it.id).filter(|id| self.incomplete.contains(id));
         for id in Vec::from_iter(now_saved) {
             self.incomplete.remove(&id);
             self.suspect.insert(id);
         }
-        for (_, parcel) in self.saved() {
-            let unsettled = hosts.is_unsettled(parcel, me);
-            if parcel.holders.iter().any(|id| id.key == me.key) {
-                tally.saved_shards += parcel.blobs.len() as u64;
-                let is_short = unsettled || self.unmended.contains(&parcel.id);
-                tally.unsettled_shards += u64::from(is_short) * parcel.blobs.len() as u64;
+        for (_, placement_group) in self.saved() {
+            let unsettled = hosts.is_unsettled(placement_group, me);
+            if placement_group.holders.iter().any(|id| id.key == me.key) {
+                tally.saved_shards += placement_group.blobs.len() as u64;
+                let is_short = unsettled || self.unmended.contains(&placement_group.id);
+                tally.unsettled_shards += u64::from(is_short) * placement_group.blobs.len() as u64;
             }
-            if unsettled && !self.suspect.contains(&parcel.id) {
-                let is_first = parcel.holders.iter().all(|id| me.key <= id.key);
-                if is_first { &mut forwards } else { &mut backwards }.push(parcel.id);
+            if unsettled && !self.suspect.contains(&placement_group.id) {
+                let is_first = placement_group.holders.iter().all(|id| me.key <= id.key);
+                if is_first { &mut forwards } else { &mut backwards }.push(placement_group.id);
             }
         }
         if self.uploads.values().all(|followed| followed.shipment.is_some() || !followed.outdated) {
@@ -347,61 +361,71 @@ impl Steward {
         due.filter(|id| !self.resting.contains(id)).collect()
     }
 
-    /// The work that can be done on a parcel now, if any.
-    fn begin(&self, id: ParcelId, hosts: &Hosts) -> Option<LocalBoxFuture<'static, Done>> {
-        let (saves, me, (upload, record)) = (self.saves.clone(), self.saves.keeper.me, self.records(id)?);
-        let listed = record.map_or(Vec::new(), |parcel| parcel.holders.clone());
+    /// The work that can be done on a placement group now, if any.
+    fn begin(&self, id: PlacementGroupId, hosts: &Hosts) -> Option<LocalBoxFuture<'static, Done>> {
+        let (saves, me, (upload, record)) =
+            (self.saves.clone(), self.saves.replica_writer.me, self.records(id)?);
+        let listed = record.map_or(Vec::new(), |placement_group| placement_group.holders.clone());
         let saved = record.filter(|_| upload.state == UploadState::Saved);
         // Any other copy that was just written is probably about to be listed by whoever ordered it.
         let is_holder = saved.is_some() && listed.iter().any(|id| id.key == me.key);
         if !is_holder && !saves.disk().has_rested(id, self.tick()) {
             return None;
         }
-        let Some(parcel) = saved else {
-            let job =
-                async move { Done::Unsaved { is_whole: chore::mend_unsaved(&saves, id, &listed).await } };
+        let Some(placement_group) = saved else {
+            let job = async move {
+                Done::Unsaved { is_whole: repair_task::mend_unsaved(&saves, id, &listed).await }
+            };
             return Some(job.boxed_local());
         };
         // Receipts for a record that may have changed would be wasted.
-        let unsettled = !self.uploads[&id.upload].outdated && hosts.is_unsettled(parcel, me);
+        let unsettled = !self.uploads[&id.upload].outdated && hosts.is_unsettled(placement_group, me);
         let (holders, suspect) =
-            (unsettled.then(|| hosts.repair(parcel, me.key)).flatten(), self.suspect.contains(&id));
+            (unsettled.then(|| hosts.repair(placement_group, me.key)).flatten(), self.suspect.contains(&id));
         if holders.is_none() && !suspect {
             return None;
         }
-        let (upload, parcel) = (upload.clone(), parcel.clone());
+        let (upload, placement_group) = (upload.clone(), placement_group.clone());
         let job = async move {
             let outcome = match &holders {
-                Some(holders) => chore::settle(&saves, &upload, &parcel, holders, suspect).await,
-                None => chore::mend(&saves, &upload, &parcel).await,
+                Some(holders) => {
+                    repair_task::settle(&saves, &upload, &placement_group, holders, suspect).await
+                }
+                None => repair_task::mend(&saves, &upload, &placement_group).await,
             };
             Done::Saved { listed, settled: holders.is_some(), outcome }
         };
         Some(job.boxed_local())
     }
 
-    fn learn(&mut self, parcel: ParcelId, listed: &[NodeId], settled: bool, outcome: Result<(), Setback>) {
-        if let Some(followed) = self.uploads.get_mut(&parcel.upload) {
+    fn learn(
+        &mut self,
+        placement_group: PlacementGroupId,
+        listed: &[NodeId],
+        settled: bool,
+        outcome: Result<(), Setback>,
+    ) {
+        if let Some(followed) = self.uploads.get_mut(&placement_group.upload) {
             followed.outdated |= settled;
         }
-        self.unmended.extend((!settled && outcome.is_err()).then_some(parcel));
+        self.unmended.extend((!settled && outcome.is_err()).then_some(placement_group));
         match outcome {
-            Ok(()) => drop(self.suspect.remove(&parcel)),
+            Ok(()) => drop(self.suspect.remove(&placement_group)),
             Err(Setback::NotRecorded) => {}
             // A listed holder that is silent has its grace, and a lack of sources is not the holder's fault.
             Err(Setback::Refused(holder, Refusal::Silent(_)))
                 if listed.iter().any(|id| id.key == holder.key) => {}
             Err(Setback::Refused(_, Refusal::Lacking(blob))) => {
-                warn!(?parcel, ?blob, "no intact copy is in reach")
+                warn!(?placement_group, ?blob, "no intact copy is in reach")
             }
             Err(Setback::Refused(holder, refusal)) => {
-                warn!(?parcel, ?holder, %refusal, "a holder gave no receipt");
+                warn!(?placement_group, ?holder, %refusal, "a holder gave no receipt");
                 if self.partners.shun(holder) {
                     // Another can be tried at once.
                     return;
                 }
             }
         }
-        self.resting.insert(parcel);
+        self.resting.insert(placement_group);
     }
 }
