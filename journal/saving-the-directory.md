@@ -74,3 +74,5 @@ The largest file was the same with signals apart as with signals at once, so no 
   was starved through its twenty terms. Its own pauses no longer count, and a lost shard is now logged. That this was the cause is not proved.
 - **The simulator's search for an order did not end.** Each stop leaves writes unanswered, and it tried every set of them at every later moment. A dead process's write now counts only until the last token that it knew is superseded, which is also stricter.
   The first version of that reported seed 444 wrongly: taking an idle step first could now shut such a write out.
+- **Nobody knew of a forgotten holder.** A process learns of a `forget` from its watch, or from a shard's record that still names the node. After a start of the whole cluster neither may apply, and what a saved state listed for that node
+  stayed for ever: two seeds of 60,000. Any restarted owner had the same hole. A cut is older than the record that issues it, so whoever it lists and is no member by then was forgotten.

@@ -207,6 +207,14 @@ impl Sim {
         Some(owner.directory.state_of(&config)?.sessions().find(|(id, _)| *id == session)?.1)
     }
 
+    /// Whether that owner knows the home of `session` to be dead, and so would free it in time.
+    pub fn is_orphan(&self, session: &SessionId) -> bool {
+        let owner = self.hosts().find(|host| host.id == self.config_of(session).owner);
+        owner
+            .zip(self.listed(session))
+            .is_some_and(|(owner, it)| owner.directory.topology().is_proved_dead(it.home))
+    }
+
     /// The virtual time.
     pub fn now(&self) -> Duration {
         self.now

@@ -228,7 +228,10 @@ impl Directory {
         forgotten.iter().for_each(|key| self.topology.forget_member(*key));
         members.into_iter().for_each(|member| self.topology.learn_member(member));
         self.succession.members_changed();
-        shards.iter().for_each(|config| self.topology.infer_forgotten(config));
+        for config in shards {
+            let strangers = self.replicas.get(config.into()).into_iter().flat_map(|it| &it.strangers);
+            self.topology.infer_forgotten(config, strangers.copied());
+        }
         self.learn(now, shards);
         self.deliver_to_self(now);
     }
@@ -406,7 +409,7 @@ impl Directory {
             Message::Kept(replica) => self.checkpoints.confirmed(from, replica),
             Message::Stage(config, state) if !self.topology.is_obsolete(&config) => {
                 self.leases.grant(now, from);
-                self.replicas.stage(config, *state, &mut self.out);
+                self.replicas.stage(config, *state, &self.topology, &mut self.out);
             }
             Message::Stage(config, _) => self.route(now, from, Message::Locate(config.shard.0)),
             Message::Staged(replica) => self.succession.staged(from, replica, &mut self.out),

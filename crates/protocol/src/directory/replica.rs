@@ -3,11 +3,13 @@
 //! A replica is born staged, whether or not its configuration is ever issued, and nobody addresses it until
 //! that has happened. Sealing it is final.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::{NodeId, ShardConfig};
 
+use super::Topology;
 use super::lease::{Health, Leases};
 use super::log::Log;
 use super::message::{Message, Outbox, ReplicaId};
@@ -19,6 +21,8 @@ pub(super) struct Replica {
     pub(super) config: ShardConfig,
     pub(super) state: ShardState,
     pub(super) role: Role,
+    /// The processes that its cut listed, and whose nodes were not known to be members when it was staged.
+    pub(super) strangers: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -29,13 +33,20 @@ pub(super) enum Role {
 }
 
 impl Replica {
-    pub(super) fn stage(me: NodeId, config: ShardConfig, state: ShardState, hedge: Duration) -> Self {
+    pub(super) fn stage(
+        me: NodeId,
+        config: ShardConfig,
+        state: ShardState,
+        hedge: Duration,
+        topology: &Topology,
+    ) -> Self {
         let role = if config.owner == me {
             Role::Owner(Box::new(Log::new(&config, &state, hedge)))
         } else {
             Role::Backup
         };
-        Self { config, state, role }
+        let strangers = state.processes().filter(|node| topology.member(node.key).is_none()).collect();
+        Self { config, state, role, strangers }
     }
 
     /// Logs `entry` if this is an owner with a lease and with room. Returns whether it did.

@@ -57,7 +57,13 @@ impl Replicas {
         self.replicas.retain(|_, replica| !topology.is_obsolete(&replica.config));
     }
 
-    pub(super) fn stage(&mut self, config: ShardConfig, mut state: ShardState, out: &mut Outbox) {
+    pub(super) fn stage(
+        &mut self,
+        config: ShardConfig,
+        mut state: ShardState,
+        topology: &Topology,
+        out: &mut Outbox,
+    ) {
         if self.stopped && Safeguard::StageNothingAfterStop.is_on() {
             return;
         }
@@ -73,7 +79,9 @@ impl Replicas {
             self.replicas.remove(&id);
         }
         // A late duplicate must not rewind or unseal the replica.
-        self.replicas.entry(id).or_insert_with(|| Replica::stage(self.me, config, state, self.hedge));
+        self.replicas
+            .entry(id)
+            .or_insert_with(|| Replica::stage(self.me, config, state, self.hedge, topology));
     }
 
     /// Seals every replica. That includes the staged ones, whose swap may yet land.

@@ -98,8 +98,10 @@ impl Topology {
 
     /// A node joins before any record names it. So one that a record in the store's own order names, and
     /// that is no member, was forgotten before this node began to watch.
-    pub(super) fn infer_forgotten(&mut self, stored: &ShardConfig) {
-        for node in stored.members() {
+    ///
+    /// The same goes for `in_its_cut`, since the state that a configuration begins with is older than its record.
+    pub(super) fn infer_forgotten(&mut self, stored: &ShardConfig, in_its_cut: impl Iterator<Item = NodeId>) {
+        for node in stored.members().chain(in_its_cut) {
             if !self.members.contains_key(&node.key) {
                 self.forget(node);
             }

@@ -57,6 +57,13 @@ impl ShardState {
         self.sessions.iter()
     }
 
+    /// The processes that it lists as homes or holders, with repeats.
+    pub(crate) fn processes(&self) -> impl Iterator<Item = NodeId> {
+        self.sessions
+            .iter()
+            .flat_map(|(_, session)| session.holders.iter().map(|holder| holder.node).chain([session.home]))
+    }
+
     /// One session.
     pub fn session(&self, id: &SessionId) -> Option<&Arc<Session>> {
         self.sessions.get(id)

@@ -176,6 +176,21 @@ fn checkpoints_outlast_a_kill_at_each_step_of_a_recovery_and_a_second_stop_befor
 }
 
 #[test]
+fn a_home_that_was_forgotten_while_the_cluster_stood_is_known_to_be_dead() {
+    let mut story = Story::begin();
+    story.sim.crash(story.home, Crash::Kill);
+    story.sim.settle().unwrap();
+    story.stop_all();
+    story.sim.forget(story.home);
+    let home = story.home;
+    story.start(NODES.filter(|node| *node != home));
+    story.sim.settle().unwrap();
+
+    assert!(story.sim.is_orphan(&story.session));
+    story.end();
+}
+
+#[test]
 fn four_hundred_nodes_stop_and_start_with_every_shard_where_it_was() {
     let mut sim = Sim::with_nodes(400, 0);
     let groups = |sim: &Sim| Vec::from_iter((0..100).map(|number| sim.group_of(&session(number))));
