@@ -76,3 +76,6 @@ The largest file was the same with signals apart as with signals at once, so no 
   The first version of that reported seed 444 wrongly: taking an idle step first could now shut such a write out.
 - **Nobody knew of a forgotten holder.** A process learns of a `forget` from its watch, or from a shard's record that still names the node. After a start of the whole cluster neither may apply, and what a saved state listed for that node
   stayed for ever: two seeds of 60,000. Any restarted owner had the same hole. A cut is older than the record that issues it, so whoever it lists and is no member by then was forgotten.
+
+With these mended, 60,000 seeds showed no violation (`campaign --from 7030000 --seeds 60000`, half of them never run before). Two seeds in eleven stop the whole cluster or cut its power.
+They recovered 672,237 shards, 166,675 of them without the owner's disk, and passed over an older checkpoint 278,916 times.

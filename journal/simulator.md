@@ -14,6 +14,7 @@ production `Directory` and `Copies` in virtual time, where a seed fixes everythi
 down. The node's tasks are replaced by a small driver, which carries out the steps that `protocol::sessions` and `protocol::claims` decide. A drain is a mark on
 a member and orders to random heirs; its last step, dropping a copy that the heir could not get whole, is left out. So are a put's questions to other holders,
 anchors, the delay of a settlement, eviction beyond that of spares, planned spares, weights and policies.
+In a stop of the whole cluster a file of checkpoints is a value that is there or not, and nodes do not ask each other who stays.
 
 ## One set of decisions for the node and the simulator
 
