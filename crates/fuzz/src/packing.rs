@@ -1,14 +1,15 @@
 //! The bf16 code, in both directions.
 
-use tensorkeel_packing::{FRAME_BYTES, max_packed_bytes, pack, pays, unpack, unpack_some};
+use std::io::Read;
+
+use tensorkeel_packing::{Unpacker, max_packed_bytes, pack, pays, unpack};
 
 pub(crate) fn run(input: &[u8]) {
-    let (mut rest, mut buffer) = (input, [0; FRAME_BYTES]);
-    while let Ok(filled) = unpack_some(&mut rest, &mut buffer)
-        && !rest.is_empty()
-    {
-        assert!(filled > 0, "a caller would loop for ever");
-    }
+    let mut raw = Vec::new();
+    let is_whole = Unpacker::new(input).read_to_end(&mut raw).is_ok();
+    let mut at_once = vec![0; raw.len()];
+    assert_eq!(unpack(input, &mut at_once).is_ok(), is_whole);
+    assert!(!is_whole || at_once == raw);
 
     // Repeated, because inputs are shorter than a frame.
     for raw in [input, &input.repeat(9)] {

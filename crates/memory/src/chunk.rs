@@ -78,6 +78,11 @@ impl Chunk {
         unsafe { self.0.shared.arena.bytes(place.offset, place.len as usize) }.expect("it is in the arena")
     }
 
+    /// The bytes of each block.
+    pub fn blocks(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        (0..self.len()).map(|block| self.data(block))
+    }
+
     /// Where a block lies in the arena's file.
     pub fn offset(&self, block: usize) -> u64 {
         self.entry(block).place().offset

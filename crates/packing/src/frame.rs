@@ -32,19 +32,23 @@ pub(crate) fn pack_all(raw: &[u8], packed: &mut Vec<u8>) {
 }
 
 #[inline(always)]
-pub(crate) fn unpack_some(packed: &mut &[u8], raw: &mut [u8]) -> Result<usize, Malformed> {
-    let mut filled = 0;
-    while !packed.is_empty() {
-        let (&[low, high, lowest, exceptions], body) = packed.split_first_chunk().ok_or(Malformed)?;
-        let len = usize::from(u16::from_le_bytes([low, high]));
-        if !(1..=FRAME_BYTES).contains(&len) {
-            return Err(Malformed);
-        }
-        let Some(frame) = raw[filled..].get_mut(..len) else { break };
-        *packed = unpack(body, lowest, exceptions, frame).ok_or(Malformed)?;
-        filled += len;
+pub(crate) fn unpack_all(mut packed: &[u8], mut raw: &mut [u8]) -> Result<(), Malformed> {
+    while let Some((&header, body)) = packed.split_first_chunk() {
+        let frame = raw.split_off_mut(..lengths(header)?.0).ok_or(Malformed)?;
+        packed = unpack(body, header[2], header[3], frame).ok_or(Malformed)?;
     }
-    Ok(filled)
+    if packed.is_empty() && raw.is_empty() { Ok(()) } else { Err(Malformed) }
+}
+
+/// The raw and the packed length of the frame that has this header.
+#[inline(always)]
+pub(crate) fn lengths([low, high, _, exceptions]: [u8; HEADER_BYTES]) -> Result<(usize, usize), Malformed> {
+    let raw = usize::from(u16::from_le_bytes([low, high]));
+    let body = match exceptions {
+        STORED => raw,
+        count => raw / RAW_BYTES * PACKED_BYTES + raw % RAW_BYTES + 2 * usize::from(count),
+    };
+    if (1..=FRAME_BYTES).contains(&raw) { Ok((raw, HEADER_BYTES + body)) } else { Err(Malformed) }
 }
 
 /// The lowest exponent of a window that suits a sample of the frame, if there is one.

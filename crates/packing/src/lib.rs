@@ -3,14 +3,17 @@
 //! Nearly all exponents of a real cache or model lie in a *window* of sixteen, so four of their eight bits say nothing.
 //! Those bits are dropped, and listed as *exceptions* for the few numbers that need them.
 //!
-//! Packed bytes are a row of *frames*, each of up to [`FRAME_BYTES`] raw bytes and with a window of its own. So the
+//! Packed bytes are a row of *frames*, each of up to 8 KiB of raw bytes and with a window of its own. So the
 //! outputs of several calls may be joined. There is no checksum: callers verify the raw bytes.
 
 mod frame;
 mod group;
+mod unpacker;
+
+pub use unpacker::Unpacker;
 
 /// The most raw bytes in a frame.
-pub const FRAME_BYTES: usize = 8 << 10;
+const FRAME_BYTES: usize = 8 << 10;
 
 /// How many frames [`pays`] samples.
 const SAMPLED_FRAMES: usize = 8;
@@ -55,21 +58,14 @@ pub fn pack(raw: &[u8], packed: &mut Vec<u8>) {
     frame::pack_all(raw, packed);
 }
 
-/// Takes as many frames from the front of `packed` as fit into `raw`, and returns how much of `raw` they fill.
-/// With room for [`FRAME_BYTES`], that is at least one. Any input is safe.
-pub fn unpack_some(packed: &mut &[u8], raw: &mut [u8]) -> Result<usize, Malformed> {
+/// Unpacks all of `packed`, which must fill `raw` exactly. Any input is safe.
+pub fn unpack(packed: &[u8], raw: &mut [u8]) -> Result<(), Malformed> {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         // SAFETY: The processor has the feature.
-        return unsafe { avx2::unpack_some(packed, raw) };
+        return unsafe { avx2::unpack(packed, raw) };
     }
-    frame::unpack_some(packed, raw)
-}
-
-/// Unpacks all of `packed`, which must fill `raw` exactly. Any input is safe.
-pub fn unpack(mut packed: &[u8], raw: &mut [u8]) -> Result<(), Malformed> {
-    let filled = unpack_some(&mut packed, raw)?;
-    if filled == raw.len() && packed.is_empty() { Ok(()) } else { Err(Malformed) }
+    frame::unpack_all(packed, raw)
 }
 
 /// The same code, compiled for wider registers.
@@ -83,8 +79,8 @@ mod avx2 {
     }
 
     #[target_feature(enable = "avx2")]
-    pub(crate) fn unpack_some(packed: &mut &[u8], raw: &mut [u8]) -> Result<usize, Malformed> {
-        frame::unpack_some(packed, raw)
+    pub(crate) fn unpack(packed: &[u8], raw: &mut [u8]) -> Result<(), Malformed> {
+        frame::unpack_all(packed, raw)
     }
 }
 

@@ -1,3 +1,5 @@
+use std::io::Read;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
@@ -33,7 +35,7 @@ fn round_trip(raw: &[u8]) -> Vec<u8> {
 fn assert_unpacks_to(packed: &[u8], raw: &[u8]) {
     let (mut back, mut portable) = (vec![0xaa; raw.len()], vec![0x55; raw.len()]);
     assert_eq!(unpack(packed, &mut back), Ok(()));
-    assert_eq!(frame::unpack_some(&mut &*packed, &mut portable), Ok(raw.len()));
+    assert_eq!(frame::unpack_all(packed, &mut portable), Ok(()));
     assert!(back == raw && portable == raw);
 }
 
@@ -99,16 +101,15 @@ fn numbers_shrink_by_a_quarter_and_only_they_are_said_to_pay() {
 }
 
 #[test]
-fn joined_outputs_unpack_a_bufferful_at_a_time() {
-    let (raw, mut packed) = (bf16(100_000), Vec::new());
+fn joined_outputs_are_read_in_steps_of_any_size_and_no_further() {
+    let (raw, mut packed) = ([bf16(90_000), noise(10_000)].concat(), Vec::new());
     raw.chunks(9998).for_each(|part| pack(part, &mut packed));
-    let (mut rest, mut back, mut buffer) = (&packed[..], Vec::new(), [0; FRAME_BYTES]);
-    while !rest.is_empty() {
-        let filled = unpack_some(&mut rest, &mut buffer).unwrap();
-        assert!(filled > 0);
-        back.extend_from_slice(&buffer[..filled]);
+    packed.extend([0; 9]);
+    for step in [1, 5000, FRAME_BYTES, 100_000] {
+        let (mut unpacker, mut back) = (Unpacker::new(&packed[..]), vec![0; raw.len()]);
+        back.chunks_mut(step).for_each(|part| unpacker.read_exact(part).unwrap());
+        assert!(back == raw && unpacker.read(&mut [0]).is_err());
     }
-    assert!(back == raw);
 }
 
 #[test]

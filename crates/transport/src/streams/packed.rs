@@ -68,7 +68,7 @@ impl Stream {
             }
             let mut piece = vec![0; length];
             read(&mut piece)?;
-            unpack(&piece, raw).map_err(invalid_data)?;
+            unpack(&piece, raw)?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! The string is a frame with the [`Header`], its checksum, and then the blocks. It is padded with zeros and cut into equal parts,
 //! and the parity is their XOR. Two writers of one chunk must arrive at the same string, since a reader may mix their
-//! fragments.
+//! fragments. So whether it is packed depends on its bytes alone, and on no setting.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -10,6 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{BlockInfo, Digest, frame};
 use tensorkeel_memory::Chunk;
+use tensorkeel_packing::{Unpacker, max_packed_bytes, pack, pays};
 use tensorkeel_protocol::disk::{Fragment, Layout};
 
 /// With its length and its checksum. That is more than the longest keys need.
@@ -31,18 +32,27 @@ struct Header {
 enum Encoding {
     /// As they are, one after the other.
     Raw,
+    /// Each as [`pack`] writes it.
+    Packed,
 }
 
-/// A chunk that is cut into fragments. Only the parity is a copy.
+/// A chunk that is cut into fragments. Only the parity and packed blocks are copies.
 pub(super) struct Encoded {
     chunk: Chunk,
     header: Vec<u8>,
+    packed: Option<Vec<u8>>,
     fragment_bytes: usize,
     parity: Vec<u8>,
 }
 
 /// The blocks' bytes, read from enough fragments. Nothing is verified here.
-pub(super) struct Decoder {
+pub(super) enum Decoder {
+    Raw(Joined),
+    Packed(Unpacker<Joined>),
+}
+
+/// The string, read from enough fragments.
+pub(super) struct Joined {
     fragments: Vec<(Fragment, Bytes)>,
     fragment_bytes: usize,
     position: usize,
@@ -51,12 +61,14 @@ pub(super) struct Decoder {
 impl Encoded {
     /// It reads all of the chunk.
     pub(super) fn new(chunk: Chunk, layout: Layout) -> Self {
-        let mut header = Vec::new();
-        frame::encode(&Header { encoding: Encoding::Raw, blocks: chunk.infos() }, &mut header);
+        let (mut header, packed) = (Vec::new(), packed(&chunk));
+        let encoding = if packed.is_some() { Encoding::Packed } else { Encoding::Raw };
+        frame::encode(&Header { encoding, blocks: chunk.infos() }, &mut header);
         header.extend(checksum(&header[frame::HEADER_BYTES..]));
         let data = || layout.fragments().filter(|fragment| !fragment.is_parity());
-        let fragment_bytes = (header.len() + chunk.bytes() as usize).div_ceil(data().count());
-        let mut this = Self { chunk, header, fragment_bytes, parity: Vec::new() };
+        let block_bytes = packed.as_ref().map_or(chunk.bytes() as usize, Vec::len);
+        let fragment_bytes = (header.len() + block_bytes).div_ceil(data().count());
+        let mut this = Self { chunk, header, packed, fragment_bytes, parity: Vec::new() };
         if layout.has_parity() {
             let mut parity = this.parts_in(0..fragment_bytes).concat();
             for fragment in data().skip(1) {
@@ -78,7 +90,8 @@ impl Encoded {
     }
 
     fn parts_in(&self, range: Range<usize>) -> Vec<&[u8]> {
-        let blocks = (0..self.chunk.len()).map(|block| self.chunk.data(block));
+        let raw = self.packed.is_none().then(|| self.chunk.blocks());
+        let blocks = raw.into_iter().flatten().chain(self.packed.as_deref());
         let mut end = 0;
         let parts = std::iter::once(&self.header[..]).chain(blocks).chain([&PADDING[..]]).map(|part| {
             let start = end;
@@ -102,12 +115,26 @@ impl Decoder {
         if fragments.len() < needed || fragment_bytes == 0 || !fragments.iter().all(fits) {
             return None;
         }
-        let mut this = Self { fragments, fragment_bytes, position: 0 };
-        Some((read_header(&mut this)?.blocks, this))
+        let mut joined = Joined { fragments, fragment_bytes, position: 0 };
+        let Header { encoding, blocks } = read_header(&mut joined)?;
+        let this = match encoding {
+            Encoding::Raw => Self::Raw(joined),
+            Encoding::Packed => Self::Packed(Unpacker::new(joined)),
+        };
+        Some((blocks, this))
     }
 }
 
 impl Read for Decoder {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Raw(joined) => joined.read(buffer),
+            Self::Packed(unpacker) => unpacker.read(buffer),
+        }
+    }
+}
+
+impl Read for Joined {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let (index, start) = (self.position / self.fragment_bytes, self.position % self.fragment_bytes);
         if index == self.fragments.len() {
@@ -121,6 +148,16 @@ impl Read for Decoder {
         self.position += len;
         Ok(len)
     }
+}
+
+/// The chunk's blocks, packed, if that makes them smaller.
+fn packed(chunk: &Chunk) -> Option<Vec<u8>> {
+    if !pays(chunk.blocks()) {
+        return None;
+    }
+    let mut packed = Vec::with_capacity(chunk.blocks().map(|block| max_packed_bytes(block.len())).sum());
+    chunk.blocks().for_each(|block| pack(block, &mut packed));
+    (packed.len() < chunk.bytes() as usize).then_some(packed)
 }
 
 /// What the header says of the blocks, if all of it is in `start`, which is that of the first fragment.
@@ -176,11 +213,15 @@ mod tests {
 
     use super::*;
 
+    /// Blocks of an even length hold bf16 numbers.
     fn chunk(lens: &[u32]) -> Chunk {
         let (namespace, mut draft) =
             (Namespace::new("model").unwrap(), Arena::new(1 << 20).unwrap().reserve(lens).unwrap());
         let fill = |(key, block): (u8, &mut [u8])| {
             block.iter_mut().zip(0..).for_each(|(byte, at)| *byte = (at % 251) as u8 ^ key);
+            if block.len().is_multiple_of(2) {
+                block.iter_mut().skip(1).step_by(2).for_each(|byte| *byte = *byte & 0x81 | 0x3c);
+            }
             let version = Version::of(&namespace, &[key], block);
             BlockInfo { key: Key::new(&[key]).unwrap(), len: block.len() as u32, version }
         };
@@ -189,9 +230,17 @@ mod tests {
     }
 
     #[test]
+    fn numbers_take_three_quarters_of_the_room() {
+        let layout = "3+1".parse::<Layout>().unwrap();
+        let encoded = Encoded::new(chunk(&[100_000; 3]), layout);
+        assert!(layout.fragments().all(|it| (75_000..75_500).contains(&encoded.parts(it).concat().len())));
+    }
+
+    #[test]
     fn a_chunk_is_restored_without_any_one_fragment_and_that_one_is_rebuilt() {
-        for (lens, layout) in
-            [&[1][..], &[70_001, 1, 300]].into_iter().flat_map(|it| ["1+1", "3+1", "12+1"].map(|l| (it, l)))
+        for (lens, layout) in [&[1][..], &[70_001, 1, 300], &[70_000, 1, 9001, 30_002]]
+            .into_iter()
+            .flat_map(|it| ["1+1", "3+1", "12+1"].map(|l| (it, l)))
         {
             let (chunk, layout) = (chunk(lens), layout.parse::<Layout>().unwrap());
             let encoded = Encoded::new(chunk.clone(), layout);

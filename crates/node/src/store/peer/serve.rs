@@ -53,7 +53,7 @@ pub(super) fn send_chunks(arena: &Arena, stream: &mut Stream) -> io::Result<()> 
     }
     let chunks = Arc::new(Vec::from_iter(chunks.into_iter().map(|id| arena.get(id))));
     let length =
-        |chunk: &Chunk| Length { bytes: chunk.bytes(), is_packed: stream.should_pack(blocks(chunk)) };
+        |chunk: &Chunk| Length { bytes: chunk.bytes(), is_packed: stream.should_pack(chunk.blocks()) };
     let lengths: Lengths =
         chunks.iter().map(|chunk| chunk.as_ref().map(length).unwrap_or_default()).collect();
     stream.send(&lengths, urgency)?;
@@ -63,7 +63,7 @@ pub(super) fn send_chunks(arena: &Arena, stream: &mut Stream) -> io::Result<()> 
         let Some(chunk) = chunk else { continue };
         if length.is_packed {
             send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
-            stream.write_packed(&[], blocks(chunk), urgency)?;
+            stream.write_packed(&[], chunk.blocks(), urgency)?;
         } else {
             raw.extend(placed_blocks(chunk));
         }
@@ -92,10 +92,6 @@ fn send_raw(
         }
     }
     stream.write_all_vectored(small, urgency)
-}
-
-fn blocks(chunk: &Chunk) -> impl Iterator<Item = &[u8]> + Clone {
-    (0..chunk.len()).map(|block| chunk.data(block))
 }
 
 /// Each block's place in the arena, and its bytes.

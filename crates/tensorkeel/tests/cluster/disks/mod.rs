@@ -98,6 +98,31 @@ async fn an_evicted_session_comes_back_on_any_host_and_is_written_only_once() ->
 }
 
 #[tokio::test]
+async fn bf16_blocks_are_packed_on_disk_and_come_back_whole() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let mut stored = blocks(0..6, MIB);
+    for (_, bytes) in &mut stored {
+        *bytes =
+            bytes.chunks(2).flat_map(|number| [number[0] ^ number[1], number[1] & 0x83 | 0x3c]).collect();
+    }
+    cluster.caches[0].open("agent").await?.append(stored.clone()).await?;
+    written(&cluster, 0).await?;
+    let mut written_bytes = 0;
+    for host in 0..4 {
+        written_bytes += cluster.status(host).await?.disk_written_bytes;
+    }
+    // Packing saves what the parity costs.
+    assert!((6 << 20..25 << 18).contains(&written_bytes), "{written_bytes}");
+
+    push_out(&cluster, 0).await?;
+
+    let view = cluster.caches[2].read("agent").await?;
+    assert!(view.len() == 6 && view.iter().zip(&stored).all(|(block, (_, bytes))| block.data() == bytes));
+    assert_eq!(disk(&cluster, 2).await?.restored_bytes, 6 << 20);
+    Ok(())
+}
+
+#[tokio::test]
 async fn blocks_that_were_put_are_counted_and_found_on_disk() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
     cluster.caches[0].put(blocks(0..5, MIB)).await?;
