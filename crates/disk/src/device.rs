@@ -25,6 +25,8 @@ const MAX_OPERATION_BYTES: usize = 4 << 20;
 pub(crate) struct Device {
     file: CacheFile,
     shaper: Arc<Shaper>,
+    /// While others hold this too, nothing yields to turns.
+    pub(crate) precedence: Arc<()>,
     pub(crate) pool: Pool,
     health: Mutex<Health>,
     fault: Mutex<Option<Fault>>,
@@ -39,6 +41,7 @@ impl Device {
         Self {
             file,
             shaper,
+            precedence: Arc::default(),
             pool,
             health: Mutex::default(),
             fault: Mutex::default(),
@@ -62,9 +65,8 @@ impl Device {
     }
 
     pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], priority: Priority) -> io::Result<()> {
-        let urgency = if priority == Priority::Turn { Urgency::Turn } else { Urgency::Background };
         for part in into.chunks_mut(self.operation_bytes()) {
-            self.shaper.pass(part.len(), urgency, false);
+            self.shaper.pass(part.len(), self.urgency(priority), false);
             self.operate(|| self.file.file.read_exact_at(part, offset))?;
             self.read_bytes.fetch_add(part.len() as u64, Relaxed);
             offset += part.len() as u64;
@@ -107,7 +109,7 @@ impl Device {
 
     pub(crate) fn write(&self, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
         for part in bytes.chunks(self.operation_bytes()) {
-            self.shaper.pass(part.len(), Urgency::Background, false);
+            self.shaper.pass(part.len(), self.urgency(Priority::Background), false);
             self.operate(|| {
                 let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
                 match *self.fault.lock() {
@@ -151,6 +153,11 @@ impl Device {
             Err(Errno::NXIO) => u64::MAX,
             Err(_) => offset,
         }
+    }
+
+    fn urgency(&self, priority: Priority) -> Urgency {
+        let is_urgent = priority == Priority::Turn || Arc::strong_count(&self.precedence) > 1;
+        if is_urgent { Urgency::Turn } else { Urgency::Background }
     }
 
     fn operation_bytes(&self) -> usize {

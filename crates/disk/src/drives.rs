@@ -110,6 +110,11 @@ impl Drives {
         })
     }
 
+    /// While the result lives, all work shares the rate with turns, because an engine waits for a write. This is cheap.
+    pub fn precedence(&self) -> impl Sized + use<> {
+        Vec::from_iter(self.all().map(|drive| drive.device.precedence.clone()))
+    }
+
     /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
     pub fn read(&self, id: RecordId, priority: Priority) -> io::Result<Option<Contents>> {
         self.all().find_map(|drive| drive.read(id, priority).transpose()).transpose()

@@ -75,7 +75,7 @@ pub type Found = (RecordId, Vec<u8>);
 pub enum Priority {
     /// An engine is waiting.
     Turn,
-    /// Nobody is. All writes are of this kind.
+    /// Nobody is. So are writes, unless they have [`Drives::precedence`].
     Background,
 }
 

@@ -71,6 +71,7 @@ impl Sessions {
         };
         drop(lock);
         self.settle_if_whole(&session);
+        self.holdings.store.disks().throttle(&listing, deadline).await;
         Ok(Ok(len))
     }
 

@@ -63,8 +63,11 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.enter(chain, deadline).await?;
-        let op = SessionOp::Create([inherited, &self.listing_of(new, inherited.last().copied())].concat());
-        Ok(self.commit(lock, op, new.to_vec(), deadline).await?.0)
+        let listing = self.listing_of(new, inherited.last().copied());
+        let op = SessionOp::Create([inherited, &listing].concat());
+        let reply = self.commit(lock, op, new.to_vec(), deadline).await?.0;
+        self.holdings.store.disks().throttle(&listing, deadline).await;
+        Ok(reply)
     }
 
     /// Makes this node the home of `chain`, if that exists.

@@ -2,6 +2,9 @@
 //!
 //! Bytes appear only as a handle `B`, which makes them the last that memory evicts. A chunk that has been evicted all the
 //! same when its turn comes is not written.
+//!
+//! Engines can append far faster than drives write, and a memory full of unwritten chunks has no room for anything else.
+//! So beyond a limit large appends are throttled, as the kernel does with dirty pages, and writes stop yielding to turns.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +23,10 @@ const MAX_BATCH_CHUNKS: usize = 256;
 const MAX_BATCHES: usize = 4;
 /// Nothing more is accepted while a chunk has waited for this long. That bounds the memory that slow drives tie up.
 const MAX_LAG: Duration = Duration::from_secs(20);
+/// The limit is one part in this many of a node's memory.
+const LIMIT_DIVISOR: u64 = 4;
+/// A throttled append waits for no more than this many times its own size to be written.
+const THROTTLE_FACTOR: u64 = 8;
 
 /// First in, first out.
 #[derive(Debug, Clone)]
@@ -29,6 +36,8 @@ pub struct WriteQueue<B> {
     /// How many have been taken and are not done.
     batches: usize,
     taken_bytes: u64,
+    pushed_bytes: u64,
+    limit_bytes: u64,
 }
 
 /// A chunk to write.
@@ -42,13 +51,29 @@ pub struct Queued<B> {
     pub bytes: B,
 }
 
-impl<B> Default for WriteQueue<B> {
-    fn default() -> Self {
-        Self { waiting: VecDeque::new(), waiting_bytes: 0, batches: 0, taken_bytes: 0 }
-    }
-}
-
 impl<B> WriteQueue<B> {
+    /// For a node with this much memory.
+    pub fn new(memory_bytes: u64) -> Self {
+        let (waiting, limit_bytes) = (VecDeque::new(), memory_bytes / LIMIT_DIVISOR);
+        Self { waiting, waiting_bytes: 0, batches: 0, taken_bytes: 0, pushed_bytes: 0, limit_bytes }
+    }
+
+    /// Whether so much is queued that engines wait for it.
+    pub fn is_urgent(&self) -> bool {
+        self.queued_bytes() > self.limit_bytes
+    }
+
+    /// The size of all the chunks that have left it, written or not.
+    pub fn progress(&self) -> u64 {
+        self.pushed_bytes - self.queued_bytes()
+    }
+
+    /// The [`Self::progress`] that an append of `bytes`, which has just been pushed, should wait for.
+    pub fn throttle(&self, bytes: u64) -> u64 {
+        let share = Some(bytes * THROTTLE_FACTOR).filter(|share| *share > MAX_BATCH_BYTES).unwrap_or(0);
+        self.progress() + self.queued_bytes().saturating_sub(self.limit_bytes).min(share)
+    }
+
     /// Whether the drives are so far behind that no further chunk should be meant for them.
     pub fn is_full(&self, now: Time) -> bool {
         self.waiting.front().is_some_and(|(since, _)| now.since(*since) >= MAX_LAG)
@@ -62,6 +87,7 @@ impl<B> WriteQueue<B> {
     /// Adds a chunk whose append has committed.
     pub fn push(&mut self, now: Time, chunk: ChunkRef, reference: Reference, bytes: B) {
         self.waiting_bytes += u64::from(chunk.bytes);
+        self.pushed_bytes += u64::from(chunk.bytes);
         self.waiting.push_back((now, Queued { chunk, reference, bytes }));
     }
 

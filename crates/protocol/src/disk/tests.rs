@@ -131,7 +131,7 @@ mod writers {
 
     #[test]
     fn a_queue_has_a_few_batches_under_way_and_is_full_once_it_lags() {
-        let mut queue = WriteQueue::default();
+        let mut queue = WriteQueue::new(40 << 20);
         (0..20).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
 
         let taken: Vec<_> =
@@ -144,8 +144,22 @@ mod writers {
     }
 
     #[test]
+    fn beyond_a_quarter_of_memory_large_appends_wait_in_proportion_and_small_ones_do_not() {
+        let mut queue = WriteQueue::new(40 << 20);
+        (0..10).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
+        assert_eq!((queue.is_urgent(), queue.throttle(10 << 20)), (false, 0));
+
+        (10..30).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("t", 1, n), ()));
+
+        let waits = [20 << 20, 1 << 20, 4096].map(|bytes| queue.throttle(bytes) >> 20);
+        assert_eq!((queue.is_urgent(), waits), (true, [20, 8, 0]));
+        queue.cut(&session("t"), stamp(2), 0);
+        assert_eq!(queue.progress(), 20 << 20);
+    }
+
+    #[test]
     fn small_chunks_wait_for_company_and_those_cut_off_meanwhile_are_never_written() {
-        let mut queue = WriteQueue::default();
+        let mut queue = WriteQueue::new(40 << 20);
         let references = [("s", 1, 0), ("s", 2, 1), ("other", 2, 1), ("s", 4, 1)];
         for (number, (name, index, position)) in (0..).zip(references) {
             queue.push(at(0.0), chunk(number, 64), reference(name, index, position), ());

@@ -83,15 +83,16 @@ impl Exchange {
         to: NodeId,
         puts: &[Put],
         parts: &[Vec<&[u8]>],
+        urgency: Urgency,
         remote: &Remote,
     ) -> io::Result<Receipt> {
         if to == self.me {
-            return Ok(self.holder.write(puts, parts));
+            return Ok(self.holder.write(puts, parts, urgency));
         }
         let mut stream = remote.attach(self.streams.connect(to, Service::Fragments)?)?;
-        stream.send(&Request::Write(puts.into()), Urgency::Background)?;
-        stream.write_all_vectored(parts.iter().flatten().copied(), Urgency::Background)?;
-        let receipt = stream.receive(Urgency::Background)?;
+        stream.send(&Request::Write(puts.into(), urgency), urgency)?;
+        stream.write_all_vectored(parts.iter().flatten().copied(), urgency)?;
+        let receipt = stream.receive(urgency)?;
         self.streams.release(stream);
         Ok(receipt)
     }
@@ -106,13 +107,12 @@ fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
         Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => {
             fragments.into_iter().try_for_each(|id| give(stream, holder.read_start(id, len), Urgency::Turn))
         }
-        Request::Write(puts) if puts.len() <= MAX_ITEMS => {
-            let bytes =
-                take(stream, puts.iter().map(|it| u64::from(it.stored.bytes)).sum(), Urgency::Background)?;
+        Request::Write(puts, urgency) if puts.len() <= MAX_ITEMS => {
+            let bytes = take(stream, puts.iter().map(|it| u64::from(it.stored.bytes)).sum(), urgency)?;
             let mut rest = &bytes[..];
             let part = |put: &Put| Vec::from_iter(rest.split_off(..put.stored.bytes as usize));
             let parts: Vec<_> = puts.iter().map(part).collect();
-            stream.send(&holder.write(&puts, &parts), Urgency::Background)
+            stream.send(&holder.write(&puts, &parts, urgency), urgency)
         }
         _ => Err(io::ErrorKind::InvalidData.into()),
     }

@@ -154,7 +154,7 @@ impl Holder {
     }
 
     /// Keeps fragments, each given in parts. It blocks.
-    pub(super) fn write(&self, puts: &[Put], parts: &[Vec<&[u8]>]) -> Receipt {
+    pub(super) fn write(&self, puts: &[Put], parts: &[Vec<&[u8]>], urgency: Urgency) -> Receipt {
         let drives = self.drives.wait().as_ref().ok_or(Refusal::NoDisk)?;
         let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode();
         let (labels, ids) =
@@ -162,6 +162,7 @@ impl Holder {
         let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
         let is_fresh = |put: &Put| drives.len_of(record_id(put.stored.id)).is_none();
         let fresh: Vec<_> = puts.iter().map(is_fresh).collect();
+        let _precedence = (urgency == Urgency::Turn).then(|| drives.precedence());
         let written = self.write_records(drives, &records.collect::<Vec<_>>());
 
         let mut state = self.state.lock();

@@ -36,7 +36,7 @@ use tensorkeel_disk::Options;
 use tensorkeel_protocol::disk::{Goal, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
 use tokio::task::{spawn_blocking, spawn_local};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::exchange::Exchange;
 use self::forks::Forks;
@@ -142,6 +142,15 @@ impl Disks {
     pub(crate) fn appended(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
         self.writer.cut(session, stamp, at);
         self.writer.push(striped(session, stamp, at, chunks));
+    }
+
+    /// Holds up the engine that has just appended `chunks`, if the drives are far behind. It leaves half of its time.
+    pub(crate) async fn throttle(&self, chunks: &[ChunkRef], deadline: Instant) {
+        let bytes = chunks.iter().filter(|it| it.stripe.is_some()).map(|it| u64::from(it.bytes)).sum();
+        if bytes > 0 {
+            let now = Instant::now();
+            self.writer.throttle(bytes, now + deadline.saturating_duration_since(now) / 2).await;
+        }
     }
 
     /// A commit has created `session` from chunks that others have.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tensorkeel_core::{NodeId, Stripe};
 use tensorkeel_protocol::disk::writable;
-use tensorkeel_transport::Links;
+use tensorkeel_transport::{Links, Urgency};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
@@ -59,14 +59,19 @@ impl Placer {
     }
 
     /// Gives `load` to one of `holders` after the other, until one has all of it.
-    pub(super) async fn place(&self, load: impl Load, holders: impl Iterator<Item = NodeId>) -> bool {
+    pub(super) async fn place(
+        &self,
+        load: impl Load,
+        holders: impl Iterator<Item = NodeId>,
+        urgency: Urgency,
+    ) -> bool {
         let load = Arc::new(load);
         for holder in holders {
             let (exchange, load, remote) = (self.exchange.clone(), load.clone(), Arc::new(Remote::default()));
             let _guard = remote.cancel_on_drop();
             let write = spawn_blocking(move || {
                 let (puts, parts) = load.fragments();
-                let written = exchange.write(holder, &puts, &parts, &remote);
+                let written = exchange.write(holder, &puts, &parts, urgency, &remote);
                 written.inspect_err(|error| debug!(?holder, %error, "a write of fragments failed")).ok()
             });
             let receipt = tokio::select! {

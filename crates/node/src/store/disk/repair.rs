@@ -138,7 +138,7 @@ impl Repair {
         let bytes = spawn_blocking(move || rebuild(&others)).await.ok()?;
         let bytes = bytes.filter(|bytes| bytes.len() == put.stored.bytes as usize)?;
         put.stored.id.fragment = lost;
-        Some(self.placer.place(Single(put, bytes), candidates.into_iter()).await)
+        Some(self.placer.place(Single(put, bytes), candidates.into_iter(), Urgency::Background).await)
     }
 
     async fn hand_over(&self, session: &SessionId) {
@@ -165,7 +165,9 @@ impl Repair {
         // Two fragments on one host are better than one fewer.
         let candidates = self.placer.candidates(stripe, &have).into_iter().chain(staying);
         match self.read(self.me, id).await {
-            Some(bytes) => self.placer.place(Single(put, slice(&bytes).into()), candidates).await,
+            Some(bytes) => {
+                self.placer.place(Single(put, slice(&bytes).into()), candidates, Urgency::Background).await
+            }
             // A drive that fails must not hold up its own replacement.
             None => true,
         }

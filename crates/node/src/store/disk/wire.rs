@@ -34,7 +34,7 @@ pub(super) enum Request {
     /// The same for no more than so many first bytes of each, which the holder has not checked.
     ReadStarts(Vec<FragmentId>, u32),
     /// Their bytes follow. The reply is a [`Receipt`].
-    Write(Vec<Put>),
+    Write(Vec<Put>, Urgency),
 }
 
 /// A fragment to keep.

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tensorkeel_core::{ChunkRef, SessionId, Stamp, Stripe};
@@ -12,9 +13,10 @@ use tensorkeel_protocol::disk::{
     Fragment, FragmentId, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
 };
 use tensorkeel_protocol::residency::Class;
+use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tokio::task::{spawn_blocking, spawn_local};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 
 use super::encoding::Encoded;
@@ -25,6 +27,8 @@ use crate::store::{Cached, Memory};
 
 /// How often a batch is cut anew, for the holders that are left, if too few of its fragments were taken.
 const MAX_ATTEMPTS: usize = 3;
+/// No append waits for drives that have taken nothing for this long.
+const STALL: Duration = Duration::from_secs(1);
 
 /// This node's write-behind.
 pub(super) struct Writer {
@@ -37,6 +41,7 @@ pub(super) struct Writer {
     is_hurried: Cell<bool>,
     /// The next batch may be due sooner than it was.
     changed: Notify,
+    has_progressed: Notify,
     unwritten_bytes: Cell<u64>,
 }
 
@@ -56,8 +61,8 @@ impl Writer {
         placer: Rc<Placer>,
     ) -> Rc<Self> {
         let budget = budget_bytes_per_s.map(|rate| RefCell::new(WriteBudget::new(clock.now(), rate)));
-        let queue = RefCell::new(WriteQueue::default());
-        let (is_hurried, changed, unwritten_bytes) = Default::default();
+        let queue = RefCell::new(WriteQueue::new(memory.arena().usage().capacity_bytes));
+        let (is_hurried, changed, has_progressed, unwritten_bytes) = Default::default();
         let this = Rc::new(Self {
             clock,
             layout,
@@ -67,6 +72,7 @@ impl Writer {
             queue,
             is_hurried,
             changed,
+            has_progressed,
             unwritten_bytes,
         });
         spawn_local(this.clone().run());
@@ -105,6 +111,15 @@ impl Writer {
     /// See [`WriteQueue::cut`].
     pub(super) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
         self.queue.borrow_mut().cut(session, as_of, blocks);
+    }
+
+    /// Holds up an append of `bytes` that has just been pushed. See [`WriteQueue::throttle`].
+    pub(super) async fn throttle(&self, bytes: u64, until: Instant) {
+        let enough = self.queue.borrow().throttle(bytes);
+        while self.queue.borrow().progress() < enough
+            && timeout_at(until.min(Instant::now() + STALL), self.has_progressed.notified()).await.is_ok()
+        {
+        }
     }
 
     /// From now on nothing waits for company.
@@ -156,6 +171,7 @@ impl Writer {
         }
         self.unwritten_bytes.update(|total| total + unwritten);
         self.queue.borrow_mut().done(bytes);
+        self.has_progressed.notify_waiters();
         self.changed.notify_one();
     }
 
@@ -171,11 +187,15 @@ impl Writer {
         else {
             return false;
         };
+        let urgency = if self.queue.borrow().is_urgent() { Urgency::Turn } else { Urgency::Background };
         let stand_ins = RefCell::new(VecDeque::from(holders.split_off(layout.fragments().len())));
         let writes = layout.fragments().zip(holders).map(|(fragment, holder)| {
             let others = std::iter::from_fn(|| stand_ins.borrow_mut().pop_front());
-            self.placer
-                .place(Share { batch: batch.clone(), stripe, fragment }, [holder].into_iter().chain(others))
+            self.placer.place(
+                Share { batch: batch.clone(), stripe, fragment },
+                [holder].into_iter().chain(others),
+                urgency,
+            )
         });
         join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count() <= layout.has_parity().into()
     }
