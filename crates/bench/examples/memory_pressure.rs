@@ -1,12 +1,12 @@
 //! Puts five hosts under memory pressure with blocks of mixed sizes, and counts lost sessions and slow calls.
 //!
-//! `cargo run --release -p tensorkeel-bench --example memory_pressure PROFILE [SEED] [SECONDS] [FILL]`, after
-//! `make build`. FILL is the share of the serving hosts' memory that sessions take.
+//! `cargo run --release -p tensorkeel-bench --example memory_pressure PROFILE [SEED] [SECONDS] [FILL] [LINK_BYTES_PER_S]`,
+//! after `make build`. FILL is the share of the serving hosts' memory that sessions take.
 //!
 //! | profile | hosts | fill | faults |
 //! |---|---|---|---|
 //! | `overfilled` | 512 MiB | 0.89 of four | a rolling restart |
-//! | `tight` | 112 MiB | 0.85 of five | none |
+//! | `tight` | 112 MiB | 0.9 of five | none |
 //!
 //! The router sends far too much to the first host. The program fails if a byte was wrong, and under `overfilled` if
 //! a session was lost at a fill under nine tenths.
@@ -91,15 +91,21 @@ async fn main() -> Result<()> {
             Profile { memory_bytes: 512 << 20, max_session_bytes: 24 << 20, fill: 0.89, restarts: true }
         }
         Some("tight") => {
-            Profile { memory_bytes: 112 << 20, max_session_bytes: 12 << 20, fill: 0.85, restarts: false }
+            Profile { memory_bytes: 112 << 20, max_session_bytes: 12 << 20, fill: 0.9, restarts: false }
         }
         _ => return Err("the profile is `overfilled` or `tight`".into()),
     };
     let seed: u64 = argument(2).map_or(Ok(1), |text| text.parse())?;
     let duration = Duration::from_secs(argument(3).map_or(Ok(60), |text| text.parse())?);
     profile.fill = argument(4).map_or(Ok(profile.fill), |text| text.parse())?;
+    let link_bytes_per_s = argument(5).map(|text| text.parse()).transpose()?;
 
-    let options = ClusterOptions { hosts: HOSTS, memory_bytes: profile.memory_bytes, ..Default::default() };
+    let options = ClusterOptions {
+        hosts: HOSTS,
+        memory_bytes: profile.memory_bytes,
+        link_bytes_per_s,
+        ..Default::default()
+    };
     let cluster = LocalCluster::start(options).await?;
     let mut caches = Vec::new();
     for host in 0..HOSTS {
@@ -199,6 +205,9 @@ impl Run {
             return Err(format!("{} has a wrong block", session.name).into());
         }
         let missed = session.blocks.len().saturating_sub(view.len() as usize) as u64;
+        if missed > 0 && self.profile.restarts {
+            eprintln!("{} lacks {missed} of {} blocks", session.name, session.blocks.len());
+        }
         let mut tally = self.tally.lock();
         tally.missed_blocks += missed;
         tally.lost_sessions += u64::from(missed > 0);
