@@ -136,7 +136,7 @@ impl Arena {
     }
 
     /// How much is free, but in holes that are too small for a block of `len` bytes.
-    pub fn stranded_bytes(&self, len: u32) -> u64 {
+    pub fn fragmented_bytes(&self, len: u32) -> u64 {
         self.0.state.lock().space.arena.bytes_in_holes_under(len.into())
     }
 

@@ -3,6 +3,7 @@
 //! It works in rounds: ask a few peers how much they could take, send them the sessions that would be evicted next,
 //! and ask again. An answer reserves nothing, so a move may be refused, and then the next round tries others.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ const AMPLE_DIVISOR: u64 = 10;
 const REST: Duration = Duration::from_millis(250);
 const MAX_MOVES: usize = 8;
 /// Bounds the search for sessions to move.
-const MAX_CANDIDATES: usize = 64;
+const MAX_CANDIDATES: usize = 256;
 const MAX_SCANNED_ENTRIES: usize = 16_384;
 const MAX_REFUSED: usize = 256;
 
@@ -98,7 +99,10 @@ impl Migration {
         let most = peers.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
         let is_needed = wanted_bytes > 0;
-        let (mut moves, idle) = (Vec::new(), if most > margin { idle_sessions(table) } else { Vec::new() });
+        let (mut moves, mut idle) =
+            (Vec::new(), if most > margin { idle_sessions(table) } else { Vec::new() });
+        // A small session takes about as long to move as a large one, so those that fall short of their share go last.
+        idle.sort_by_key(|(_, bytes)| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(*bytes)));
         for (session, bytes) in
             idle.into_iter().filter(|(id, _)| !self.refused.contains(id) && !is_growing(id))
         {

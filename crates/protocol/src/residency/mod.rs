@@ -8,6 +8,7 @@
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
 //! `migration` chooses the sessions that leave.
 
+mod compaction;
 mod migration;
 mod table;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use compaction::Compaction;
 use migration::Migration;
 use table::Cursor;
 pub use table::{Class, Entry, EntryId, Origin, Payload, Table, Use};
@@ -30,11 +32,10 @@ const MIGRATION_WAIT: Duration = Duration::from_secs(5);
 const WRITE_WAIT: Duration = Duration::from_secs(3);
 /// A view that has outlasted its session by this many times the wait for a release is not waited for.
 const VIEW_LIFETIMES: u32 = 5;
-/// For compaction, and for memory that a transfer holds for a moment.
+/// For compaction before sessions are moved too, and for memory that a transfer holds for a moment.
 const BRIEF_WAIT: Duration = Duration::from_millis(200);
-/// One step of compaction copies this much, or visits this many entries.
-const COMPACTION_STEP_BYTES: u64 = 4 << 20;
-const COMPACTION_STEP_ENTRIES: usize = 1024;
+/// For compaction, if no session can move.
+const COMPACTION_WAIT: Duration = Duration::from_secs(1);
 /// Evictions are the rule once only copies of this fraction of the memory have gone, with no gap of [`CALM`].
 const OVERFLOW_DIVISOR: u64 = 16;
 const CALM: Duration = Duration::from_secs(10);
@@ -118,6 +119,8 @@ struct Waiter<R> {
     since: Time,
     /// Why it waits, and until when.
     wait: (Wait, Time),
+    /// Compaction goes on for it, whatever else it waits for.
+    compacts: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -133,22 +136,14 @@ enum Attempt<G> {
     Waits(Wait, Time),
 }
 
-/// A sweep over the entries, which goes on where it stopped.
-#[derive(Default)]
-struct Compaction {
-    position: usize,
-    has_copied: bool,
-    /// A whole sweep has moved nothing, and nothing has been freed since.
-    is_exhausted: bool,
-}
-
 impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// Manages the memory of `allocator`. It migrates nothing until it is [allowed](Self::allow_migration) to.
     ///
     /// A reservation waits for up to `release_wait` for the release of views whose sessions are gone.
     pub fn new(allocator: A, release_wait: Duration) -> Self {
         let capacity_bytes = allocator.capacity_bytes();
-        let (waiters, leaving, compaction, losses, actions, outcomes) = Default::default();
+        let (waiters, leaving, losses, actions, outcomes) = Default::default();
+        let compaction = Compaction::new(capacity_bytes);
         let (table, migration) = (Table::new(capacity_bytes), Migration::new(capacity_bytes));
         Self {
             allocator,
@@ -167,14 +162,14 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// Asks for memory. The outcome follows, at once or after a later [`Self::poll`].
     pub fn reserve(&mut self, now: Time, request: A::Request, claim: Claim) {
-        self.serve(now, Waiter { request, claim, since: now, wait: (Wait::Release, now) });
+        self.serve(now, Waiter { request, claim, since: now, wait: (Wait::Release, now), compacts: false });
         self.work_ahead(now);
     }
 
     /// Takes a reference away from an entry, and gives its tag if that was the last.
     pub fn release(&mut self, now: impl FnOnce() -> Time, id: EntryId, class: Class) -> Option<T> {
         let (tag, payload) = self.table.release(id, class)?;
-        self.compaction.is_exhausted = false;
+        self.compaction.memory_was_freed();
         if let Some(payload) = payload.filter(P::is_pinned) {
             let now = now();
             let is_over = |(since, _, weak): &mut (Time, u64, P::Weak)| {
@@ -201,8 +196,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// Memory may have been freed or unpinned, or the time given by [`Self::poll_timeout`] has come.
     pub fn poll(&mut self, now: Time) {
-        if self.waits_for(Wait::Compaction) {
-            self.compact();
+        if self.waiters.iter().any(|waiter| waiter.compacts) {
+            self.compaction.step(now, &mut self.table);
         }
         // A later reservation that can be met does not wait for an earlier one that cannot.
         for waiter in std::mem::take(&mut self.waiters) {
@@ -254,10 +249,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// When to call [`Self::poll`] at the latest; `None` if no reservation waits.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let due = |waiter: &Waiter<_>| match waiter.wait {
-            (Wait::Compaction, _) => waiter.since,
-            (_, until) => until,
-        };
+        let due = |waiter: &Waiter<_>| if waiter.compacts { waiter.since } else { waiter.wait.1 };
         self.waiters.iter().map(due).min()
     }
 
@@ -287,6 +279,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             Attempt::Refused => self.outcomes.push_back((waiter.request, None)),
             Attempt::Waits(reason, until) => {
                 waiter.wait = (reason, until);
+                waiter.compacts = self.could_compact(now, &waiter.claim, waiter.since);
                 self.waiters.push_back(waiter);
             }
         }
@@ -340,10 +333,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// What may yet spare the only copies that `claim` would evict next.
     fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
-        let overflows = self.overflows(now);
+        let (overflows, could_compact) = (self.overflows(now), self.could_compact(now, claim, since));
         let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
-        let could_compact = lacking == 0 && !overflows && !self.compaction.is_exhausted;
         if let Some(wait) = within(Wait::Compaction, BRIEF_WAIT).filter(|_| could_compact) {
             return Some(wait);
         }
@@ -352,6 +344,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
         if self.migration.may_help(since, overflows) {
             return within(Wait::Migration, MIGRATION_WAIT);
+        }
+        if let Some(wait) = within(Wait::Compaction, COMPACTION_WAIT).filter(|_| could_compact) {
+            return Some(wait);
         }
         let release = within(Wait::Release, self.release_wait).filter(|_| !overflows)?;
         let (_, leaving) = self.unreachable_bytes(&Claim { is_urgent: false, ..claim.clone() });
@@ -406,23 +401,12 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     fn evict(&mut self, id: EntryId) -> u64 {
         let bytes = self.table.evict(id);
         self.evicted_bytes += bytes;
-        self.compaction.is_exhausted = false;
+        self.compaction.memory_was_freed();
         bytes
     }
 
-    fn compact(&mut self) {
-        let (sweep, mut copied_bytes) = (&mut self.compaction, 0);
-        for _ in 0..COMPACTION_STEP_ENTRIES {
-            let Some(bytes) = self.table.compact(sweep.position) else {
-                *sweep = Compaction { is_exhausted: !sweep.has_copied, ..Compaction::default() };
-                return;
-            };
-            (sweep.position, sweep.has_copied) = (sweep.position + 1, sweep.has_copied || bytes > 0);
-            copied_bytes += bytes;
-            if copied_bytes >= COMPACTION_STEP_BYTES {
-                return;
-            }
-        }
+    fn could_compact(&self, now: Time, claim: &Claim, since: Time) -> bool {
+        !self.overflows(now) && self.compaction.may_help(since, claim.bytes, self.allocator.free_bytes())
     }
 
     /// Starts to move sessions away if memory is short and only copies would be the next to go.

@@ -11,9 +11,9 @@ const CAPACITY: u64 = 160;
 const RELEASE_WAIT: Duration = Duration::from_secs(1);
 const PEER: NodeId = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
 
-/// What is free.
+/// What is free, and how many entries have to be moved before any of it is of use.
 #[derive(Clone)]
-struct Counter(Rc<Cell<u64>>);
+struct Counter(Rc<Cell<u64>>, Rc<Cell<u64>>);
 
 struct Block(Counter, u64);
 
@@ -30,7 +30,7 @@ impl Allocator for Counter {
     }
 
     fn allocate(&self, &bytes: &u64) -> Option<Rc<Block>> {
-        self.0.set(self.0.get().checked_sub(bytes)?);
+        self.0.set(self.0.get().checked_sub(bytes).filter(|_| self.1.get() == 0)?);
         Some(Block(self.clone(), bytes).into())
     }
 
@@ -56,8 +56,11 @@ impl Payload for Rc<Block> {
         Rc::strong_count(self) > 1
     }
 
+    /// A move counts as so large that it takes a whole step.
     fn compact(&mut self) -> u64 {
-        0
+        let Some(moves) = self.0.1.get().checked_sub(1).filter(|_| !self.is_pinned()) else { return 0 };
+        self.0.1.set(moves);
+        1 << 30
     }
 
     fn downgrade(&self) -> Weak<Block> {
@@ -77,7 +80,7 @@ struct Node {
 impl Node {
     fn new() -> Self {
         Self {
-            residency: Residency::new(Counter(Rc::new(Cell::new(CAPACITY))), RELEASE_WAIT),
+            residency: Residency::new(Counter(Rc::new(Cell::new(CAPACITY)), Rc::default()), RELEASE_WAIT),
             now: Time::default(),
         }
     }
@@ -89,10 +92,22 @@ impl Node {
         (node, sessions)
     }
 
+    /// Three idle sessions, and a quarter of the memory in holes that it takes so many `moves` to join.
+    fn fragmented(moves: u64) -> (Self, Vec<EntryId>) {
+        let mut node = Self::new();
+        let entries = ["0", "1", "2"].map(|name| node.write(name, 4, Origin::Named)).concat();
+        node.residency.allocator.1.set(moves);
+        (node, entries)
+    }
+
     /// A session of `count` entries of ten bytes.
     fn write(&mut self, name: &str, count: usize, origin: Origin) -> Vec<EntryId> {
+        self.write_sized(name, count, 10, origin)
+    }
+
+    fn write_sized(&mut self, name: &str, count: usize, bytes: u64, origin: Origin) -> Vec<EntryId> {
         let write = |_| {
-            let block = self.reserve(10, true).expect("it does not wait");
+            let block = self.reserve(bytes, true).expect("it does not wait");
             let table = &mut self.residency.table;
             let id = table.insert((), None, origin);
             table.refer(id, Class::Primary, false);
@@ -285,4 +300,69 @@ fn what_has_yet_to_be_written_goes_last_and_is_waited_for_but_not_for_ever() {
 
     assert!(node.reserve(10, true).is_none());
     assert!(node.after(WRITE_WAIT).is_some_and(|grant| grant.is_some()));
+}
+
+#[test]
+fn a_round_is_not_spent_on_sessions_that_are_too_small_to_help() {
+    let mut node = Node::new();
+    (0..100).for_each(|number| drop(node.write_sized(&format!("tiny-{number}"), 1, 1, Origin::Named)));
+    ["large", "next"].iter().for_each(|name| drop(node.write(name, 3, Origin::Named)));
+    (0..40).for_each(|number| drop(node.write_sized(&format!("busy-{number}"), 1, 0, Origin::Named)));
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(20, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+
+    let moves = Vec::from_iter(std::iter::from_fn(|| node.residency.poll_action()));
+    assert_eq!(moves, [Action::Migrate { session: session("large").into(), to: PEER }]);
+}
+
+#[test]
+fn compaction_goes_on_while_a_turn_waits_for_a_move() {
+    let (mut node, _) = Node::fragmented(2);
+    node.residency.allow_migration(true);
+    assert!(node.reserve(10, true).is_none());
+
+    assert!(node.after(BRIEF_WAIT).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+
+    assert!(node.residency.poll_timeout().unwrap() <= node.now);
+    assert!(node.after(Duration::ZERO).unwrap().is_some());
+}
+
+#[test]
+fn a_slow_compaction_is_waited_for_rather_than_evict_but_not_for_ever() {
+    let (mut node, entries) = Node::fragmented(100);
+    assert!(node.reserve(10, true).is_none());
+
+    assert!(node.after(BRIEF_WAIT).is_none());
+    assert_eq!(node.resident(&entries), [true; 12]);
+
+    node.after(COMPACTION_WAIT);
+    assert_ne!(node.resident(&entries), [true; 12]);
+}
+
+#[test]
+fn a_sweep_that_found_everything_pinned_does_not_stand_for_later_reservations() {
+    let (mut node, entries) = Node::fragmented(1);
+    let views = node.pin(&entries);
+    assert!(node.reserve(10, false).is_none());
+    assert!(node.after(Duration::ZERO).unwrap().is_none());
+    drop(views);
+    node.after(Duration::from_millis(1));
+
+    assert!(node.reserve(10, true).is_none());
+
+    assert!(node.after(Duration::ZERO).unwrap().is_some());
+    assert_eq!(node.resident(&entries), [true; 12]);
+}
+
+#[test]
+fn nothing_is_compacted_for_the_last_few_bytes() {
+    let (mut node, _) = Node::fragmented(0);
+    node.write_sized("last", 1, CAPACITY / 4 - 1, Origin::Named);
+    node.residency.allocator.1.set(1);
+
+    assert!(node.reserve(1, false).unwrap().is_none());
 }

@@ -18,7 +18,7 @@ use tensorkeel_memory::{Arena, Draft, Extent, Full};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{Action, Allocator, Claim, EntryId, Figures, Residency};
 use tokio::sync::{Notify, oneshot};
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, timeout_at};
 
 pub use self::cached::Cached;
@@ -211,6 +211,8 @@ impl Memory {
             self.drive(Residency::poll);
             let Some(due) = self.residency.borrow().poll_timeout() else { break };
             drop(timeout_at(self.clock.instant(due), self.released.notified()).await);
+            // Each step of compaction is due at once, and the rest of the node must run in between.
+            yield_now().await;
         }
         self.arena.watch(false);
         self.is_serving_waiters.set(false);
@@ -250,5 +252,47 @@ impl Allocator for ArenaAllocator {
 
     fn is_awaited(&self, request: &Request) -> bool {
         !request.reply.is_closed() && request.while_held.as_ref().is_none_or(|held| held.strong_count() > 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{BlockInfo, Key, Name, Version};
+    use tensorkeel_protocol::residency::Class;
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn other_tasks_run_between_the_steps_of_compaction() {
+        const LEN: u32 = 4 << 20;
+        let memory = Memory::new(Arena::unbacked(16 * u64::from(LEN)).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let session = Arc::new(SessionId { name: Name::new("idle").unwrap(), namespace });
+        let drafts = Vec::from_iter((0..16).map(|_| memory.arena.reserve(&[LEN]).unwrap()));
+        let keep = |(number, draft): (u128, Draft)| {
+            let block =
+                BlockInfo { key: Key::new(b"key").unwrap(), len: LEN, version: Version(number.into()) };
+            let chunk = draft.seal(&session.namespace, &[block]).unwrap();
+            let cached = memory.refer(&session, chunk.whole(), Class::Primary);
+            memory.admit(&chunk);
+            cached
+        };
+        let idle = Vec::from_iter((0..).zip(drafts).step_by(2).map(keep));
+        let (arena, seen) = (memory.arena.clone(), Rc::new(RefCell::new(Vec::new())));
+
+        let tasks = LocalSet::new();
+        let fragmentation = seen.clone();
+        tasks.spawn_local(async move {
+            loop {
+                fragmentation.borrow_mut().push(arena.fragmented_bytes(2 * LEN));
+                yield_now().await;
+            }
+        });
+        let need = Need { is_urgent: true, ..Need::default() };
+        tasks.run_until(memory.reserve(&[7 * LEN], need)).await.unwrap();
+
+        seen.borrow_mut().dedup();
+        assert!(idle.iter().all(Cached::is_resident) && seen.borrow().len() > 2, "{seen:?}");
     }
 }
