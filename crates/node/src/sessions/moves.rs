@@ -175,9 +175,12 @@ impl Moves {
         let holdings = &self.sessions.holdings;
         let memory = holdings.store.memory();
         let may_come = |chunk: &&ChunkRef| tiers == Tiers::All || chunk.stripe.is_none();
-        let absent =
-            session.chunks.iter().filter(may_come).filter(|chunk| memory.arena().get(chunk.id).is_none());
-        let lacking = absent.map(|chunk| u64::from(chunk.bytes)).sum();
+        // What an open here is fetching already will get its memory as a turn does.
+        let is_lacking = |chunk: &&ChunkRef| {
+            memory.arena().get(chunk.id).is_none() && !holdings.store.is_fetching(chunk.id)
+        };
+        let lacking = session.chunks.iter().filter(may_come).filter(is_lacking);
+        let lacking = lacking.map(|chunk| u64::from(chunk.bytes)).sum();
         if !memory.could_spare(lacking) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }

@@ -81,19 +81,19 @@ impl Sessions {
             let here = copy.chunks().iter().take_while(|held| self.holdings.may_have(held));
             Handoff::of(self.me, copy, here.map(|held| held.chunk.blocks).sum())
         });
-        handoff.unwrap_or(Handoff { from: self.me, enough: u32::MAX })
+        handoff.unwrap_or(Handoff { from: self.me, enough: u32::MAX, epoch: Stamp::default() })
     }
 
     /// The new home of `session` has all that this node has. It says so itself only if that is the whole, and the
     /// copy then stays as a spare.
-    pub(crate) async fn relinquish(&self, session: &SessionId) {
+    pub(crate) async fn relinquish(&self, session: &SessionId, handoff: Handoff) {
         let released = async {
             while self.role(session).is_some_and(|role| role != Role::Spare) {
                 self.holdings.change.notified().await;
             }
         };
         drop(timeout(SETTLEMENT_PATIENCE, released).await);
-        if self.role(session) == Some(Role::Needed) {
+        if self.holdings.with_copy(session, |copy| handoff.covers(copy)) == Some(true) {
             self.holdings.remove(session);
         }
     }

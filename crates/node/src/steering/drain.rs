@@ -205,6 +205,8 @@ impl Drain {
         if self.sessions.role(&id).is_none_or(|role| role == Role::Spare) || !self.is_draining() {
             return Ok(());
         }
+        // The terms must be as old as the record that orders the targets.
+        let handoff = self.sessions.handoff(&id);
         // Whoever has a copy fetches the least. A new home that is still fetching is asked to finish.
         let held = |node: &NodeId| {
             let holder = session.holders.iter().find(|holder| holder.node == *node);
@@ -215,8 +217,8 @@ impl Drain {
         if session.home == self.me {
             self.prefer_capacity(&mut targets, self.sessions.bytes(&id)).await;
         }
-        self.offer(targets, || Order::TakeOver(id.clone(), self.sessions.handoff(&id))).await?;
-        self.sessions.relinquish(&id).await;
+        self.offer(targets, || Order::TakeOver(id.clone(), handoff)).await?;
+        self.sessions.relinquish(&id, handoff).await;
         Ok(())
     }
 

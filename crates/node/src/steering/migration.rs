@@ -36,9 +36,10 @@ pub(super) async fn migrate(memory: Rc<Memory>, survey: Rc<Survey>, orders: Rc<O
 async fn send(memory: Rc<Memory>, orders: Rc<Orders>, session: Arc<SessionId>, to: NodeId) {
     let sessions = &orders.sessions;
     if sessions.role(&session) == Some(Role::Home) {
-        let order = Order::TakeOver((*session).clone(), sessions.handoff(&session));
+        let handoff = sessions.handoff(&session);
+        let order = Order::TakeOver((*session).clone(), handoff);
         if orders.give(to, order, Instant::now() + MOVE_TIMEOUT).await == Some(Ok(())) {
-            sessions.relinquish(&session).await;
+            sessions.relinquish(&session, handoff).await;
         }
     }
     memory.migrated(session);

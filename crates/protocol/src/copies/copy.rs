@@ -277,9 +277,22 @@ impl<B> SessionCopy<B> {
 
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{ChunkId, Digest};
+    use tensorkeel_core::{ChunkId, Digest, Incarnation, NodeKey};
 
     use super::*;
+    use crate::sessions::Handoff;
+
+    #[test]
+    fn a_handoff_does_not_cover_a_copy_that_has_been_opened_again() {
+        let (me, stamp) =
+            (NodeId { key: NodeKey(1), incarnation: Incarnation(1) }, |index| Stamp { generation: 1, index });
+        let copy = |epoch, role| SessionCopy::<()> { epoch: stamp(epoch), role, ..SessionCopy::empty() };
+
+        let handoff = Handoff::of(me, &copy(1, Role::Home), 0);
+
+        assert!(handoff.covers(&copy(1, Role::Needed)));
+        assert!(!handoff.covers(&copy(3, Role::Needed)));
+    }
 
     #[test]
     fn a_handle_that_never_heard_of_its_truncate_is_not_given_its_successors_blocks() {

@@ -33,10 +33,12 @@ pub struct Moving {
 /// The terms on which a node that is leaving hands a session over.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handoff {
-    /// A session that has found another home meanwhile stays there, and is only copied.
+    /// A session that has another home stays there, and is only copied.
     pub from: NodeId,
     /// So many of its blocks will do, if the rest cannot be had.
     pub enough: u32,
+    /// That of the copy which is handed over.
+    pub epoch: Stamp,
 }
 
 /// What the target does next.
@@ -195,6 +197,11 @@ impl Moving {
                 let task =
                     if stays { Task::Copy(session.len) } else { Task::Round { number: 0, began: now } };
                 self.phase = Phase::Begun { id, from, task };
+                // The sender would give its copy up for a spare here, while the new home still fetches from it.
+                let is_outdated = |handoff: Handoff| handoff.is_of_whole_home() && from != self.me;
+                if stays && self.handoff.is_some_and(is_outdated) {
+                    return MoveStep::Failed(MoveFailure::Overtaken);
+                }
                 MoveStep::Copy { session, is_urgent: false }
             }
             Some(Move { id, target, .. }) => {
@@ -217,6 +224,43 @@ impl Handoff {
     /// The terms for a copy on `from` whose first `here` blocks can be had. A whole home gives all, however it grows.
     pub fn of<B>(from: NodeId, copy: &SessionCopy<B>, here: u32) -> Self {
         let is_whole_home = here == copy.handle().len && copy.role() == Role::Home;
-        Self { from, enough: if is_whole_home { u32::MAX } else { here } }
+        Self { from, enough: if is_whole_home { u32::MAX } else { here }, epoch: copy.handle().epoch }
+    }
+
+    /// Whether the sender may drop `copy` once the target has agreed. One that was opened again since may have grown.
+    pub fn covers<B>(&self, copy: &SessionCopy<B>) -> bool {
+        copy.role() == Role::Needed && copy.handle().epoch == self.epoch
+    }
+
+    fn is_of_whole_home(&self) -> bool {
+        self.enough == u32::MAX
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Incarnation, NodeKey};
+
+    use super::*;
+    use crate::state::Verdict::Applied;
+
+    #[test]
+    fn a_handoff_fails_if_a_third_node_has_opened_the_session_since_it_was_offered() {
+        let [sender, me, third] =
+            [1, 2, 3].map(|key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) });
+        let id = Stamp::default();
+        let first_step = |home, enough| {
+            let moving = Some(Move { id, target: me, frozen: false });
+            let session = Session { moving, ..Session::new(id, home, Vec::new()) };
+            let handoff = Handoff { from: sender, enough, epoch: id };
+            let mut moving = Moving::new(me, Some(handoff), Time::default());
+            (moving.begin(Time::default(), Applied, session.into()), moving.abort())
+        };
+
+        let failed = (MoveStep::Failed(MoveFailure::Overtaken), Some(SessionOp::AbortMove(id)));
+        assert_eq!(first_step(third, u32::MAX), failed);
+        for (home, enough) in [(sender, u32::MAX), (me, u32::MAX), (third, 4)] {
+            assert!(matches!(first_step(home, enough).0, MoveStep::Copy { .. }));
+        }
     }
 }

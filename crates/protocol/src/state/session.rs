@@ -54,7 +54,7 @@ pub struct Move {
 }
 
 impl Session {
-    pub(super) fn new(now: Stamp, home: NodeId, chunks: Vec<ChunkRef>) -> Self {
+    pub(crate) fn new(now: Stamp, home: NodeId, chunks: Vec<ChunkRef>) -> Self {
         let len = chunks.iter().map(|chunk| chunk.blocks).sum();
         Self {
             incarnation: now,

@@ -193,3 +193,18 @@ async fn a_stopping_host_leaves_alone_the_sessions_that_have_found_another_home(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_drain_waits_for_a_full_home_that_is_still_fetching_instead_of_trusting_a_spare() -> Result<()> {
+    let options = ClusterOptions { memory_bytes: 16 << 20, link_bytes_per_s: Some(8 << 20), ..options(3) };
+    let cluster = Fixture::without_spares(options).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..14, 1 << 20)).await?;
+    cluster.caches[1].open("idle").await?.append(blocks(20..36, 1 << 20)).await?;
+    let session = cluster.caches[1].open("agent").await?;
+
+    assert_eq!(cluster.command(2, &["drain", "host-0"]).await?["drained"], true);
+
+    assert_eq!(cluster.status(2).await?.used_bytes, 0, "no spare is on its way");
+    assert_eq!(numbers(&session.resolve().await?), Vec::from_iter(0..14));
+    Ok(())
+}
