@@ -159,3 +159,17 @@ and the same run without a leak passes. In that test the median of pages in use 
 
 One whole soak of 30 minutes then passed, on a very busy machine. The records went from 35,936 to 35,929 bytes, the pages from 144 to 148 KiB, and the history reached 144 s. In a soak of six
 minutes, one record was made to grow by 600 bytes a minute. It failed, on 39,006 against 40,230 bytes, and on its pages too.
+
+## Does the tuning still earn its place?
+
+Four soaks of 30 minutes ran side by side on a very busy machine, with 32 hosts each. They were one build of c2fcb90, before the store was redesigned, with a throwaway switch for each part.
+
+| | resident, KiB | last third over middle | live heap, KiB | bytes a block | nodes' cores |
+|---|---|---|---|---|---|
+| **all of it** | 13,883, 14,375, 14,630 | 1.8% | 6,649 | 219 | 0.85 |
+| without `fringe` | 15,766, 17,101, 17,813 | **4.2%** | 6,651 | 240 | 0.83 |
+| without `size_classes` and `lists` | 16,004, 16,660, 16,830 | 1.0% | 7,000 | 234 | 0.86 |
+| none | 20,614, 21,950, 22,733 | **3.6%** | 7,005 | 275 | 0.84 |
+
+All three stay. Without `fringe` the soak fails. The other two save 2.2 MB and 15 bytes a block, and `lists` alone a twentieth of the live heap. None has a cost in processor time that shows here.
+The last two runs also failed on descriptors, which went from 51 to 53. That was not looked into.
