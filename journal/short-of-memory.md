@@ -43,6 +43,7 @@ Runs of 50 s, seeds 1 to 3. The eight runs of a seed were side by side, on 32 co
 | on links of 400 MB/s | 94, 71, 158 | 7, 3, 96 |
 
 `tight` made 36,729, 39,493 and 16,706 calls before, and 46,237, 54,444 and 20,492 now. No run of `overfilled` lost a session, on either commit. One of `tight` lost 129 on 771ca8f.
+Later, at a load average near 65, the same build and seeds of `tight` had 0, 0 and 1 slow calls in 84,000 each. Beside them `overfilled` on the slow links, seeds 4 to 6, lost nothing.
 In a calmer half minute, two runs of `tight` with the fixes to residency had no call over 0.11 s in 69,000 each. A run without those fixes, beside them, had none over 0.14 s. So they matter only when moves are slow.
 
 ## Still open
