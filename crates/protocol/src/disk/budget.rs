@@ -52,4 +52,9 @@ impl WriteBudget {
         }
         is_admitted
     }
+
+    /// What was admitted has cost this much less than it was charged.
+    pub fn refund(&mut self, bytes: u64) {
+        self.balance += bytes as f64;
+    }
 }

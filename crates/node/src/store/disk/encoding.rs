@@ -79,6 +79,11 @@ impl Encoded {
         this
     }
 
+    /// How much smaller packing has made the chunk.
+    pub(super) fn saved_bytes(&self) -> u64 {
+        self.packed.as_ref().map_or(0, |packed| u64::from(self.chunk.bytes()) - packed.len() as u64)
+    }
+
     /// The bytes of one of its layout's fragments, in order.
     pub(super) fn parts(&self, fragment: Fragment) -> Vec<&[u8]> {
         let start = fragment.index() * self.fragment_bytes;

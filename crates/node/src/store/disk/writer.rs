@@ -197,7 +197,13 @@ impl Writer {
                 urgency,
             )
         });
-        join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count() <= layout.has_parity().into()
+        let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
+        let is_written = refused <= layout.has_parity().into();
+        if let Some(budget) = self.budget.as_ref().filter(|_| is_written) {
+            let saved_bytes = batch.iter().map(|(encoded, ..)| encoded.saved_bytes()).sum();
+            budget.borrow_mut().refund(self.layout.cost(saved_bytes));
+        }
+        is_written
     }
 }
 

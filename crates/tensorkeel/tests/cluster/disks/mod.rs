@@ -6,7 +6,7 @@ mod upkeep;
 use std::ops::Range;
 
 use anyhow::Result;
-use tensorkeel_client::{Error, Key};
+use tensorkeel_client::{Bytes, Error, Key};
 use tensorkeel_cluster::ClusterOptions;
 use tensorkeel_core::engine::DiskStatus;
 
@@ -66,6 +66,14 @@ async fn read(cluster: &Fixture, host: usize, name: &str) -> Result<Vec<u32>> {
     Ok(numbers(&cluster.caches[host].read(name).await?))
 }
 
+fn bf16_blocks(numbers: Range<u32>) -> Vec<(Key, Bytes)> {
+    let to_bf16 = |number: &[u8]| [number[0] ^ number[1], number[1] & 0x83 | 0x3c];
+    blocks(numbers, MIB)
+        .into_iter()
+        .map(|(key, bytes)| (key, bytes.chunks(2).flat_map(to_bf16).collect()))
+        .collect()
+}
+
 fn keys(numbers: Range<u32>) -> Vec<Key> {
     blocks(numbers, 1).into_iter().map(|(key, _)| key).collect()
 }
@@ -100,11 +108,7 @@ async fn an_evicted_session_comes_back_on_any_host_and_is_written_only_once() ->
 #[tokio::test]
 async fn bf16_blocks_are_packed_on_disk_and_come_back_whole() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
-    let mut stored = blocks(0..6, MIB);
-    for (_, bytes) in &mut stored {
-        *bytes =
-            bytes.chunks(2).flat_map(|number| [number[0] ^ number[1], number[1] & 0x83 | 0x3c]).collect();
-    }
+    let stored = bf16_blocks(0..6);
     cluster.caches[0].open("agent").await?.append(stored.clone()).await?;
     written(&cluster, 0).await?;
     let mut written_bytes = 0;
@@ -206,5 +210,19 @@ async fn what_is_over_the_write_budget_is_left_out_by_whole_sessions() -> Result
         [vec![0, 1, 2], vec![]]
     );
     assert!(matches!(cluster.caches[0].fork("second", "child", None).await, Err(Error::Miss(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_write_budget_is_charged_for_packed_bytes() -> Result<()> {
+    // A session may run 2 MB into debt, from 2 MB of credit. Four raw blocks are more, and four packed ones less.
+    let options = ClusterOptions { write_budget_bytes_per_s: Some(200_000), ..with_disks(1) };
+    let cluster = start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..options }).await?;
+    let session = cluster.caches[0].open("agent").await?;
+    for block in bf16_blocks(0..5) {
+        session.append(vec![block]).await?;
+        written(&cluster, 0).await?;
+    }
+    assert_eq!(disk(&cluster, 0).await?.unwritten_bytes, 0);
     Ok(())
 }
