@@ -19,6 +19,8 @@ node is down, or that a save has failed, says so in its answer, and then nobody 
 
 100 handovers of 100 were full hits, eight at a time, half of them in sessions, on a machine with several times more work than cores.
 
-## A wrong guess
+## Wrong guesses
+
+The test of 100 handovers also passed without the waiting, because the tiny model's saves beat the proxy. Each save now takes 0.3 s there.
 
 The first run showed no hit at all. vLLM replaces the decoder's count of cached tokens with the prefiller's, from a field that it adds to `kv_transfer_params`. The test leaves that field out.

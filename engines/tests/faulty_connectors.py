@@ -34,7 +34,10 @@ class FailingSilently(Failing):
 
 
 class Gated(TensorkeelConnector):
-    """Saves only as many blocks of a request as the file ``gate`` says, and the rest when it says more."""
+    """Saves only as many blocks of a request as the file ``gate`` says, and the rest when it says more.
+
+    Each save takes a while, as that of a large model would.
+    """
 
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
@@ -43,6 +46,7 @@ class Gated(TensorkeelConnector):
         def save_when_let(context, order, after):
             while order.first >= int(gate.read_text() or 0):
                 time.sleep(0.01)
+            time.sleep(0.3)
             save(context, order, after)
 
         self._worker._save = save_when_let
