@@ -1,4 +1,4 @@
-"""A tour of tensorkeel on a local cluster: turns on changing hosts, a rollout, and a host that dies."""
+"""A tour of tensorkeel on a local cluster: turns on changing hosts and from disk, a rollout, and a host that dies."""
 
 import contextlib
 import itertools
@@ -14,6 +14,7 @@ import tensorkeel as tk
 
 HOSTS = 4
 NAMESPACE = "demo@1/bf16/tp0"
+MEMORY_BYTES = 192 << 20
 BLOCK_BYTES = 256 << 10
 BLOCKS_PER_TURN = 8
 SHARDS = 16
@@ -69,10 +70,27 @@ def serve_turns(caches: list[tk.Cache], agents: list[Agent]) -> None:
     for what, shift, rounds in [
         ("at home", 0, 4),
         ("on another host", 1, 1),
-        ("back where a copy was kept", 0, 1),
+        ("back where they began", 0, 1),
     ]:
         homes = [(agent, caches[(i + shift) % HOSTS]) for i, agent in enumerate(agents)]
         report(what, [agent.turn(cache) for agent, cache in homes * rounds])
+
+
+def come_back_from_disk(cluster: tk.LocalCluster, caches: list[tk.Cache], agent: Agent) -> None:
+    print(f"\nWhile {agent.name} is idle, other work takes all of every host's memory")
+    clients = [cluster.connect(host) for host in range(HOSTS)]
+    while any(client.status()["disk"]["queued_bytes"] for client in clients):
+        time.sleep(0.05)
+    for client in clients:
+        other = client.cache("other")
+        keys = [os.urandom(32) for _ in range(MEMORY_BYTES // SHARD_BYTES)]
+        other.open("work").append(keys, [bytes(SHARD_BYTES)] * len(keys))
+        other.free("work")
+    report("its next turn", [agent.turn(caches[1])])
+    restored = clients[1].status()["disk"]["restored_bytes"]
+    if restored == 0:
+        sys.exit("nothing came back from disk")
+    print(f"  {restored >> 20} MiB came back from the cluster's drives")
 
 
 def survive_a_kill(cluster: tk.LocalCluster, caches: list[tk.Cache], agents: list[Agent]) -> None:
@@ -141,11 +159,12 @@ def free_address() -> str:
 
 def main() -> None:
     print(f"Starting etcd and {HOSTS} nodes", flush=True)
-    with tk.LocalCluster(hosts=HOSTS, memory="256MiB", http=free_address()) as cluster:
+    with tk.LocalCluster(hosts=HOSTS, memory=MEMORY_BYTES, disk="512MiB", http=free_address()) as cluster:
         print(f"The live page is at {cluster.connect(0).status()['url']}")
         caches = [cluster.connect(host).cache(NAMESPACE) for host in range(HOSTS)]
         agents = [Agent(f"agent-{i}") for i in range(8)]
         serve_turns(caches, agents)
+        come_back_from_disk(cluster, caches, agents[0])
         roll_out(cluster)
         survive_a_kill(cluster, caches, agents)
         print("\nEvery byte that came back was right.")

@@ -17,6 +17,11 @@ tests:
       - {series: 'tensorkeel_session_blocks_total{job="tensorkeel",instance="gpu-17",outcome="found"}', values: 0+1000x120}
       - {series: 'tensorkeel_call_errors_total{job="tensorkeel",instance="gpu-17",error="full"}', values: 0x59 0+5x60}
       - {series: 'tensorkeel_damaged_chunks_total{job="tensorkeel",instance="gpu-17"}', values: 0x89 1x30}
+      - {series: 'tensorkeel_disk_failed_drives{job="tensorkeel",instance="gpu-17"}', values: 0x59 1x60}
+      - {series: 'tensorkeel_disk_slow_drives{job="tensorkeel",instance="gpu-17"}', values: 0x29 1 0x89}
+      - {series: 'tensorkeel_disk_errors_total{job="tensorkeel",instance="gpu-17"}', values: 0x29 1x90}
+      - {series: 'tensorkeel_disk_written_bytes_total{job="tensorkeel",instance="gpu-17"}', values: 0+1000x120}
+      - {series: 'tensorkeel_disk_unwritten_bytes_total{job="tensorkeel",instance="gpu-17"}', values: 0x59 0+500x60}
       - {series: 'tensorkeel_certificate_expiry_timestamp_seconds{job="tensorkeel",instance="gpu-17"}', values: 0x29 2596000x90}
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[59m])
@@ -35,4 +40,6 @@ tests:
           - {labels: '{alertname="TensorkeelSessionsMiss"}', value: 1}
           - {labels: '{alertname="TensorkeelMemoryPinned"}', value: 1}
           - {labels: '{alertname="TensorkeelMemoryRot"}', value: 1}
+          - {labels: '{alertname="TensorkeelDriveInTrouble"}', value: 1}
+          - {labels: '{alertname="TensorkeelBlocksNotWritten"}', value: 1}
           - {labels: '{alertname="TensorkeelCertificateExpires"}', value: 1}

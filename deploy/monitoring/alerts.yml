@@ -73,6 +73,22 @@ groups:
         annotations:
           summary: "Blocks changed in the memory of {{ $labels.instance }}. Suspect its RAM, or an engine that writes astray."
 
+      - alert: TensorkeelDriveInTrouble
+        expr: tensorkeel_disk_failed_drives + tensorkeel_disk_slow_drives > 0 or increase(tensorkeel_disk_errors_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A drive of {{ $labels.instance }} is slow or failing. Its fragments are read around."
+
+      - alert: TensorkeelBlocksNotWritten
+        expr: >
+          sum by (job) (rate(tensorkeel_disk_unwritten_bytes_total[10m]))
+          / sum by (job) (rate(tensorkeel_disk_written_bytes_total[10m])) > 0.1
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: "Many new blocks are not written to disk, so their sessions are recomputed once memory has evicted them."
+
       - alert: TensorkeelCertificateExpires
         expr: (tensorkeel_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: critical}

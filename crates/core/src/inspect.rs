@@ -51,6 +51,12 @@ pub struct Vitals {
     pub capacity_bytes: u64,
     /// How much of it is taken.
     pub used_bytes: u64,
+    /// The space on its drives for the cache. Zero if it has none.
+    pub disk_capacity_bytes: u64,
+    /// How much of that is taken.
+    pub disk_used_bytes: u64,
+    /// Its drives that take no writes, or were slow recently.
+    pub troubled_drives: u32,
     /// Sessions whose home is there.
     pub home_sessions: u64,
     /// Other sessions with a copy there.
@@ -189,6 +195,19 @@ pub struct SessionRecord {
     pub moving_to: Option<String>,
     /// Its home, and then the other nodes that took a copy.
     pub copies: Vec<CopyView>,
+    /// What the drives have of it; `None` if none of it was meant for them.
+    pub on_disk: Option<DiskView>,
+}
+
+/// A session on the cluster's drives, as far as their hosts answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskView {
+    /// How many of its first blocks can be read back.
+    pub blocks: u32,
+    /// How many of those still could after the loss of any one host.
+    pub redundant_blocks: u32,
+    /// The nodes that hold its fragments.
+    pub nodes: Vec<String>,
 }
 
 /// A copy of a session.

@@ -173,11 +173,20 @@ impl Device {
             Some(Fault::Errors | Fault::PowerLoss(0)) => Err(Errno::IO.into()),
             _ => operation(),
         };
+        let (mut health, now) = (self.health.lock(), Instant::now());
+        let before = health.condition(now);
         if result.is_ok() {
-            self.health.lock().succeeded(began, Instant::now());
+            health.succeeded(began, now);
         } else {
             self.errors.fetch_add(1, Relaxed);
-            self.health.lock().failed(Instant::now());
+            health.failed(now);
+        }
+        let condition = health.condition(now);
+        drop(health);
+        if condition > before {
+            let (path, error) =
+                (self.file.path.display(), result.as_ref().err().map(tracing::field::display));
+            tracing::warn!(%path, ?condition, error, "a drive of the cache is in trouble");
         }
         result
     }

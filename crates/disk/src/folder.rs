@@ -6,7 +6,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use twox_hash::XxHash3_64;
@@ -21,6 +21,7 @@ const FORMAT: u64 = 1;
 /// A cache file that is open for direct I/O.
 pub(crate) struct CacheFile {
     pub(crate) file: File,
+    pub(crate) path: PathBuf,
     pub(crate) layout: Layout,
     /// Keeps other processes out of the folder.
     _lock: File,
@@ -69,6 +70,11 @@ impl CacheFile {
             fs::remove_file(&path)?;
             return Err(error.into());
         }
-        Ok(Self { file, layout: Layout::new(file_bytes, XxHash3_64::oneshot(name.as_bytes())), _lock: lock })
+        Ok(Self {
+            file,
+            layout: Layout::new(file_bytes, XxHash3_64::oneshot(name.as_bytes())),
+            path,
+            _lock: lock,
+        })
     }
 }

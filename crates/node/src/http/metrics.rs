@@ -47,6 +47,18 @@ pub(super) fn render(figures: &Figures) -> String {
         ("fetched_bytes_total", status.fetched_bytes, "Cache payload received from peers."),
         ("capacity_surveys_total", status.capacity_surveys, "Times that it was short of memory and asked other nodes for theirs."),
         ("evicted_bytes_total", status.evicted_bytes, "Payload dropped to make room."),
+        ("disk_capacity_bytes", status.disk.capacity_bytes, "The space on its drives for the cache."),
+        ("disk_used_bytes", status.disk.used_bytes, "How much of that is taken. A full cache is normal."),
+        ("disk_erasing_bytes", status.disk.erasing_bytes, "What was freed and has yet to be erased."),
+        ("disk_fragments", status.disk.fragments, "Fragments of chunks on its drives, whoever wrote them."),
+        ("disk_queued_bytes", status.disk.queued_bytes, "Payload that was appended here and has yet to be written."),
+        ("disk_failed_drives", status.disk.failed_drives.into(), "Drives that take no writes."),
+        ("disk_slow_drives", status.disk.slow_drives.into(), "Drives that were slow recently."),
+        ("disk_written_bytes_total", status.disk_written_bytes, "Bytes written to its drives for the cache. This is their wear."),
+        ("disk_read_bytes_total", status.disk_read_bytes, "Bytes read from them."),
+        ("disk_restored_bytes_total", status.disk.restored_bytes, "Payload that came back into its memory from any host's drives."),
+        ("disk_unwritten_bytes_total", status.disk.unwritten_bytes, "Payload that was appended here and left out, for the budget's sake or because drives were behind or failing."),
+        ("disk_errors_total", status.disk.errors, "Operations on its drives that failed, and fragments that were rotten."),
         ("damaged_chunks_total", status.damaged_chunks, "Chunks, and stretches of weights, that were found rotten in memory."),
     ] {
         out.family(name, help, [(String::new(), value)]);

@@ -1,7 +1,11 @@
-//! Explains one session. Only its home and its holders are asked, however large the cluster is.
+//! Explains one session. Only its home, its holders and the hosts of its stripes are asked, however large the cluster is.
 
-use tensorkeel_core::inspect::{CopyView, SessionRecord, SessionStory};
-use tensorkeel_core::{NodeId, SessionId};
+use std::collections::BTreeSet;
+
+use tensorkeel_core::inspect::{CopyView, DiskView, SessionRecord, SessionStory};
+use tensorkeel_core::{ChunkRef, NodeId, SessionId};
+use tensorkeel_protocol::directory::Topology;
+use tensorkeel_protocol::disk::Locations;
 use tokio::time::Instant;
 
 use super::{Answer, EVENTS_OF_EACH_KIND, Inspector, PATIENCE, Question, newest, shard_view};
@@ -18,7 +22,11 @@ impl Inspector {
         if !nodes.contains(&me) {
             nodes.push(me);
         }
-        let answers = self.ask(&nodes, Question::Session(id.clone())).await;
+        let chunks = record.as_ref().map_or(&[][..], |session| &session.chunks);
+        let (answers, locations) = tokio::join!(
+            self.ask(&nodes, Question::Session(id.clone())),
+            self.admin.store.disks().locate(chunks)
+        );
 
         let directory = self.admin.directory.machine();
         let topology = directory.topology();
@@ -45,8 +53,23 @@ impl Inspector {
                 epoch: format!("{}.{}", session.epoch.generation, session.epoch.index),
                 moving_to: session.moving.map(|moving| name_of(moving.target, topology)),
                 copies: views,
+                on_disk: disk_view(&session.chunks, &locations, topology),
             }),
             events: newest(events, EVENTS_OF_EACH_KIND),
         }
     }
+}
+
+fn disk_view(chunks: &[ChunkRef], locations: &[Locations], topology: &Topology) -> Option<DiskView> {
+    let first_blocks_with = |surplus| {
+        let found = chunks.iter().zip(locations).take_while(|(_, it)| it.surplus() >= Some(surplus));
+        found.map(|(chunk, _)| chunk.blocks).sum()
+    };
+    let fragments = locations.iter().flat_map(Locations::usable);
+    let nodes = BTreeSet::from_iter(fragments.map(|(node, _)| name_of(node, topology)));
+    chunks.iter().any(|chunk| chunk.stripe.is_some()).then(|| DiskView {
+        blocks: first_blocks_with(0),
+        redundant_blocks: first_blocks_with(1),
+        nodes: Vec::from_iter(nodes),
+    })
 }

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tensorkeel_core::Name;
-use tensorkeel_core::inspect::{CopyView, Overview, ReplicaView, SavedVersion, SessionStory};
+use tensorkeel_core::inspect::{CopyView, DiskView, Overview, ReplicaView, SavedVersion, SessionStory};
 
 use crate::output::{Output, table};
 use crate::target::{NodeTarget, SessionTarget};
@@ -65,6 +65,10 @@ impl fmt::Display for Session {
                 let held =
                     held.map_or("does not answer".into(), |held| format!("has {held} of {blocks} blocks"));
                 writeln!(f, "  {}       {node}, which {held}", if index == 0 { "home" } else { "copy" })?;
+            }
+            if let Some(DiskView { blocks: readable, redundant_blocks, nodes }) = &record.on_disk {
+                writeln!(f, "  on disk    {readable} of {blocks} blocks, on {}", list(nodes))?;
+                writeln!(f, "             {redundant_blocks} would outlast the loss of a host")?;
             }
             record.moving_to.iter().try_for_each(|target| writeln!(f, "  moving to  {target}"))?;
         }

@@ -103,6 +103,15 @@ impl fmt::Display for Report {
         writeln!(f, "{} is {state}", self.node)?;
         s.url.iter().try_for_each(|url| writeln!(f, "  page       {url}"))?;
         writeln!(f, "  memory     {used} of {capacity} in {} blocks, {evicted} evicted", s.blocks)?;
+        if s.disk.capacity_bytes > 0 {
+            let [used, capacity, written, restored] =
+                [s.disk.used_bytes, s.disk.capacity_bytes, s.disk_written_bytes, s.disk.restored_bytes]
+                    .map(ByteSize);
+            writeln!(
+                f,
+                "  disk       {used} of {capacity}, {written} written, {restored} read back for this node"
+            )?;
+        }
         writeln!(f, "  sessions   {} at home, {} spare, {} pins", s.home_sessions, s.spare_sessions, s.pins)?;
         writeln!(
             f,

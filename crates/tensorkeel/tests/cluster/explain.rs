@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::Source;
-use tensorkeel_cluster::Disk;
+use tensorkeel_cluster::{ClusterOptions, Disk};
 use tokio::process::Command;
 
 use crate::command::BINARY;
@@ -25,6 +25,19 @@ async fn until_told(cluster: &Fixture, host: usize, args: &[&str], facts: &[&str
     })
     .await;
     outcome.context(told)
+}
+
+#[tokio::test]
+async fn a_session_s_place_on_disk_is_told_and_so_is_what_a_dead_host_took() -> Result<()> {
+    let cluster = Fixture::with(ClusterOptions { disk_bytes: 64 << 20, ..options(4) }).await?;
+    let args = ["session", "agent", "-n", NAMESPACE];
+    cluster.caches[0].open("agent").await?.append(blocks(0..2, 1 << 20)).await?;
+    let facts = ["on disk    2 of 2 blocks, on host-0, host-1, host-2, host-3\n", " 2 would outlast"];
+    until_told(&cluster, 1, &args, &facts).await?;
+
+    cluster.kill(3).await?;
+
+    until_told(&cluster, 1, &args, &["2 of 2 blocks, on host-0, host-1, host-2\n", " 0 would outlast"]).await
 }
 
 #[tokio::test]

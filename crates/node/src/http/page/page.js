@@ -59,9 +59,11 @@ function showHealth({ members, versions, node }) {
   const silent = members.filter(({ vitals }) => !vitals).length;
   const unready = members.filter(({ vitals }) => vitals && !vitals.ready).length;
   const short = versions?.filter(({ copies }) => copies < 2).length;
+  const drives = sum(members, ({ vitals }) => vitals?.troubled_drives ?? 0);
   const troubles = [
     silent && `${count(silent, "node")} silent`,
     unready && `${count(unready, "node")} not ready`,
+    drives && `${count(drives, "drive")} slow or failing`,
     short && `${count(short, "version")} short of a copy`,
     !versions && "etcd does not answer",
   ].filter(Boolean);
@@ -89,15 +91,17 @@ function showNodes({ members, shards }, answering) {
   const owned = Map.groupBy(shards, ({ owner }) => owner);
   const total = (field) => sum(answering, (vitals) => vitals[field]);
   byId("memory").textContent =
-    `${bytes(total("used_bytes"))} of ${bytes(total("capacity_bytes"))} · ` +
+    `memory ${bytes(total("used_bytes"))} of ${bytes(total("capacity_bytes"))} · ` +
+    (total("disk_capacity_bytes") ? `disk ${bytes(total("disk_used_bytes"))} of ${bytes(total("disk_capacity_bytes"))} · ` : "") +
     `${count(total("home_sessions"), "session")}, ${round(total("spare_sessions"))} spare`;
   byId("nodes").classList.toggle("many", members.length > MAX_CARDS);
   const card = ({ name, host, draining, vitals }) => {
     const shardCount = count(owned.get(name)?.length ?? 0, "shard");
-    const state = !vitals ? "" : draining ? ", draining" : vitals.ready ? "" : ", not ready";
+    const state = !vitals ? "" : draining ? ", draining" : !vitals.ready ? ", not ready" : vitals.troubled_drives ? ", drive in trouble" : "";
     const lines = vitals
       ? [`${bytes(vitals.used_bytes)} of ${bytes(vitals.capacity_bytes)}`, `${count(vitals.home_sessions, "session")}, ${shardCount}`]
       : ["does not answer", shardCount];
+    if (vitals?.disk_capacity_bytes) lines.push(`disk ${bytes(vitals.disk_used_bytes)} of ${bytes(vitals.disk_capacity_bytes)}`);
     const tone = !vitals ? "bad" : state ? "warm" : "good";
     const element = make(`div.node.${tone}`, make("b", name + state), ...lines.map((line) => make("span", line)));
     element.style.setProperty("--used", percent(vitals ? vitals.used_bytes / vitals.capacity_bytes : 0));
@@ -191,6 +195,7 @@ async function explain(session) {
     const copy = ({ node, blocks }, index) => `${node} (${index ? "" : "home, "}${blocks === null ? "silent" : count(blocks, "block")})`;
     show(
       make("p", trouble ?? `${count(record.blocks, "block")}, ${bytes(record.bytes)}, on ${record.copies.map(copy).join(", ")}.`),
+      make("p", record?.on_disk ? `${count(record.on_disk.blocks, "block")} can be read from the drives of ${record.on_disk.nodes.join(", ") || "nobody"}.` : ""),
       make("p.dim", shard ? `Shard ${shard.shard} is owned by ${shard.owner} under token ${shard.token}.` : ""),
       make("table", ...events.map((event) => eventRow({ ...event, session: null }))),
     );

@@ -35,6 +35,8 @@ const NOTE: u8 = 0;
 /// This node as a holder.
 pub(super) struct Holder {
     clock: Clock,
+    /// How many it was given.
+    drive_count: u32,
     /// Set once the files have been read, to nothing if they cannot be used or there are none.
     drives: OnceLock<Option<Drives>>,
     state: Mutex<State>,
@@ -60,7 +62,8 @@ impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
     pub(super) fn start(clock: Clock, options: Option<Options>) -> io::Result<Arc<Self>> {
         let (drives, state, writes) = Default::default();
-        let this = Arc::new(Self { clock, drives, state, writes });
+        let drive_count = options.as_ref().map_or(0, |options| options.dirs.len() as u32);
+        let this = Arc::new(Self { clock, drive_count, drives, state, writes });
         let holder = this.clone();
         match options {
             Some(options) => {
@@ -92,7 +95,11 @@ impl Holder {
     }
 
     pub(super) fn usage(&self) -> Usage {
-        self.drives().map(Drives::usage).unwrap_or_default()
+        match self.drives.get() {
+            Some(Some(drives)) => drives.usage(),
+            Some(None) => Usage { failed_drives: self.drive_count, ..Usage::default() },
+            None => Usage::default(),
+        }
     }
 
     pub(super) fn look<T>(&self, look: impl FnOnce(&References) -> T) -> T {

@@ -33,7 +33,7 @@ use std::time::Duration;
 use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stamp, Stripe};
 use tensorkeel_disk::Options;
-use tensorkeel_protocol::disk::{Goal, Reference, References, stripe_of};
+use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
@@ -175,6 +175,11 @@ impl Disks {
     /// Whether any of `chunks` could be read, now or once a member is back.
     pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
         !self.locator.find(chunks, &[], Goal::Readable).await.is_all_lost
+    }
+
+    /// Who holds what of each of `chunks`.
+    pub(crate) async fn locate(&self, chunks: &[ChunkRef]) -> Vec<Locations> {
+        self.locator.find(chunks, &[], Goal::Whole).await.locations
     }
 
     /// Each is a share of memory, and allows the same share of the drives.

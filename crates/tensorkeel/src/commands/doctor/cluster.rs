@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use tensorkeel_catalog::{Catalog, CatalogError, Census, MemberHealth, Quorum, Watermark};
 use tensorkeel_client::Client;
+use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_node::Config;
 
 use super::Finding;
@@ -38,7 +39,7 @@ pub(super) async fn node(config: &Config) -> Node {
             };
         }
     };
-    let findings = vec![
+    let mut findings = vec![
         Finding::new("node", status.why_not_ready().unwrap_or("ready"))
             .fail_if(!status.ready, UNSETTLED)
             .fail_if(status.refusal.is_some(), REFUSED),
@@ -51,7 +52,23 @@ pub(super) async fn node(config: &Config) -> Node {
             "take no holder away until repair is done; it needs a second host",
         ),
     ];
+    findings.extend(drives(&status.disk));
     Node { is_running: true, findings }
+}
+
+fn drives(disk: &DiskStatus) -> Option<Finding> {
+    let &DiskStatus { failed_drives: failed, slow_drives: slow, errors, .. } = disk;
+    let (used, capacity) = (ByteSize(disk.used_bytes), ByteSize(disk.capacity_bytes));
+    (disk.capacity_bytes > 0 || failed > 0).then(|| {
+        Finding::new(
+            "drives",
+            format!("{used} of {capacity} used; {failed} failed, {slow} slow, {errors} errors"),
+        )
+        .warn_if(
+            failed + slow > 0 || errors > 0,
+            "the node's log names the drive: replace it, or take it out of --cache-dirs",
+        )
+    })
 }
 
 pub(super) async fn metadata(config: &Config) -> Vec<Finding> {
@@ -145,6 +162,15 @@ async fn members(census: &Census) -> Finding {
 mod tests {
     use super::super::Verdict::{Failure, Ok, Warning};
     use super::*;
+
+    #[test]
+    fn a_node_whose_only_drive_cannot_be_opened_is_told_from_one_without_drives() {
+        let verdict = |capacity_bytes, failed_drives| {
+            drives(&DiskStatus { capacity_bytes, failed_drives, ..Default::default() }).map(|it| it.verdict)
+        };
+
+        assert_eq!([verdict(0, 0), verdict(9, 0), verdict(0, 1)], [None, Some(Ok), Some(Warning)]);
+    }
 
     #[test]
     fn releases_of_etcd_are_judged_by_their_known_faults() {

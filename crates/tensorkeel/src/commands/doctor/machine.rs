@@ -1,13 +1,14 @@
 //! Checks of this machine. Limits are those of this process, so run it as the node is run.
 
 use std::fs::read_to_string;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use rustix::fs::{Access, access, statfs};
 use rustix::process::{Resource, getrlimit};
-use tensorkeel_node::Config;
+use tensorkeel_node::{CacheDisk, Config};
 
 use super::Finding;
 
@@ -21,7 +22,7 @@ const TMPFS_MAGIC: u64 = 0x0102_1994;
 pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
     let meminfo = read_to_string("/proc/meminfo").unwrap_or_default();
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    vec![
+    let mut findings = vec![
         security(config),
         descriptors(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX), config.initial_hosts),
         memory(config.memory_bytes, &meminfo, cgroup_limit(), is_running),
@@ -29,7 +30,9 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
         huge_pages(&release, read_to_string(SHARED_HUGE_PAGES).ok().as_deref()),
         directory("data", &config.data_dir),
         directory("socket", config.socket.parent().unwrap_or(Path::new("/"))),
-    ]
+    ];
+    findings.extend(config.cache_disk.iter().flat_map(|disk| drives(disk, is_running)));
+    findings
 }
 
 fn security(config: &Config) -> Finding {
@@ -88,9 +91,40 @@ fn huge_pages(release: &str, setting: Option<&str>) -> Finding {
         )
 }
 
-/// The node makes the directory if need be, so the nearest one that exists decides.
+/// Each directory is meant to be a drive of its own, and takes an equal share of the capacity.
+fn drives(disk: &CacheDisk, is_running: bool) -> impl Iterator<Item = Finding> {
+    let share = disk.capacity_bytes / disk.dirs.len() as u64;
+    let device = |dir: &Path| nearest(dir).metadata().map(|it| it.dev()).ok();
+    disk.dirs.iter().enumerate().map(move |(index, dir)| {
+        let system = statfs(nearest(dir)).ok();
+        let is_short = system.is_some_and(|it| it.f_bavail * (it.f_bsize as u64) < share);
+        directory("cache", dir)
+            .warn_if(
+                // A node that runs has taken its share already.
+                is_short && !is_running,
+                format!(
+                    "unless the node's file is there already, {} do not fit: lower --cache-disk",
+                    ByteSize(share)
+                ),
+            )
+            .warn_if(
+                system.is_some_and(|it| it.f_type as u64 == TMPFS_MAGIC),
+                "this is memory: give it to --memory, and put --cache-dirs on a drive",
+            )
+            .warn_if(
+                disk.dirs[..index].iter().any(|other| device(other) == device(dir)),
+                "another of --cache-dirs is on the same file system: give one directory for each drive",
+            )
+    })
+}
+
+/// The node makes a directory if need be, so the nearest one that exists decides.
+fn nearest(path: &Path) -> &Path {
+    path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."))
+}
+
 fn directory(check: &'static str, path: &Path) -> Finding {
-    let existing = path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
+    let existing = nearest(path);
     let usable = access(existing, Access::WRITE_OK).and_then(|()| statfs(existing.join(".")));
     match usable {
         Ok(it) => Finding::new(
@@ -140,6 +174,20 @@ mod tests {
         assert_eq!(verdict("5.15.0", Some("always [never] deny")), Warning);
         assert_eq!(verdict("5.15.0", Some("always [within_size] never")), Ok);
         assert_eq!(verdict("6.1.0", None), Warning);
+    }
+
+    #[test]
+    fn each_directory_of_the_cache_needs_a_drive_of_its_own_with_enough_space() {
+        let fixes = |capacity_bytes, dirs: &[&str], is_running| {
+            let dirs = dirs.iter().map(|dir| Path::new(env!("CARGO_MANIFEST_DIR")).join(dir)).collect();
+            let disk = CacheDisk { capacity_bytes, dirs, bytes_per_s: None, write_budget_bytes_per_s: None };
+            String::from_iter(drives(&disk, is_running).filter_map(|finding| finding.fix))
+        };
+
+        assert!(fixes(u64::MAX, &["a"], false).contains("do not fit"));
+        assert!(!fixes(u64::MAX, &["a"], true).contains("do not fit"));
+        assert!(!fixes(1, &["a"], false).contains("do not fit"));
+        assert_ne!(fixes(1, &["a", "b"], false), fixes(1, &["a"], false));
     }
 
     #[test]

@@ -19,6 +19,16 @@ fn flip_bits(cluster: &Fixture, host: usize) -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_node_whose_drives_cannot_be_opened_serves_from_memory_and_says_so() -> Result<()> {
+    let node_args = vec!["--cache-dirs=/dev/null/a,/dev/null/b".into()];
+    let cluster = start(ClusterOptions { node_args, ..with_disks(1) }).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..2, MIB)).await?;
+
+    assert_eq!(read(&cluster, 0, "agent").await?, [0, 1]);
+    eventually("both are counted", async || Ok(disk(&cluster, 0).await?.failed_drives == 2)).await
+}
+
+#[tokio::test]
 async fn sessions_and_keys_outlast_the_host_that_wrote_them() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
     cluster.caches[0].put(blocks(10..13, MIB)).await?;
