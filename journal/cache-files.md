@@ -64,3 +64,8 @@ used only while they make up a tenth of the file.
 ## The rate
 
 The links' shaper became a crate of its own, and drives use it unchanged. Each operation is one of its pieces: 52 KiB at 109 MB/s.
+
+## Found by reading
+
+`SEEK_DATA` walks every unwritten extent up to the next data. Asking it once for each segment of a fresh file would have been quadratic, which 2 GiB hides.
+A start now jumps to its answer, and a write does not ask about an empty segment.
