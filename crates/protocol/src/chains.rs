@@ -6,13 +6,14 @@
 //!
 //! Of the puts that begin at one key, the first to get that key's [`Link`] or to create its chain wins. A rival takes
 //! the key over only if the winner's blocks cannot be had, or once it has fenced a winner that never appended them.
+//! It looks for those blocks in the epoch in which it would replace them, because the same bytes may be put again.
 
 use std::time::Duration;
 
 use tensorkeel_core::engine::Handle;
-use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, KeyId, Namespace, NodeId, Stamp};
+use tensorkeel_core::{ChunkRef, KeyHash, KeyId, Namespace, NodeId, Stamp};
 
-use crate::copies::SessionCopy;
+use crate::copies::{Held, Role, SessionCopy};
 use crate::state::{Link, LinkOp, Reply, Session, Verdict};
 use crate::{Safeguard, Time};
 
@@ -21,25 +22,32 @@ const LIVE_PER_DEAD: u32 = 4;
 /// How long a rival that has its link is given to append, before it is fenced.
 const RIVAL_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
+/// The pause after a refused append doubles this often.
+const MAX_DOUBLINGS: u32 = 7;
 
-/// Whether a put that follows `live` of a chain's `len` blocks is appended to it, instead of beginning another.
-pub fn should_extend(live: u32, len: u32) -> bool {
-    len.saturating_sub(live).saturating_mul(LIVE_PER_DEAD) <= live
+/// The index of the first of `chunks` that the chain `head` did not inherit. A chain is created with its first put.
+pub fn first_own<'a>(
+    namespace: &Namespace,
+    head: KeyId,
+    mut chunks: impl Iterator<Item = &'a ChunkRef>,
+) -> usize {
+    chunks.position(|chunk| chunk.first_key.within(namespace) == head).unwrap_or(0)
 }
 
 /// One put under way, from its first step to [`PutStep::Stored`] or to a rival's blocks.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Putting {
     me: NodeId,
+    namespace: Namespace,
     first_key: KeyHash,
     key: KeyId,
     /// The chain that it is dealing with.
     chain: KeyId,
     /// The key's link, as last seen.
     link: Option<Link>,
-    /// A rival's chunk that cannot be had, and that this put replaces.
-    lost: Option<ChunkId>,
     waiting_since: Option<Time>,
+    /// How many of its appends have been refused.
+    refusals: u32,
     phase: Phase,
 }
 
@@ -52,8 +60,28 @@ pub enum Predecessor {
     Home(KeyId, Stamp),
     /// It is at home elsewhere.
     Away(KeyId),
-    /// It lists a chunk that begins with the put's first key.
+    /// One of its own chunks begins with the put's first key.
     Rival(KeyId),
+}
+
+impl Predecessor {
+    /// What the chain `head` is to a put that begins at `first_key`, and follows `live` of the blocks of `copy`.
+    pub fn of<B>(
+        namespace: &Namespace,
+        head: KeyId,
+        copy: &SessionCopy<B>,
+        live: u32,
+        first_key: KeyHash,
+    ) -> Self {
+        let listed = || copy.chunks().iter().map(|held| &held.chunk);
+        let mut own = listed().skip(first_own(namespace, head, listed()));
+        match copy.role() {
+            _ if own.any(|chunk| chunk.first_key == first_key) => Self::Rival(head),
+            _ if copy.handle().len.saturating_sub(live).saturating_mul(LIVE_PER_DEAD) > live => Self::None,
+            Role::Home => Self::Home(head, copy.handle().epoch),
+            _ => Self::Away(head),
+        }
+    }
 }
 
 /// What a put does next. Unless it says otherwise, the reply goes to [`Putting::replied`].
@@ -65,13 +93,15 @@ pub enum PutStep {
     Open(KeyId),
     /// Commit this in the shard of the first key.
     Link(LinkOp),
-    /// Append to this chain in this epoch, at [`Putting::position`]. Call [`Putting::appended`].
+    /// Append to this chain in this epoch, as [`Putting::place`] says. Call [`Putting::appended`].
     Append(KeyId, Stamp),
     /// Read this chain, after this pause.
     Read(KeyId, Duration),
-    /// Ask the holders of this chain for this chunk. If it can be had, the put has lost its first keys to it.
+    /// Ask the holders of this chain for the first key. If any keeps it, the put has lost its first keys.
     /// Otherwise call [`Putting::unavailable`].
-    Probe(KeyId, ChunkId),
+    Probe(KeyId),
+    /// Fetch what can be had of this chain, from the chunk at this index on. Then go on as for [`Self::Probe`].
+    Recover(KeyId, usize),
     /// The blocks are in this chain.
     Stored(KeyId),
 }
@@ -82,7 +112,11 @@ enum Phase {
     Opening,
     /// The chain is being opened only so that a rival's append can no longer land.
     Fencing,
-    /// With the chain's epoch, and whether it lists the lost chunk.
+    /// With the chain's epoch and the rival's index, if it is at home here.
+    Probing(Option<(Stamp, usize)>),
+    /// The chain is at home here in this epoch, and lists a rival.
+    Recovering(Stamp),
+    /// With the chain's epoch, and whether the put replaces a rival that cannot be had.
     Claiming(Stamp, bool),
     Unlinking,
     Reading,
@@ -92,9 +126,18 @@ impl Putting {
     /// A put by `me` that begins at `first_key`, and its first step.
     pub fn new(me: NodeId, namespace: &Namespace, first_key: KeyHash, after: Predecessor) -> (Self, PutStep) {
         let key = first_key.within(namespace);
-        let phase = Phase::Creating;
-        let mut this =
-            Self { me, first_key, key, chain: key, link: None, lost: None, waiting_since: None, phase };
+        let (namespace, phase) = (namespace.clone(), Phase::Creating);
+        let mut this = Self {
+            me,
+            namespace,
+            first_key,
+            key,
+            chain: key,
+            link: None,
+            waiting_since: None,
+            refusals: 0,
+            phase,
+        };
         let step = match after {
             Predecessor::None => this.create(),
             Predecessor::Home(chain, epoch) => this.about(chain).claim(epoch, false),
@@ -113,9 +156,10 @@ impl Putting {
                 self.link = Some(Link { chain: self.chain, epoch });
                 PutStep::Append(self.chain, epoch)
             }
-            // The chain lists the key until the append replaces it, so nobody removes the link meanwhile.
-            (Phase::Claiming(epoch, true), _) if reply.link.is_some_and(|link| link.chain == self.chain) => {
-                self.link = reply.link;
+            (Phase::Claiming(epoch, true), _)
+                if !Safeguard::ClaimsRenewLinks.is_on()
+                    && reply.link.is_some_and(|link| link.chain == self.chain) =>
+            {
                 PutStep::Append(self.chain, epoch)
             }
             (Phase::Creating | Phase::Claiming(..), _) => {
@@ -123,40 +167,68 @@ impl Putting {
                 self.about(reply.link.map_or(self.key, |link| link.chain)).read(Duration::ZERO)
             }
             (Phase::Unlinking, _) => self.create(),
-            (Phase::Opening, Some(chain)) if chain.home == self.me => match self.rival_in(&chain.chunks) {
-                Some(chunk) => PutStep::Probe(self.chain, chunk),
-                None => self.claim(chain.epoch, chain.chunks.iter().any(|chunk| Some(chunk.id) == self.lost)),
-            },
+            (Phase::Opening, Some(chain)) if chain.home == self.me => {
+                match self.rival_in(chain.chunks.iter()) {
+                    Some(index) => self.recover(chain.epoch, index),
+                    None => self.claim(chain.epoch, false),
+                }
+            }
             (Phase::Opening | Phase::Fencing | Phase::Reading, chain) => self.inspect(now, chain),
+            (Phase::Probing(_) | Phase::Recovering(_), _) => unreachable!("nothing was asked"),
         }
     }
 
-    /// Where in `copy` the blocks of [`PutStep::Append`] go. `None` counts as a refusal.
+    /// Where in `copy` the blocks of [`PutStep::Append`] go, and the chunks that must be appended again after them.
+    /// `None` counts as a refusal.
     ///
     /// No other request of this node about the chain may come between this and the append.
-    pub fn position<B>(&self, copy: &SessionCopy<B>, epoch: Stamp) -> Option<u32> {
-        let chunks = || copy.chunks().iter().map(|held| &held.chunk);
+    pub fn place<'a, B>(
+        &self,
+        copy: &'a SessionCopy<B>,
+        epoch: Stamp,
+        is_here: impl Fn(&Held<B>) -> bool,
+    ) -> Option<(u32, Vec<&'a Held<B>>)> {
+        let rival = self.rival_in(copy.chunks().iter().map(|held| &held.chunk));
+        let (before, displaced) = copy.chunks().split_at(rival.unwrap_or(copy.chunks().len()));
+        let mut kept = Vec::from_iter(displaced.iter().filter(|held| is_here(held)));
+        let is_vacant = rival.is_none()
+            || self.phase == Phase::Claiming(epoch, true)
+                && kept.iter().all(|held| held.chunk.first_key != self.first_key);
+        kept.retain(|_| Safeguard::KeepWhatFollows.is_on());
         let is_current = copy.is_current(&Handle { epoch, ..copy.handle() });
-        let kept = chunks().take_while(|chunk| Some(chunk.id) != self.lost);
-        (is_current && self.rival_in(chunks()).is_none()).then(|| kept.map(|chunk| chunk.blocks).sum())
+        (is_current && is_vacant).then(|| (before.iter().map(|held| held.chunk.blocks).sum(), kept))
     }
 
     /// The append has landed, or has been refused.
     pub fn appended(&mut self, has_landed: bool) -> PutStep {
-        if has_landed { PutStep::Stored(self.chain) } else { self.read(Duration::ZERO) }
+        if has_landed {
+            return PutStep::Stored(self.chain);
+        }
+        // Puts that go on taking a chain from each other would never end, so each pauses for a different time.
+        let most = MIN_PAUSE * ((1 << self.refusals.min(MAX_DOUBLINGS)) - 1);
+        self.refusals += 1;
+        let scatter = KeyHash::of(&(self.me.key.0 ^ self.key.0 ^ u64::from(self.refusals)).to_le_bytes());
+        self.read(most * (scatter.within(&self.namespace).0 % 256) as u32 / 256)
     }
 
-    /// No holder has the rival's `chunk`, so this put takes its place.
-    pub fn unavailable(&mut self, chunk: ChunkId) -> PutStep {
-        self.lost = Some(chunk);
-        self.open(Phase::Opening)
+    /// No holder keeps the rival's chunk, so this put takes its place.
+    pub fn unavailable(&mut self) -> PutStep {
+        match self.phase {
+            Phase::Recovering(epoch) => self.claim(epoch, true),
+            Phase::Probing(Some((epoch, index))) => self.recover(epoch, index),
+            _ => self.open(Phase::Opening),
+        }
     }
 
     /// Judges the chain that has the key, or that this put has failed to extend.
     fn inspect(&mut self, now: Time, chain: Option<&Session>) -> PutStep {
-        let listed = chain.and_then(|chain| chain.chunks.iter().find(|it| it.first_key == self.first_key));
-        match (listed, chain, self.link.filter(|link| link.chain == self.chain)) {
-            (Some(chunk), ..) => PutStep::Probe(self.chain, chunk.id),
+        let rival = chain.and_then(|chain| self.rival_in(chain.chunks.iter()));
+        match (rival, chain, self.link.filter(|link| link.chain == self.chain)) {
+            (Some(index), chain, _) => {
+                let at_home = chain.filter(|chain| chain.home == self.me);
+                self.phase = Phase::Probing(at_home.map(|chain| (chain.epoch, index)));
+                PutStep::Probe(self.chain)
+            }
             (None, Some(chain), Some(link))
                 if chain.epoch == link.epoch && Safeguard::FenceBeforeUnlink.is_on() =>
             {
@@ -169,21 +241,18 @@ impl Putting {
                 self.phase = Phase::Unlinking;
                 PutStep::Link(LinkOp::Remove(vec![(self.key, link)]))
             }
-            // It was cut short of the key after which it is named.
-            (None, Some(_), None) if self.chain == self.key => self.open(Phase::Opening),
             (None, _, None) => self.create(),
         }
     }
 
-    fn rival_in<'a>(&self, chunks: impl IntoIterator<Item = &'a ChunkRef>) -> Option<ChunkId> {
-        let own = chunks.into_iter().filter(|chunk| chunk.first_key == self.first_key);
-        own.map(|chunk| chunk.id).find(|chunk| Some(*chunk) != self.lost)
+    /// The index of the chain's first own chunk that begins at the first key. What it inherited is another's to defend.
+    fn rival_in<'a>(&self, chunks: impl Iterator<Item = &'a ChunkRef> + Clone) -> Option<usize> {
+        let own = first_own(&self.namespace, self.chain, chunks.clone());
+        chunks.skip(own).position(|chunk| chunk.first_key == self.first_key).map(|index| own + index)
     }
 
     fn about(&mut self, chain: KeyId) -> &mut Self {
-        if std::mem::replace(&mut self.chain, chain) != chain {
-            self.lost = None;
-        }
+        self.chain = chain;
         self
     }
 
@@ -197,11 +266,19 @@ impl Putting {
         PutStep::Open(self.chain)
     }
 
-    fn claim(&mut self, epoch: Stamp, lists_lost: bool) -> PutStep {
+    fn recover(&mut self, epoch: Stamp, index: usize) -> PutStep {
+        if !Safeguard::RecoverBeforeReplace.is_on() {
+            return self.claim(epoch, true);
+        }
+        self.phase = Phase::Recovering(epoch);
+        PutStep::Recover(self.chain, index)
+    }
+
+    fn claim(&mut self, epoch: Stamp, replaces: bool) -> PutStep {
+        self.phase = Phase::Claiming(epoch, replaces);
         if self.chain == self.key || !Safeguard::LinkBeforeAppend.is_on() {
             return PutStep::Append(self.chain, epoch);
         }
-        self.phase = Phase::Claiming(epoch, lists_lost);
         PutStep::Link(LinkOp::Claim(self.key, Link { chain: self.chain, epoch }))
     }
 

@@ -75,6 +75,12 @@ pub enum Safeguard {
     FenceBeforeUnlink,
     /// A removal takes only the link that it names.
     RemovalsNameLinks,
+    /// A chunk is replaced only if it cannot be had once its chain has been opened.
+    RecoverBeforeReplace,
+    /// The chunks that follow a replaced one stay, if they can be had.
+    KeepWhatFollows,
+    /// A put that replaces a chunk gets a link of its own, since a removal of the old one may be on its way.
+    ClaimsRenewLinks,
     /// A fragment that a restarted holder finds counts only once the directory has listed its chunk.
     ConfirmFoundFragments,
     /// A holder ends the references that the directory no longer lists.

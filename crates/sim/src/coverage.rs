@@ -100,6 +100,20 @@ interleavings! {
     HandoffComesLate,
     /// A home frees a session that has been idle or empty for too long.
     HomeEndsLifetime,
+    /// A put loses its first key.
+    PutLoses,
+    /// A put opens a chain so that a rival, which has the link, can no longer append.
+    PutFencesRival,
+    /// A put removes a link whose append never landed.
+    PutRemovesLink,
+    /// A put finds, once it has opened the chain, the chunk that it was about to replace.
+    LostChunkComesBack,
+    /// A put replaces a lost chunk, and keeps some that follow it.
+    PutReplacesInTheMiddle,
+    /// A chain is created that inherits chunks.
+    ChainBranches,
+    /// The sweep removes a link.
+    SweepRemovesLink,
     /// A process's clock jumps hours ahead.
     ClockJumps,
     /// A node that was forgotten joins again, at an earlier date by its own clock.

@@ -4,6 +4,7 @@
 //! the node's tasks: it carries out the steps that `tensorkeel_protocol` decides. Memory, sockets and files are left
 //! to the tests on real processes.
 
+mod chains;
 mod check;
 mod clocks;
 mod coverage;
@@ -24,6 +25,7 @@ mod store;
 mod store_calls;
 mod trap;
 
+pub use chains::key;
 pub use check::{Promise, Violation};
 pub use coverage::{Coverage, Interleaving};
 pub use explore::{Counterexample, Model};
@@ -32,7 +34,7 @@ pub use flaw::Flaw;
 pub use host::{Call, Outcome};
 pub use leases::{failover_time, needless_takeovers};
 pub use network::{Barrier, Weather};
-pub use scenario::{Summary, campaign, run_seed, run_seed_with};
+pub use scenario::{Summary, campaign, is_by_key, run_seed, run_seed_with};
 pub use shutdown::Disk;
 pub use sim::{LEASE, Sim, session};
 pub use trap::{Blow, Step, Trap, Victim};

@@ -38,6 +38,8 @@ impl Sim {
         (0..self.nodes.len()).for_each(|node| self.audit(node));
         self.settle()?;
         self.take_stock(sessions)?;
+        // This has nodes ask about their copies, so after the frees it would hide one that went unheard.
+        self.evict_all_chains()?;
         let running: Vec<_> = self.hosts().map(|host| index_of(host.id)).collect();
         let lapses: Vec<_> =
             sessions.iter().map(|session| Some(self.now + self.lifetime(session)?)).collect();
@@ -97,7 +99,7 @@ impl Sim {
             if !directory.topology().shards().eq(self.store.shards()) {
                 return Some(format!("{id:?} does not know the store's records"));
             }
-            if !process.host.sessions.is_idle() {
+            if !process.host.is_idle() {
                 return Some(format!("{id:?} still has a call open"));
             }
         }

@@ -66,7 +66,11 @@ pub(crate) struct Node {
 /// The session with this number.
 pub fn session(number: usize) -> SessionId {
     let name = Name::new(&format!("s{number}")).expect("it is short");
-    SessionId { name, namespace: Namespace::new("sim").expect("it is short") }
+    SessionId { name, namespace: namespace() }
+}
+
+pub(crate) fn namespace() -> Namespace {
+    Namespace::new("sim").expect("it is short")
 }
 
 impl Sim {

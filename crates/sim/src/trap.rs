@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use tensorkeel_core::{NodeId, SessionId};
 use tensorkeel_protocol::directory::Message;
-use tensorkeel_protocol::state::SessionOp;
+use tensorkeel_protocol::state::{Command, SessionOp};
 
 use crate::event::{Event, Mend};
 use crate::host::{Effect, Packet, Report};
@@ -52,6 +52,8 @@ pub enum Step {
     CommitMove,
     /// Release the source.
     Settle,
+    /// Append a put to a chain, having its link.
+    Extend,
 }
 
 /// Whom a trap strikes.
@@ -101,6 +103,7 @@ impl Trap {
             steps.flat_map(|step| Blow::TO_A_NODE.map(|blow| on_actor(step, blow))).collect();
         all.extend(Step::OF_HANDOVER.map(|step| on_actor(step, Blow::StopStore)));
         all.extend(Step::OF_WRITE.map(|step| on_actor(step, Blow::Lose)));
+        all.extend(Blow::TO_A_NODE.map(|blow| on_actor(Step::Extend, blow)));
         for victim in [Victim::Actor, Victim::Owner, Victim::Source] {
             all.extend(Step::OF_MOVE.map(|step| Self { step, victim, blow: Blow::Kill }));
         }
@@ -169,6 +172,9 @@ impl Sim {
                 Some(if is_first { Step::ReplicateFirst } else { Step::ReplicateSecond })
             }
             Message::Reply { reply, .. } if reply.session.is_none() => Some(Step::Reply),
+            Message::Request { command: Command::Session(id, SessionOp::Append { .. }), .. } => {
+                id.as_chain().map(|_| Step::Extend)
+            }
             Message::Seal { .. } => Some(Step::Seal),
             Message::Stage(..) => Some(Step::Stage),
             Message::Issued(config) if config.owner == actor => Some(Step::Announce),

@@ -88,10 +88,11 @@ impl Prefixes {
         let Lineage { predecessor, chunks: before } = self.lineage(piece, key, &new[0]);
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
+        let mut displaced = Vec::new();
         loop {
             let reply = match step {
                 PutStep::Stored(head) => {
-                    self.note_stored(&chain(head), &before, new);
+                    self.note_stored(&chain(head), &before, new, &displaced);
                     return Ok(None);
                 }
                 _ if Instant::now() >= deadline => {
@@ -111,18 +112,24 @@ impl Prefixes {
                     sessions.read_reply(&chain(head), true, deadline).await?
                 }
                 PutStep::Append(head, epoch) => {
-                    let has_landed =
-                        sessions.extend_chain(&chain(head), epoch, &putting, new, deadline).await?;
-                    step = putting.appended(has_landed);
+                    let outcome = sessions.extend_chain(&chain(head), epoch, &putting, new, deadline).await?;
+                    step = putting.appended(outcome.is_some());
+                    displaced = outcome.unwrap_or_default();
                     continue;
                 }
-                PutStep::Probe(head, chunk) => match self.probe(&chain(head), piece.blocks).await {
-                    winners if winners.is_empty() => {
-                        step = putting.unavailable(chunk);
+                PutStep::Probe(head) | PutStep::Recover(head, _) => {
+                    if let PutStep::Recover(_, first) = step {
+                        sessions.recover_chain(&chain(head), first, deadline).await?;
+                    }
+                    let winners = self.probe(&chain(head), piece.blocks).await;
+                    if winners.is_empty() {
+                        step = putting.unavailable();
                         continue;
                     }
-                    winners => return Ok(Some(winners)),
-                },
+                    // A put of the same bytes has brought the chunk back, and it must not be the next to go.
+                    sessions.note_put(&chain(head), &before, new);
+                    return Ok(Some(winners));
+                }
             };
             step = putting.replied(sessions.now(), &reply);
         }
@@ -148,14 +155,15 @@ impl Prefixes {
         let keys: HashSet<_> = blocks.iter().map(|block| KeyHash::of(block.key.as_bytes())).collect();
         let wants = self.sessions.locate(chain, |_, chunk| keys.contains(&chunk.first_key));
         let manifests = self.store.describe(&wants).await;
-        let winners = manifests.iter().flatten().flat_map(|manifest| manifest.iter());
+        // Where two chunks have a key, the earlier counts.
+        let winners = manifests.iter().rev().flatten().flat_map(|manifest| manifest.iter());
         let winners: HashMap<_, _> = winners.map(|block| (&block.key, block.version)).collect();
         blocks.iter().map_while(|block| winners.get(&block.key).copied()).collect()
     }
 
-    fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk]) {
+    fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk], displaced: &[Chunk]) {
         if let Some(index) = self.sessions.note_put(chain, before, new) {
-            self.key_index.announce(chain, index, new);
+            self.key_index.announce(chain, index, &[new, displaced].concat());
         }
         self.spares.appended(chain, new.iter().map(|chunk| u64::from(chunk.bytes())).sum());
     }

@@ -8,14 +8,14 @@ use std::rc::Rc;
 use foldhash::HashSet;
 use tensorkeel_core::{ChunkId, ChunkRef, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::chains::{Predecessor, Putting, should_extend};
+use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::sessions::Appending;
 use tensorkeel_protocol::state::{Reply, SessionOp};
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::holdings::{Bytes, Tiers, first_own_chunk, resident, want};
+use super::holdings::{Bytes, Tiers, first_own_chunk, is_resident, resident, want};
 use crate::store::{Arrival, Purpose, Want};
 
 /// What comes before a put in its conversation.
@@ -43,14 +43,11 @@ impl Sessions {
         let first_read = listed().position(|chunk| read.contains(&chunk.id)).unwrap_or(end);
         let in_use =
             listed().take(end).enumerate().filter(|(at, chunk)| *at < first_read || read.contains(&chunk.id));
-        let chunks: Vec<_> = in_use.map(|(_, chunk)| chunk).collect();
+        let mut chunks: Vec<_> = in_use.map(|(_, chunk)| chunk).collect();
         let live = chunks.iter().rev().skip(1).map(|chunk| chunk.blocks).sum::<u32>() + block + 1;
-        let predecessor = match copy.role() {
-            _ if listed().any(|chunk| chunk.first_key == next.whole().first_key) => Predecessor::Rival(head),
-            _ if !should_extend(live, copy.handle().len) => Predecessor::None,
-            Role::Home => Predecessor::Home(head, copy.handle().epoch),
-            _ => Predecessor::Away(head),
-        };
+        let first_key = next.whole().first_key;
+        chunks.retain(|chunk| chunk.first_key != first_key);
+        let predecessor = Predecessor::of(&chain.namespace, head, copy, live, first_key);
         Some(Lineage { predecessor, chunks })
     }
 
@@ -82,7 +79,32 @@ impl Sessions {
         Ok(reply)
     }
 
-    /// Appends `new` where `putting` says. Returns whether it has landed.
+    /// Waits for whatever can be had of `chain`, from the chunk at index `first` on.
+    pub(crate) async fn recover_chain(
+        &self,
+        chain: &SessionId,
+        first: usize,
+        deadline: Instant,
+    ) -> Result<()> {
+        let gathered =
+            self.holdings.fetch(chain, u32::MAX, |index, _| index >= first, Purpose::Turn, Tiers::All);
+        gathered.wait_for_any(chain, deadline).await.map(drop)
+    }
+
+    /// Asks for what is absent of a chain whose former homes are to be released. Returns whether it is still in that
+    /// epoch. The put that made this node its home may have given up before it could ask.
+    pub(super) async fn complete_chain(&self, chain: &SessionId) -> bool {
+        let unsettled =
+            || self.holdings.with_copy(chain, |copy| copy.owes_settlement().then(|| copy.handle().epoch));
+        let Some(Some(epoch)) = unsettled() else { return true };
+        self.holdings
+            .fetch(chain, u32::MAX, |_, _| true, Purpose::Background, Tiers::Memory)
+            .unpinned()
+            .await;
+        unsettled().flatten().is_none_or(|now| now == epoch)
+    }
+
+    /// Appends `new` where `putting` says. If that has landed, returns the chunks that it has displaced and kept.
     pub(crate) async fn extend_chain(
         self: &Rc<Self>,
         chain: &SessionId,
@@ -90,14 +112,18 @@ impl Sessions {
         putting: &Putting,
         new: &[Chunk],
         deadline: Instant,
-    ) -> Result<bool> {
+    ) -> Result<Option<Vec<Chunk>>> {
         let lock = self.enter(chain, deadline).await?;
-        let place =
-            self.holdings.with_copy(chain, |copy| Some((copy.handle(), putting.position(copy, epoch)?)));
-        let Some((handle, at)) = place.flatten() else { return Ok(false) };
-        let blocks = new.iter().map(|chunk| chunk.len() as u32).sum();
+        let place = self.holdings.with_copy(chain, |copy| {
+            let (at, kept) = putting.place(copy, epoch, is_resident)?;
+            Some((copy.handle(), at, Vec::from_iter(kept.into_iter().filter_map(resident))))
+        });
+        let Some((handle, at, mut kept)) = place.flatten() else { return Ok(None) };
+        kept.retain(|kept| new.iter().all(|chunk| chunk.id() != kept.id()));
+        let chunks = [new, &kept].concat();
+        let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
-        Ok(self.drive_append(lock, appending, new, || false, deadline).await?.is_ok())
+        Ok(self.drive_append(lock, appending, &chunks, || false, deadline).await?.ok().map(|_| kept))
     }
 
     /// A put has stored `new` in `chain`, after the chunks `before`. Returns the index of its first chunk there.

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Verdict};
@@ -282,11 +283,8 @@ pub(super) fn want(copy: &SessionCopy<Cached>, chunk: ChunkRef, position: u32, t
 
 /// The index of the first chunk that `copy` did not inherit.
 pub(super) fn first_own_chunk(session: &SessionId, copy: &SessionCopy<Cached>) -> usize {
-    let is_head =
-        |held: &Held<Cached>| Some(held.chunk.first_key.within(&session.namespace)) == session.as_chain();
     match session.as_chain() {
-        // A chain is created with its first put.
-        Some(_) => copy.chunks().iter().position(is_head).unwrap_or(0),
+        Some(head) => first_own(&session.namespace, head, copy.chunks().iter().map(|held| &held.chunk)),
         None => copy.prefix(copy.inherited()).count(),
     }
 }

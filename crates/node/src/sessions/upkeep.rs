@@ -91,6 +91,9 @@ impl Sessions {
 
     /// A home that has nothing left asks whether anybody else has, since the session may then be freed.
     async fn presence(&self, session: &SessionId) -> Option<Presence> {
+        if session.as_chain().is_some() && !self.complete_chain(session).await {
+            return Some(Presence::Partial);
+        }
         let holdings = &self.holdings;
         let local = || {
             holdings.with_copy(session, |copy| {

@@ -63,10 +63,10 @@ impl Store {
         memory: Rc<Memory>,
     ) -> io::Result<Rc<Self>> {
         let fetcher = Fetcher::new(transport, memory.clone());
-        let (arena, promises) = (memory.arena().clone(), fetcher.promises().clone());
+        let promises = fetcher.promises().clone();
         let known = directory.clone();
         fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));
-        let manifests = Manifests::start(transport.links.clone(), arena, fetcher.clone());
+        let manifests = Manifests::start(transport.links.clone(), memory.clone(), fetcher.clone());
         let disks =
             Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
         Ok(Rc::new(Self { memory, fetcher, manifests, disks, promises }))

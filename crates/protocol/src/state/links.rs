@@ -27,7 +27,7 @@ pub struct Link {
 /// A request about links.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LinkOp {
-    /// Gives a key this link, unless it has a link or a chain.
+    /// Gives a key this link, unless it has a chain, or a link that this does not supersede.
     Claim(KeyId, Link),
     /// Removes exactly these links, whose appends can no longer land and are not listed.
     Remove(Vec<(KeyId, Link)>),
@@ -71,6 +71,11 @@ impl Links {
 }
 
 impl Link {
+    /// Whether it leads to the same chain in no earlier epoch. The chain's home then decides between their puts.
+    pub(super) fn supersedes(self, other: Self) -> bool {
+        self.chain == other.chain && self.epoch >= other.epoch && Safeguard::ClaimsRenewLinks.is_on()
+    }
+
     /// Whether its chain has ended, given the incarnation that the chain's shard had at `as_of`.
     pub fn is_dangling(self, incarnation: Option<Stamp>, as_of: Stamp) -> bool {
         as_of >= self.epoch && incarnation.is_none_or(|incarnation| incarnation > self.epoch)

@@ -119,8 +119,10 @@ impl ShardState {
             }
             Command::Session(id, op) => self.sessions.apply(self.stamp, entry.from, id, op, notify),
             Command::Link(namespace, LinkOp::Claim(key, link)) => match self.chain_of(namespace, *key) {
-                Some(_) => Verdict::Conflict,
-                None => {
+                Some(_) if !self.links.get(namespace, *key).is_some_and(|old| link.supersedes(old)) => {
+                    Verdict::Conflict
+                }
+                _ => {
                     self.links.insert(namespace, *key, *link);
                     Verdict::Applied
                 }

@@ -94,7 +94,7 @@ impl History {
         for (session, record) in &self.sessions {
             let answers = record.requests.values().flat_map(|request| &request.answer);
             for generation in answers.map(|(_, reply)| reply.as_of.generation).collect::<BTreeSet<_>>() {
-                if let Err(moment) = linearize(record.requests.values(), generation) {
+                if let Err(moment) = linearize(session, record.requests.values(), generation) {
                     let detail = format!(
                         "no order explains {session} in generation {generation}:{}",
                         record.around(moment)

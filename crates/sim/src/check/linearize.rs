@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use tensorkeel_core::{NodeId, Token};
+use tensorkeel_core::{NodeId, SessionId, Token};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use twox_hash::XxHash3_64;
 
@@ -55,7 +55,11 @@ struct Search<'a> {
 }
 
 /// Fails with the moment of the first answer that no order explains.
-pub(super) fn linearize<'a>(requests: impl Iterator<Item = &'a Request>, generation: u32) -> Result<(), u32> {
+pub(super) fn linearize<'a>(
+    session: &SessionId,
+    requests: impl Iterator<Item = &'a Request>,
+    generation: u32,
+) -> Result<(), u32> {
     let mut moves = Vec::new();
     for request in requests {
         let is_write = !matches!(request.op, SessionOp::Read { .. });
@@ -79,7 +83,7 @@ pub(super) fn linearize<'a>(requests: impl Iterator<Item = &'a Request>, generat
     }
     moves.sort_by_key(|next| next.request.asked);
     let mut search = Search { done: vec![false; moves.len()], moves, visited: BTreeMap::new(), furthest: 0 };
-    if search.explains_the_rest(&Reference::default()) { Ok(()) } else { Err(search.furthest) }
+    if search.explains_the_rest(&Reference::of(session)) { Ok(()) } else { Err(search.furthest) }
 }
 
 impl Move<'_> {
@@ -164,6 +168,7 @@ impl Search<'_> {
         let Move { request, kind, .. } = &self.moves[i];
         let mut next = state.clone();
         let fits = match kind {
+            Kind::Write(Some(Verdict::Conflict)) if next.may_conflict(&request.op) => true,
             Kind::Write(Some(verdict)) => next.apply(request.from, &request.op) == *verdict,
             Kind::Write(None) => next.apply(request.from, &request.op) == Verdict::Applied && next != *state,
             Kind::List { session, follows_write } => {

@@ -4,6 +4,7 @@ mod fencing;
 mod history;
 mod kept;
 mod linearize;
+mod puts;
 mod reference;
 mod survival;
 
@@ -12,6 +13,7 @@ use std::fmt;
 
 use fencing::Fencing;
 use history::History;
+use puts::Puts;
 pub(crate) use survival::Survival;
 use tensorkeel_core::{ChunkId, NodeId, SessionId, Swap};
 
@@ -22,6 +24,7 @@ use crate::store::Store;
 pub(crate) struct Checks {
     fencing: Fencing,
     history: History,
+    puts: Puts,
     dead: BTreeSet<NodeId>,
     /// Chunks that a process held when it died, and that may therefore be lost.
     excused: BTreeSet<ChunkId>,
@@ -49,6 +52,10 @@ pub enum Promise {
     Survives,
     /// The last copy of a listed block is never called a spare.
     Kept,
+    /// Of the puts that begin at one key, the first wins for as long as its chunk can be had, and no loser is listed.
+    FirstWins,
+    /// An acknowledged put is found from its first key, for as long as it can be had.
+    Reachable,
     /// Once the faults end, groups become whole and calls succeed.
     Progress,
     /// Once everything is freed, nothing is left.
@@ -82,7 +89,10 @@ impl Checks {
             Report::Asked(id, session, op) => return self.history.asked(node, *id, session, op),
             Report::Withdrawn(id) => return self.history.withdrawn(node, *id),
             Report::Cut(replica, cut) => return self.fencing.offered(*replica, *cut),
-            Report::Finished(..) | Report::Reached(_) => return,
+            Report::Putting(ticket, chunks) => return self.puts.begun(*ticket, chunks),
+            Report::Shaken(chunks) => return self.puts.excuse(|chunk| chunks.contains(&chunk)),
+            Report::Reached(_) => return,
+            Report::Finished(ticket, outcome) => self.puts.finished(*ticket, outcome),
             Report::Answered(id, reply) => self.history.answered(node, *id, reply),
             Report::Exposed(replica, index) => self.fencing.exposed(*replica, *index),
             Report::Resolved { session, given, expected } => Promise::RightBytes
@@ -102,9 +112,10 @@ impl Checks {
         let is_dead = |node| self.dead.contains(node);
         let is_lost = is_dead(&old.owner) && (old.backups.is_empty() || old.backups.iter().any(is_dead));
         let goes_on = swap.new[0].token.generation == old.token.generation;
-        self.keep(
-            Promise::Generation.require(goes_on || is_lost, || format!("{old:?} could have been sealed")),
-        );
+        let verdict =
+            Promise::Generation.require(goes_on || is_lost, || format!("{old:?} could have been sealed"));
+        self.keep(verdict);
+        self.puts.excuse(|_| !goes_on);
         let result = self.fencing.issued(old, &swap.new[0]);
         self.keep(result);
     }
@@ -113,6 +124,7 @@ impl Checks {
         self.dead.insert(host.id);
         self.history.crashed(host.id, host.directory.topology());
         self.excused.extend(host.sessions.held());
+        self.puts.excuse(|chunk| host.sessions.kept().any(|kept| kept == chunk));
     }
 
     /// Looks at where the blocks of `sessions` are now.
@@ -122,6 +134,7 @@ impl Checks {
         store: &Store,
         sessions: &[SessionId],
     ) -> Result<(), Violation> {
+        self.puts.take_stock(hosts, store)?;
         sessions.iter().try_for_each(|session| kept::check(hosts, store, session, &self.excused))
     }
 

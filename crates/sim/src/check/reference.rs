@@ -1,13 +1,14 @@
 //! What one session would do on a single machine that never fails. It shares no code with the directory.
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{NodeId, Stamp};
+use tensorkeel_core::{NodeId, SessionId, Stamp};
 use tensorkeel_protocol::state::{Session, SessionOp, Verdict};
 
 use crate::host::{Block, blocks_of};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Reference {
+    is_chain: bool,
     session: Option<Live>,
     /// The highest stamp that anybody has been given.
     newest: Stamp,
@@ -32,11 +33,20 @@ enum Label {
 }
 
 impl Reference {
+    pub(super) fn of(session: &SessionId) -> Self {
+        Self { is_chain: session.as_chain().is_some(), ..Self::default() }
+    }
+
+    /// Whether `op` may be refused for something that is not part of the session: the link of a chain's key.
+    pub(super) fn may_conflict(&self, op: &SessionOp) -> bool {
+        self.is_chain && self.session.is_none() && matches!(op, SessionOp::Create(_))
+    }
+
     pub(super) fn apply(&mut self, from: NodeId, op: &SessionOp) -> Verdict {
         let fresh = Label::Above(self.newest);
         let Some(live) = &mut self.session else {
             let blocks = match op {
-                SessionOp::Open => Vec::new(),
+                SessionOp::Open if !self.is_chain => Vec::new(),
                 SessionOp::Create(chunks) => blocks_of(chunks).collect(),
                 _ => return Verdict::Missing,
             };

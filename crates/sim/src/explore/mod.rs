@@ -12,9 +12,11 @@ use std::fmt;
 
 use tensorkeel_core::{ChunkId, ChunkRef, Digest};
 
-use crate::{Call, Violation};
+use crate::{Call, Violation, key};
 
 /// What may happen to a session that has one chunk and is at home on node 2, in a shard that node 0 owns.
+///
+/// A model with puts has a chain there instead, of two chunks. Node 1 has a copy of the first.
 #[derive(Debug, Clone)]
 pub struct Model {
     /// For people, and to choose it by.
@@ -29,6 +31,10 @@ pub struct Model {
 #[derive(Debug, Clone)]
 enum Deed {
     Call(usize, Call),
+    /// This node puts this chunk, after the key of the chain's first or after none.
+    Put(usize, ChunkRef, bool),
+    /// Node 2 evicts this chunk.
+    Evict(ChunkRef),
     /// This backup takes the owner for dead.
     Suspect(usize),
     Adopt(usize),
@@ -50,7 +56,7 @@ pub struct Counterexample {
 impl Model {
     /// Every model, the smallest first.
     pub fn all() -> Vec<Self> {
-        use Deed::{Adopt, Crash, Split, Stop, Suspect};
+        use Deed::{Adopt, Crash, Evict, Put, Split, Stop, Suspect};
         let call = Deed::Call;
         let append = |node| call(node, Call::Append { dropping: 0, chunks: vec![chunk(1)] });
         let replace = |node| call(node, Call::Append { dropping: 1, chunks: vec![chunk(2)] });
@@ -62,6 +68,14 @@ impl Model {
             model("split", 2, 1, vec![Split(1), append(2), replace(2)]),
             model("move", 0, 1, vec![move_to(1), append(2), free(0)]),
             model("there-and-back", 0, 1, vec![move_to(1), move_to(2)]),
+            model("racing-puts", 0, 0, vec![Put(2, block(2, 2), true), Put(1, block(2, 3), true)]),
+            model("link-or-chain", 0, 0, vec![Put(1, block(2, 2), true), Put(0, block(2, 3), false)]),
+            model(
+                "replacement",
+                0,
+                0,
+                vec![Evict(block(1, 1)), Put(0, block(1, 1), false), Put(1, block(1, 2), true)],
+            ),
             model("two-moves", 0, 0, vec![move_to(0), move_to(1), append(2), free(2)]),
             model("rivals", 2, 0, vec![Suspect(1), Adopt(2), append(2)]),
             model("takeover-free", 2, 0, vec![Suspect(1), append(2), free(0), Crash(0)]),
@@ -86,6 +100,10 @@ impl fmt::Display for Counterexample {
         self.violation.fmt(f)?;
         self.steps.iter().try_for_each(|step| write!(f, "\n  {step}"))
     }
+}
+
+fn block(key_number: usize, number: u8) -> ChunkRef {
+    ChunkRef { first_key: key(key_number), ..chunk(number) }
 }
 
 fn chunk(number: u8) -> ChunkRef {

@@ -11,11 +11,11 @@ use tensorkeel_protocol::directory::{Message, Settings};
 use tensorkeel_protocol::state::ShardState;
 
 use super::table::{Id, Table, fingerprint};
-use super::{Counterexample, Deed, Model, chunk};
+use super::{Counterexample, Deed, Model, block, chunk};
 use crate::check::Checks;
 use crate::host::{Effect, Host, Input, Packet, Report, Ticket};
 use crate::store::{Store, index_of};
-use crate::{Call, LEASE, Violation, session};
+use crate::{Call, LEASE, Sim, Violation, key, session};
 
 const NODES: usize = 3;
 /// With two questions at once about the session, the largest model does not fit in 15 GB.
@@ -63,8 +63,19 @@ struct Search {
 
 pub(super) fn explore(model: &Model) -> Result<usize, Counterexample> {
     let (mut search, mut state) = Search::founded(model.backups);
-    for call in [Call::Open, Call::Append { dropping: 0, chunks: vec![chunk(0)] }] {
-        state = search.run_out(state, search.event_of(&Deed::Call(2, call)));
+    let opening = if model.deeds.iter().any(|deed| matches!(deed, Deed::Put(..))) {
+        let copy = Event::Inputs(1, vec![Input::Call(Ticket(0), Sim::chain(key(0)), Call::Gather)]);
+        vec![
+            search.event_of(&Deed::Put(2, block(0, 0), false)),
+            copy,
+            search.event_of(&Deed::Put(2, block(1, 1), true)),
+        ]
+    } else {
+        let calls = [Call::Open, Call::Append { dropping: 0, chunks: vec![chunk(0)] }];
+        calls.map(|call| search.event_of(&Deed::Call(2, call))).into()
+    };
+    for event in opening {
+        state = search.run_out(state, event);
     }
     state.pending = model.deeds.iter().map(|deed| search.events.id_of(search.event_of(deed))).collect();
     state.mishaps = model.mishaps;
@@ -143,6 +154,14 @@ impl Search {
             Deed::Call(node, call) => {
                 Event::Inputs(*node, vec![Input::Call(Ticket(0), session(0), call.clone())])
             }
+            &Deed::Put(node, chunk, follows) => {
+                let (ticket, call) = (
+                    Ticket(fingerprint(&(node, chunk)) as u64),
+                    Call::Put(vec![chunk], follows.then(|| key(0))),
+                );
+                Event::Inputs(node, vec![Input::Call(ticket, Sim::chain(chunk.first_key), call)])
+            }
+            Deed::Evict(chunk) => Event::Inputs(2, vec![Input::Evict(chunk.id)]),
             Deed::Suspect(node) => Event::Inputs(*node, vec![Input::Gone(self.ids[0])]),
             Deed::Adopt(node) => Event::Inputs(*node, vec![Input::Adopt(SHARD), Input::Tick]),
             Deed::Split(node) => Event::Inputs(*node, vec![Input::Split(SHARD), Input::Tick]),

@@ -1,7 +1,7 @@
 //! What a simulated engine asks of its node.
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, SessionId, Stamp};
 use tensorkeel_protocol::sessions::Handoff;
 use tensorkeel_protocol::state::Verdict;
 
@@ -40,6 +40,12 @@ pub enum Call {
     Unfreeze,
     /// Says for how long it is kept.
     Retain(Retention),
+    /// Stores these by key, after the chunk that begins with that key. The session is the chain of their first key.
+    Put(Vec<ChunkRef>, Option<KeyHash>),
+    /// Lists a chain, and fetches what can be had of it.
+    Gather,
+    /// Frees a chain whose home has died, unless it has been opened since this epoch.
+    Clear(Stamp),
 }
 
 impl Call {
@@ -53,6 +59,10 @@ impl Call {
 pub enum Outcome {
     /// It was done. For a call that fetches, these are the chunks that are now local.
     Done(Vec<ChunkRef>),
+    /// A put has lost its first key to this chunk.
+    Lost(ChunkId),
+    /// A put has brought back the very chunk that its chain had lost.
+    Restored,
     /// The directory said no.
     Refused(Verdict),
     /// The node has no handle or copy to do it with, or nobody supplied the blocks in time.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Directory, Doubt};
 use tensorkeel_protocol::sessions::{AppendStep, Appending, MoveFailure, MoveStep, Moving};
-use tensorkeel_protocol::state::{Reply, RequestId, SessionOp, Verdict};
+use tensorkeel_protocol::state::{LinkOp, Reply, RequestId, SessionOp, Verdict};
 
+use super::chains::{Put, Seek, Seeking};
 use super::engine::Write;
 use super::{Call, Outcome, Output, Report, Ticket};
 use crate::Interleaving;
@@ -39,6 +40,9 @@ pub(super) enum Machine {
     None,
     Append(Appending, Write),
     Move(Moving),
+    Put(Box<Put>),
+    /// It fetches a chain that has come to be at home here in this epoch.
+    Arrival(Stamp),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -55,6 +59,14 @@ pub(super) enum Stage {
     Probe(NodeId),
     /// A rival that has not answered by the next tick counts as dead.
     Probing(NodeId),
+    /// A put commits this.
+    Link(LinkOp),
+    Linking(RequestId),
+    /// A put appends in this epoch, once it has the pass.
+    Extend(Stamp),
+    /// Asks a chain's holders for its chunks from this index on, once.
+    Seek(Seek, usize),
+    Seeking(Seeking),
     Over,
 }
 
@@ -71,6 +83,12 @@ impl Job {
             deadline: now + PATIENCE,
             ticket: Some(ticket),
         }
+    }
+
+    /// One for which nobody waits.
+    pub(super) fn arrival(now: Time, chain: SessionId, epoch: Stamp) -> Self {
+        let (machine, stage) = (Machine::Arrival(epoch), Stage::Seek(Seek::Bytes, 0));
+        Self { ticket: None, machine, stage, ..Self::new(now, Ticket(0), chain, Call::Gather) }
     }
 
     pub(super) fn is_move(&self) -> bool {
@@ -109,6 +127,11 @@ impl Job {
                 out.reports.push(Report::Withdrawn(request));
                 self.end(Outcome::Unavailable, out);
             }
+            Stage::Linking(request) if is_late => match directory.give_up(request) {
+                Doubt::Unconfirmed => self.answer(Outcome::Unconfirmed, out),
+                Doubt::Withdrawn => self.end(Outcome::Unavailable, out),
+            },
+            Stage::Seeking(seeking) => self.stage = Stage::Seeking(seeking.tick(now, out)),
             Stage::Pausing(_) if is_late => self.end(Outcome::Refused(Verdict::Frozen), out),
             Stage::Fetching(_) | Stage::Probing(_) if is_late => self.end(Outcome::Missed, out),
             Stage::Pausing(op) => self.stage = Stage::Submit(op),
@@ -176,7 +199,9 @@ impl Job {
             MoveStep::Ask(op) => self.stage = Stage::Submit(op),
             MoveStep::Probe(rival) => self.stage = Stage::Probe(rival),
             MoveStep::Copy { session, .. } => {
-                (self.listed, self.stage) = (session.chunks.clone(), Stage::Fetch)
+                let is_chain = self.session.as_chain().is_some();
+                self.stage = if is_chain { Stage::Seek(Seek::Bytes, 0) } else { Stage::Fetch };
+                self.listed.clone_from(&session.chunks);
             }
             MoveStep::Moved(_) | MoveStep::Stayed => self.succeed(out),
             MoveStep::Failed(MoveFailure::Missing) => self.end(Outcome::Refused(Verdict::Missing), out),

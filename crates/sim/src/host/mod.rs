@@ -3,17 +3,21 @@
 //! A host is itself a pure state machine, so that the simulator and the model checker can both run it.
 
 mod call;
+mod chains;
 mod engine;
 mod job;
 mod sessions;
+mod sweep;
 mod upkeep;
 
 use std::sync::Arc;
 
 pub(crate) use call::{Block, Ticket, blocks_of};
 pub use call::{Call, Outcome};
+use chains::Seek;
 use sessions::Sessions;
-use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, SessionId, ShardConfig, ShardId, Swap};
+use sweep::{Sweeper, Swept};
+use tensorkeel_core::{ChunkId, ChunkRef, Member, NodeId, NodeKey, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
 use tensorkeel_protocol::state::{Reply, RequestId, SessionOp};
@@ -25,6 +29,7 @@ pub(crate) struct Host {
     pub(crate) id: NodeId,
     pub(crate) directory: Directory,
     pub(crate) sessions: Sessions,
+    sweeper: Sweeper,
 }
 
 /// What can happen to a host.
@@ -43,9 +48,11 @@ pub(crate) enum Input {
     Split(ShardId),
     /// Memory is short, so the bytes of spare copies go.
     EvictSpares,
+    /// Memory is short, so this chunk of chains goes unless it is pinned.
+    Evict(ChunkId),
     /// Open calls let go of their bytes, which only a flawed driver would allow.
     Unpin,
-    /// Ask about every copy, as a node's sweeps do in time.
+    /// Ask about every copy and every link, as a node's sweeps do in time.
     Audit,
     /// The process is about to end, and takes its checkpoints.
     Stop,
@@ -68,6 +75,12 @@ pub(crate) enum Packet {
     /// Is your move of this session still under way?
     IsArriving(SessionId),
     Arriving(SessionId, bool),
+    /// Which of these chunks of a chain have you? The number comes back with the answer.
+    Seek(u64, Seek, Vec<ChunkId>),
+    Found(u64, Vec<ChunkId>),
+    /// Have the chains of these links ended?
+    Peek(Vec<Swept>),
+    Dangling(Vec<Swept>),
 }
 
 /// What a host does to the world.
@@ -97,6 +110,10 @@ pub(crate) enum Report {
         session: SessionId,
         lacking: Vec<ChunkId>,
     },
+    /// A put of these chunks has begun.
+    Putting(Ticket, Vec<ChunkRef>),
+    /// A host that answered for these chunks of chains has evicted them, or has been silent when asked for them.
+    Shaken(Vec<ChunkId>),
     /// An owner has made this many entries visible.
     Exposed(ReplicaId, u64),
     /// A configuration that is about to be swapped in begins with this many entries.
@@ -115,7 +132,16 @@ impl Host {
     /// A host that has up to `inquiries` questions of its own open about one session. A node has up to eight.
     pub(crate) fn new(settings: Settings, inquiries: usize) -> Self {
         let directory = Directory::new(Time::default(), settings);
-        Self { id: settings.me, directory, sessions: Sessions::new(settings.me, inquiries) }
+        Self {
+            id: settings.me,
+            directory,
+            sessions: Sessions::new(settings.me, inquiries),
+            sweeper: Sweeper::default(),
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.sessions.is_idle() && self.sweeper.is_idle()
     }
 
     pub(crate) fn handle(&mut self, now: Time, input: Input) -> Output {
@@ -137,6 +163,14 @@ impl Host {
             Input::Packet(from, Packet::Arriving(session, is_arriving)) => {
                 sessions.probed(from, &session, is_arriving, &mut out)
             }
+            Input::Packet(from, Packet::Seek(number, seek, mut chunks)) => {
+                chunks.retain(|chunk| sessions.offers(seek, *chunk));
+                out.effects.push(Effect::Send(from, Packet::Found(number, chunks)));
+            }
+            Input::Packet(from, Packet::Found(number, chunks)) => sessions.found(from, number, &chunks),
+            Input::Packet(from, Packet::Peek(links)) => Sweeper::answer(from, links, directory, &mut out),
+            Input::Packet(_, Packet::Dangling(links)) => self.sweeper.remove(now, links, directory, &mut out),
+            Input::Evict(chunk) => sessions.evict(chunk, &mut out),
             Input::Tick => {
                 directory.handle_timeout(now);
                 sessions.tick(now, directory, &mut out);
@@ -156,7 +190,9 @@ impl Host {
             Input::Unpin => sessions.unpin(),
             Input::Stop => directory.stop(now),
             Input::Audit => {
+                sessions.forget_empty_chains();
                 sessions.recheck(|_| true);
+                Sweeper::ask(self.id, directory, &mut out);
             }
         }
         self.carry_out_actions(now, &mut out);
@@ -180,6 +216,7 @@ impl Host {
                     );
                     out.effects.push(Effect::Swap(swaps));
                 }
+                Action::Answer(id, _) if self.sweeper.answered(id) => {}
                 Action::Answer(id, reply) => self.sessions.answered(now, id, reply, out),
                 Action::Notice(notice) => self.sessions.notified(&notice, out),
                 Action::Recheck(config) => {

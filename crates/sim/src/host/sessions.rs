@@ -5,13 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Slot};
+use tensorkeel_core::{ChunkId, NodeId, SessionId, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Appending, MoveStep, Moving, free_again};
 use tensorkeel_protocol::state::{Change, Command, Notice, Reply, RequestId, SessionOp, Verdict, prefix};
 
+use super::chains::Seek;
 use super::engine::{Engine, local_chunks};
 use super::job::{Job, Machine, Stage};
 use super::upkeep::Upkeep;
@@ -20,12 +21,14 @@ use crate::Interleaving;
 
 #[derive(Debug, Clone, Hash)]
 pub(crate) struct Sessions {
-    me: NodeId,
+    pub(super) me: NodeId,
     pub(crate) copies: Copies<ChunkId>,
     engine: Engine,
     /// In order of arrival.
-    jobs: Vec<Job>,
-    upkeep: Upkeep,
+    pub(super) jobs: Vec<Job>,
+    pub(super) upkeep: Upkeep,
+    /// Numbers the questions to holders of chains.
+    pub(super) seeks: u64,
 }
 
 impl Sessions {
@@ -36,6 +39,7 @@ impl Sessions {
             engine: Engine::default(),
             jobs: Vec::new(),
             upkeep: Upkeep::new(inquiries),
+            seeks: 0,
         }
     }
 
@@ -80,6 +84,11 @@ impl Sessions {
         if call == Call::Resolve {
             let outcome = self.engine.resolve(&id, self.copies.get(&id), out);
             out.reports.push(Report::Finished(ticket, outcome));
+        } else if let Call::Put(chunks, after) = &call {
+            out.reports.push(Report::Putting(ticket, chunks.clone()));
+            let mut job = Job::new(now, ticket, id, call.clone());
+            self.begin_put(now, &mut job, chunks, *after, out);
+            self.jobs.push(job);
         } else {
             self.jobs.push(Job::new(now, ticket, id, call));
         }
@@ -138,6 +147,7 @@ impl Sessions {
 
     /// Takes every job as far as it can go.
     pub(super) fn advance(&mut self, now: Time, directory: &mut Directory, out: &mut Output) {
+        self.fetch_before_settling(now);
         while let Some(place) = self.jobs.iter().position(|job| self.is_ready(job)) {
             let mut job = self.jobs.remove(place);
             match job.stage.clone() {
@@ -146,7 +156,10 @@ impl Sessions {
                     let id = job.session.clone();
                     let request = directory.submit(now, id.slot(), Command::Session(id.clone(), op.clone()));
                     out.reports.push(Report::Asked(request, id, op.clone()));
-                    job.pins.extend(brought(&op).iter().map(|chunk| chunk.id));
+                    // A chain may inherit chunks that are not here.
+                    if job.session.as_chain().is_none() || matches!(op, SessionOp::Append { .. }) {
+                        job.pins.extend(op.chunks().iter().map(|chunk| chunk.id));
+                    }
                     (job.stage, job.has_pass) = (Stage::Asking(request, op), true);
                 }
                 Stage::Fetch | Stage::Fetching(_) => self.fetch(now, &mut job, out),
@@ -154,12 +167,21 @@ impl Sessions {
                     out.effects.push(Effect::Send(rival, Packet::IsArriving(job.session.clone())));
                     job.stage = Stage::Probing(rival);
                 }
+                Stage::Link(_) | Stage::Extend(_) | Stage::Seek(..) | Stage::Seeking(_) => {
+                    self.advance_chain(now, &mut job, directory, out)
+                }
+                Stage::Over if job.session.as_chain().is_some() => {
+                    self.upkeep.settle_chain(&job.session, &self.copies);
+                    continue;
+                }
                 Stage::Over => {
                     self.attach_pins(&job);
                     self.upkeep.settle_if_whole(&job.session, &self.copies);
                     continue;
                 }
-                Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) => unreachable!("it waits"),
+                Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) | Stage::Linking(_) => {
+                    unreachable!("it waits")
+                }
             }
             self.jobs.insert(place, job);
         }
@@ -167,6 +189,11 @@ impl Sessions {
     }
 
     pub(super) fn answered(&mut self, now: Time, request: RequestId, reply: Reply, out: &mut Output) {
+        if let Some(place) = self.jobs.iter().position(|job| job.stage == Stage::Linking(request)) {
+            let mut job = self.jobs.remove(place);
+            self.put_replied(now, &mut job, None, &reply, out);
+            return self.jobs.insert(place, job);
+        }
         out.reports.push(Report::Answered(request, reply.clone()));
         let asks = |job: &Job| matches!(job.stage, Stage::Asking(open, _) if open == request);
         let Some(place) = self.jobs.iter().position(asks) else {
@@ -174,14 +201,20 @@ impl Sessions {
         };
         let mut job = self.jobs.remove(place);
         let Stage::Asking(_, op) = job.stage.clone() else { unreachable!("it asked") };
+        let brought = op.chunks().iter().map(|chunk| chunk.id);
+        let bytes =
+            brought.filter(|chunk| job.pins.contains(chunk) || self.holds(*chunk)).collect::<BTreeSet<_>>();
         self.copies.replied(
             now,
             &job.session,
             &op,
             &reply,
-            brought(&op).iter().map(|chunk| chunk.id).collect(),
+            op.chunks().iter().map(|chunk| chunk.id).collect(),
         );
-        self.tell_engine(&job, &op, &reply, out);
+        match job.session.as_chain() {
+            Some(_) => self.drop_absent(&job.session, op.chunks(), &bytes),
+            None => self.tell_engine(&job, &op, &reply, out),
+        }
         let is_answered = job.is_answered();
         match &mut job.machine {
             _ if is_answered => job.end(Outcome::Unconfirmed, out),
@@ -194,31 +227,33 @@ impl Sessions {
             }
             Machine::Move(moving) => {
                 let step = moving.replied(now, &reply);
-                if let MoveStep::Moved(_) = step {
+                if matches!(step, MoveStep::Moved(_)) && job.session.as_chain().is_none() {
                     self.report_move(&mut job, &reply, out);
                 }
                 job.has_pass = false;
                 job.follow_move(step, out);
             }
-            Machine::None => self.follow_reply(&mut job, &op, &reply, out),
+            Machine::Put(_) => self.put_replied(now, &mut job, Some(&op), &reply, out),
+            Machine::None | Machine::Arrival(_) => self.follow_reply(&mut job, &op, &reply, out),
         }
         self.jobs.insert(place, job);
     }
 
-    fn pinned(&self) -> impl Iterator<Item = ChunkId> {
+    pub(super) fn pinned(&self) -> impl Iterator<Item = ChunkId> {
         self.jobs.iter().flat_map(|job| job.pins.iter().copied())
     }
 
     fn is_ready(&self, job: &Job) -> bool {
         let is_ahead = |other: &Job| other.session == job.session && other.has_pass;
         match &job.stage {
-            Stage::New | Stage::Submit(_) => {
+            Stage::New | Stage::Submit(_) | Stage::Extend(_) => {
                 job.has_pass || !(self.jobs.iter().any(is_ahead) || self.upkeep.has_pass(&job.session))
             }
             // Only a move makes do with less. The others ask again until their deadline.
             Stage::Fetching(silent) => job.lacking().next().is_none() || (silent.is_empty() && job.is_move()),
-            Stage::Fetch | Stage::Probe(_) | Stage::Over => true,
-            Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) => false,
+            Stage::Seeking(seeking) => seeking.has_ended(),
+            Stage::Fetch | Stage::Probe(_) | Stage::Link(_) | Stage::Seek(..) | Stage::Over => true,
+            Stage::Linking(_) | Stage::Asking(..) | Stage::Pausing(_) | Stage::Probing(_) => false,
         }
     }
 
@@ -244,7 +279,7 @@ impl Sessions {
                 job.machine = Machine::Append(appending, write);
                 op
             }
-            Call::Read => SessionOp::Read { hold: true },
+            Call::Read | Call::Gather => SessionOp::Read { hold: true },
             Call::Fork(parent, blocks) => {
                 SessionOp::Create(prefix(local_chunks(self.copies.get(parent)?), *blocks).collect())
             }
@@ -255,8 +290,8 @@ impl Sessions {
                 job.machine = Machine::Move(Moving::new(self.me, job.call.handoff(), job.deadline));
                 SessionOp::BeginMove
             }
-            Call::Unfreeze => SessionOp::Read { hold: false },
-            Call::Resolve => unreachable!("it needs nobody"),
+            Call::Unfreeze | Call::Clear(_) => SessionOp::Read { hold: false },
+            Call::Resolve | Call::Put(..) => unreachable!("it has begun already"),
         })
     }
 
@@ -280,7 +315,14 @@ impl Sessions {
     fn follow_reply(&self, job: &mut Job, op: &SessionOp, reply: &Reply, out: &mut Output) {
         let session = reply.session.as_deref();
         job.listed = session.map_or(std::mem::take(&mut job.listed), |session| session.chunks.clone());
+        // An owner sees the epoch in its own state. The checkers learn of it only from a reply.
+        if let (Call::Clear(epoch), SessionOp::Read { .. }) = (&job.call, op) {
+            return job.stage = Stage::Submit(SessionOp::Expire(*epoch));
+        }
         match (op, reply.verdict) {
+            (SessionOp::Read { .. }, Verdict::Applied) if job.call == Call::Gather => {
+                (job.stage, job.has_pass) = (Stage::Seek(Seek::Bytes, 0), false)
+            }
             // It was applied, but the answer to a retry shows that somebody has overtaken it since.
             (SessionOp::Open | SessionOp::Create(_), Verdict::Applied)
                 if reply.handle_for(self.me).is_none() =>
@@ -342,13 +384,5 @@ impl Sessions {
                 }
             }
         });
-    }
-}
-
-/// The chunks whose bytes come with `op`.
-fn brought(op: &SessionOp) -> &[ChunkRef] {
-    match op {
-        SessionOp::Append { chunks, .. } | SessionOp::Create(chunks) => chunks,
-        _ => &[],
     }
 }

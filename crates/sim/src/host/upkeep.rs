@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tensorkeel_core::{ChunkId, SessionId};
+use tensorkeel_core::{ChunkId, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence};
 use tensorkeel_protocol::state::{Command, Reply, RequestId, Verdict};
 
-use super::job::Job;
+use super::chains::holds_own;
+use super::job::{Job, Stage};
 use super::{Output, Report};
 use crate::Interleaving;
 
@@ -22,6 +23,8 @@ pub(super) struct Upkeep {
     /// Those that are due again at the next tick.
     postponed: BTreeSet<SessionId>,
     open: BTreeMap<RequestId, (SessionId, Inquiry)>,
+    /// The chains whose absent chunks have just been asked for, each with its epoch then.
+    pub(super) fetched: BTreeSet<(SessionId, Stamp)>,
 }
 
 impl Upkeep {
@@ -49,6 +52,26 @@ impl Upkeep {
         }
     }
 
+    pub(super) fn settle_chain(&mut self, chain: &SessionId, copies: &Copies<ChunkId>) {
+        if copies.get(chain).is_some_and(SessionCopy::owes_settlement) {
+            self.doubt(chain);
+        }
+    }
+
+    /// Takes those that are due and may be settled only after a fetch.
+    pub(super) fn take_unfetched(
+        &mut self,
+        copies: &Copies<ChunkId>,
+        jobs: &[Job],
+    ) -> Vec<(SessionId, Stamp)> {
+        let due = self.due.iter().filter(|(_, follow_up)| follow_up.is_none());
+        let due = due.filter_map(|(id, _)| Some((id, copies.get(id)?)));
+        let unfetched = due.filter(|(id, copy)| self.is_unfetched(id, copy) && !is_seeking(id, jobs));
+        let unfetched = Vec::from_iter(unfetched.map(|(id, copy)| (id.clone(), copy.handle().epoch)));
+        unfetched.iter().for_each(|(id, _)| _ = self.due.remove(id));
+        unfetched
+    }
+
     pub(super) fn tick(&mut self) {
         std::mem::take(&mut self.postponed).iter().for_each(|session| self.doubt(session));
     }
@@ -64,8 +87,20 @@ impl Upkeep {
         for (session, follow_up) in std::mem::take(&mut self.due) {
             let Some(copy) = copies.get(&session) else { continue };
             let is_in_use = jobs.iter().any(|job| job.session == session);
+            let presence = match session.as_chain() {
+                None => presence(copy),
+                Some(_)
+                    if follow_up.is_none()
+                        && (self.is_unfetched(&session, copy) || is_seeking(&session, jobs)) =>
+                {
+                    self.postponed.insert(session);
+                    continue;
+                }
+                Some(_) if holds_own(&session, copies) => Presence::Whole,
+                Some(_) => Presence::Lost,
+            };
             let inquiry =
-                follow_up.unwrap_or_else(|| Inquiry::about(now, &session, copy, presence(copy), is_in_use));
+                follow_up.unwrap_or_else(|| Inquiry::about(now, &session, copy, presence, is_in_use));
             let is_crowded = self.open.values().filter(|(id, _)| *id == session).count() >= self.most_open;
             if is_crowded || (inquiry.is_exclusive() && self.is_busy(&session, jobs)) {
                 self.postponed.insert(session);
@@ -77,6 +112,7 @@ impl Upkeep {
             out.reports.push(Report::Asked(request, session.clone(), op));
             self.open.insert(request, (session, inquiry));
         }
+        self.fetched.clear();
     }
 
     pub(super) fn answered(
@@ -103,9 +139,18 @@ impl Upkeep {
         }
     }
 
+    fn is_unfetched(&self, id: &SessionId, copy: &SessionCopy<ChunkId>) -> bool {
+        let is_fresh = self.fetched.contains(&(id.clone(), copy.handle().epoch));
+        id.as_chain().is_some() && copy.owes_settlement() && presence(copy) != Presence::Whole && !is_fresh
+    }
+
     fn is_busy(&self, session: &SessionId, jobs: &[Job]) -> bool {
         self.has_pass(session) || jobs.iter().any(|job| job.session == *session && job.has_pass)
     }
+}
+
+fn is_seeking(chain: &SessionId, jobs: &[Job]) -> bool {
+    jobs.iter().any(|job| job.session == *chain && matches!(job.stage, Stage::Seek(..) | Stage::Seeking(_)))
 }
 
 fn presence(copy: &SessionCopy<ChunkId>) -> Presence {

@@ -1,6 +1,7 @@
 //! Stories about the directory, a short campaign, small exhaustive models, and proof that the checks can fail.
 
 mod campaign;
+mod chains;
 mod handovers;
 mod hedging;
 mod models;

@@ -3,7 +3,9 @@
 use std::process::Command;
 
 use tensorkeel_protocol::Safeguard;
-use tensorkeel_sim::{Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, run_seed, run_seed_with};
+use tensorkeel_sim::{
+    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, is_by_key, run_seed, run_seed_with,
+};
 
 use crate::story::{LONG, Story};
 
@@ -11,8 +13,12 @@ use crate::story::{LONG, Story};
 const SEEDS: u64 = 5_000;
 
 fn assert_some_seed_breaks(promise: Promise, run: impl Fn(u64) -> Summary) {
+    let needs_keys = matches!(promise, Promise::FirstWins | Promise::Reachable);
     let breaks = |seed: &u64| run(*seed).failures.iter().any(|(_, violation)| violation.promise == promise);
-    let seed = (0..SEEDS).find(breaks).unwrap_or_else(|| panic!("no seed broke {promise:?}"));
+    let seed = (0..SEEDS)
+        .filter(|seed| is_by_key(*seed) == needs_keys)
+        .find(breaks)
+        .unwrap_or_else(|| panic!("no seed broke {promise:?}"));
     println!("seed {seed} broke {promise:?}");
 }
 
@@ -54,6 +60,13 @@ without! {
     replacing_whatever_an_append_overlaps: OverlapMustAgree breaks RightBytes,
     believing_an_overlapped_reply: InquiriesYield breaks Kept,
     committing_a_partial_copy: CopyBeforeCommit breaks Moved,
+    appending_a_put_without_its_link: LinkBeforeAppend breaks Reachable,
+    creating_a_chain_beside_a_link: LinkExcludesChain breaks FirstWins,
+    unlinking_a_rival_that_may_still_append: FenceBeforeUnlink breaks Reachable,
+    removing_any_link: RemovalsNameLinks breaks Reachable,
+    replacing_a_chunk_that_was_lost_a_moment_ago: RecoverBeforeReplace breaks FirstWins,
+    cutting_a_chain_at_a_lost_chunk: KeepWhatFollows breaks Reachable,
+    replacing_a_chunk_under_its_old_link: ClaimsRenewLinks breaks Reachable,
 }
 
 #[test]

@@ -189,6 +189,44 @@ async fn a_chain_is_evicted_from_its_tail_and_its_keys_are_free_again() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_same_bytes_are_stored_again_once_they_have_been_evicted() -> Result<()> {
+    for writer in [0, 1] {
+        let cluster = cramped(2).await?;
+        let filler = cluster.caches[1].put(blocks(200..232, SMALL)).await.map(|_| keys(200..232))?;
+        let full = cluster.caches[1].resolve(&filler).await?;
+        for first in (0..20).step_by(4) {
+            put_in_chain(&cluster.caches[0], first..first + 4).await?;
+        }
+        cluster.caches[0].put(blocks(100..116, SMALL)).await?;
+        assert_eq!(cluster.caches[0].prefix_len(&keys(0..20)).await?, 16);
+        drop(full);
+
+        put_in_chain(&cluster.caches[writer], 16..20).await?;
+
+        assert_eq!(numbers(&cluster.caches[writer].resolve(&keys(16..20)).await?), [16, 17, 18, 19]);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replacing_an_evicted_branch_leaves_the_rest_of_its_chain() -> Result<()> {
+    let cluster = cramped(1).await?;
+    let (cache, fork) = (&cluster.caches[0], keys(15..16).pop());
+    put_in_chain(cache, 0..16).await?;
+    let old = cache.put_after(fork.clone(), blocks(50..52, SMALL)).await?;
+    cache.resolve(&keys(0..20)).await?;
+    put_in_chain(cache, 16..20).await?;
+    cache.put(blocks(100..112, SMALL)).await?;
+    assert_eq!([cache.prefix_len(&keys(50..52)).await?, cache.prefix_len(&keys(0..20)).await?], [0, 20]);
+    let _pinned = cache.resolve(&keys(0..20)).await?;
+
+    assert_ne!(cache.put_after(fork, signed(50..52, 1)).await?, old);
+
+    assert_eq!(cache.resolve(&keys(0..20)).await?.len(), 20);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_host_evicts_while_it_is_cut_off_is_unlisted_afterwards() -> Result<()> {
     let cluster = cramped(4).await?;
     let name = cluster.name_owned_by(1, "filler").await?;

@@ -61,6 +61,17 @@ impl Memory {
         Cached { memory: self.clone(), entry, class: Cell::new(Class::Spare) }
     }
 
+    /// The chunk, if it is here and will stay until it is evicted.
+    pub(crate) fn kept(&self, chunk: ChunkId) -> Option<Chunk> {
+        self.residency
+            .borrow()
+            .table
+            .get(*self.entries.borrow().get(&chunk)?)
+            .payload()?
+            .sound_chunk()
+            .cloned()
+    }
+
     /// Whether anything refers to a chunk.
     pub(crate) fn is_wanted(&self, chunk: ChunkId) -> bool {
         self.entries.borrow().contains_key(&chunk)

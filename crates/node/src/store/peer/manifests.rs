@@ -1,4 +1,6 @@
 //! Asks other nodes which blocks some chunks have, without fetching them. An answer also shows that they can be had.
+//!
+//! A chunk that is only pinned does not count, or a put of evicted bytes would find its own and store nothing.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -7,37 +9,37 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tensorkeel_core::{BlockInfo, ChunkId, NodeId};
-use tensorkeel_memory::Arena;
 use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
 use super::wire::MAX_CHUNKS;
 use super::{Fetcher, Want};
 use crate::peer_calls::Calls;
+use crate::store::Memory;
 
 /// About what a fetch allows a silent source.
 const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Both ends of that question.
 pub(in crate::store) struct Manifests {
-    arena: Arena,
+    memory: Rc<Memory>,
     fetcher: Rc<Fetcher>,
     calls: Rc<Calls<Vec<ChunkId>, Vec<Vec<BlockInfo>>>>,
 }
 
 impl Manifests {
-    pub(in crate::store) fn start(links: Rc<Links>, arena: Arena, fetcher: Rc<Fetcher>) -> Self {
-        let (calls, own) = (Calls::new(links, Channel::Manifests), arena.clone());
+    pub(in crate::store) fn start(links: Rc<Links>, memory: Rc<Memory>, fetcher: Rc<Fetcher>) -> Self {
+        let (calls, own) = (Calls::new(links, Channel::Manifests), memory.clone());
         calls.serve(move |chunks: Vec<ChunkId>, _| {
-            let describe = |id| own.get(id).map(|chunk| chunk.infos()).unwrap_or_default();
+            let describe = |id| own.kept(id).map(|chunk| chunk.infos()).unwrap_or_default();
             std::future::ready(Ok(chunks.into_iter().take(MAX_CHUNKS).map(describe).collect()))
         });
-        Self { arena, fetcher, calls }
+        Self { memory, fetcher, calls }
     }
 
     /// The blocks of each chunk that is here or that one of its sources has.
     pub(in crate::store) async fn ask(&self, wants: &[Want]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let here = |want: &Want| Some(self.arena.get(want.chunk.id)?.infos().into());
+        let here = |want: &Want| Some(self.memory.kept(want.chunk.id)?.infos().into());
         let mut found: Vec<Option<Arc<[BlockInfo]>>> = wants.iter().map(here).collect();
         // Nearly always the first source has it. If not, the others are asked all at once.
         for ranks in [0..1, 1..usize::MAX] {

@@ -1,12 +1,15 @@
 //! Random runs. Each seed draws its own cluster, weather, load and kinds of fault, because a run with every
 //! kind at once spends its time down and finds little.
 
+mod puts;
+
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use puts::Conversation;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -18,7 +21,7 @@ use crate::event::{Event, Mend};
 use crate::store::index_of;
 use crate::{
     Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
-    Violation, Weather, session,
+    Violation, Weather, key, session,
 };
 
 /// Bursts of calls in one run.
@@ -71,12 +74,19 @@ struct Scenario {
     sessions: Vec<SessionId>,
     /// The node that was last asked to be each session's home.
     homes: Vec<usize>,
+    /// In the runs in which most calls are by key.
+    conversation: Option<Conversation>,
     kinds: Vec<Fault>,
     /// The chance of a fault in each round.
     fault_rate: f64,
     /// Draws what happens to clocks, in the runs in which they go wrong.
     clocks: Option<SmallRng>,
     faults: u64,
+}
+
+/// Whether most calls of this seed are by key.
+pub fn is_by_key(seed: u64) -> bool {
+    seed % 13 >= 9
 }
 
 /// Runs one seed, and prints its events if `verbose`.
@@ -188,6 +198,7 @@ impl Scenario {
         }
         Self {
             sim,
+            conversation: is_by_key(seed).then(|| Conversation::draw(&mut rng)),
             rng,
             clocks: clocks_go_wrong.then(|| SmallRng::seed_from_u64(seed.rotate_left(32))),
             homes: vec![0; sessions.len()],
@@ -259,6 +270,9 @@ impl Scenario {
     }
 
     fn make_call(&mut self) {
+        if self.conversation.is_some() && self.rng.random_bool(0.9) {
+            return self.make_call_by_key();
+        }
         let which = self.rng.random_range(0..self.sessions.len());
         let (session, anywhere) =
             (self.sessions[which].clone(), self.rng.random_range(0..self.sim.nodes.len()));
@@ -317,7 +331,10 @@ impl Scenario {
     fn inject_fault(&mut self) {
         let Some(&kind) = self.kinds.choose(&mut self.rng) else { return };
         self.faults += 1;
-        let session = self.sessions.choose(&mut self.rng).expect("there are some").clone();
+        let session = match &self.conversation {
+            Some(conversation) => Sim::chain(key(self.rng.random_range(conversation.keys()))),
+            None => self.sessions.choose(&mut self.rng).expect("there are some").clone(),
+        };
         let group: Vec<_> = self
             .sim
             .store
