@@ -15,7 +15,7 @@ import time
 
 import numpy as np
 
-PATIENCE_S = 30
+TIMEOUT_S = 30
 STAGING_BYTES = 64 << 20  # given on top of the trace's memory
 
 
@@ -70,7 +70,7 @@ class Mooncake:
 
     def persist(self, call, blocks, views):
         """Repeats `call` for blocks that fail, as they do while memory waits for offload. Gives codes."""
-        codes, left, deadline = {}, range(len(blocks)), time.monotonic() + PATIENCE_S
+        codes, left, deadline = {}, range(len(blocks)), time.monotonic() + TIMEOUT_S
         for attempt in itertools.count():
             keys, addresses = [str(blocks[i][0]) for i in left], [views[i].ctypes.data for i in left]
             codes.update(zip(left, call(keys, addresses, [self.size] * len(left)), strict=True))
@@ -111,8 +111,8 @@ class Kvcr:
             config.KVCRConfig(
                 f"host-{host}",
                 [("", self.size)],
-                operation_timeout_ms=PATIENCE_S * 1000,
-                abandon_timeout_ms=2 * PATIENCE_S * 1000,
+                operation_timeout_ms=TIMEOUT_S * 1000,
+                abandon_timeout_ms=2 * TIMEOUT_S * 1000,
                 nixl_listen_port=22000 + host,
             ),
             KVCRBindings(

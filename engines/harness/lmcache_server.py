@@ -5,7 +5,7 @@ import sys
 from collections.abc import Mapping
 from pathlib import Path
 
-from harness.process import PATIENCE_S, Server, free_port
+from harness.process import TIMEOUT_S, Server, free_port
 
 CHUNK_TOKENS = 256
 
@@ -16,7 +16,7 @@ def adapter(socket: Path, **options: object) -> dict[str, object]:
         "type": "plugin",
         "module_path": "tensorkeel.engines.lmcache",
         "class_name": "TensorkeelAdapter",
-        "adapter_params": {"socket": str(socket), "timeout": PATIENCE_S / 3, **options},
+        "adapter_params": {"socket": str(socket), "timeout": TIMEOUT_S / 3, **options},
     }
 
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 # Only a failure waits this long.
-PATIENCE_S = 300
+TIMEOUT_S = 300
 
 OFFLINE_ON_CPU = {
     "CUDA_VISIBLE_DEVICES": "",
@@ -63,7 +63,7 @@ class Server:
         """A GET, or a POST of ``body`` as JSON."""
         data = None if body is None else json.dumps(body).encode()
         url, headers = f"http://127.0.0.1:{self.port}{path}", {"Content-Type": "application/json"}
-        return _OPENER.open(urllib.request.Request(url, data, headers), timeout=PATIENCE_S)
+        return _OPENER.open(urllib.request.Request(url, data, headers), timeout=TIMEOUT_S)
 
     def call(self, path: str, body: object = None) -> Any:
         with self.open(path, body) as response:
@@ -106,7 +106,7 @@ def running(*servers: Server) -> Iterator[Sequence[Any]]:
 
 def until(condition: Callable[[], object]) -> None:
     """Waits for something that another process brings about."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         assert time.monotonic() < deadline, "the condition never came true"
         time.sleep(0.02)

@@ -6,7 +6,7 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from harness.process import PATIENCE_S, Server, free_port
+from harness.process import TIMEOUT_S, Server, free_port
 
 PAGE_TOKENS = 32
 
@@ -30,7 +30,7 @@ class Sglang(Server):
             "class_name": "TensorkeelStorage",
             "interface_v1": int(zero_copy),
             "hicache_storage_pass_prefix_keys": True,
-            "timeout": PATIENCE_S / 3,
+            "timeout": TIMEOUT_S / 3,
         }
         port = free_port()
         command = [

@@ -13,7 +13,7 @@ import tensorkeel as tk
 import torch
 from harness.lmcache_server import Lmcache, adapter
 from harness.models import TINY, TINY_RETRAINED
-from harness.process import OFFLINE_ON_CPU, PATIENCE_S, running, until
+from harness.process import OFFLINE_ON_CPU, TIMEOUT_S, running, until
 from harness.vllm_server import Vllm
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.memory_management import MemoryObjMetadata, TensorMemoryObj
@@ -77,7 +77,7 @@ class Driver:
         return self.adapter.query_load_result(task).popcount()
 
     def wait(self, descriptor):
-        assert select.select([descriptor], [], [], PATIENCE_S)[0]
+        assert select.select([descriptor], [], [], TIMEOUT_S)[0]
         os.eventfd_read(descriptor)
 
 

@@ -3,7 +3,7 @@
 import pytest
 import torch
 from harness.models import LINEAR, MAMBA, TINY, TINY_RETRAINED, WINDOWED
-from harness.process import PATIENCE_S
+from harness.process import TIMEOUT_S
 from launches import Launches
 from support import altered, cluster_of, prompt
 from tensorkeel.engines.layer import Layer
@@ -23,7 +23,7 @@ def cluster():
 @pytest.fixture
 def sessions(cluster):
     """On hosts 0 and 1, with the model that each has loaded from the layer."""
-    layers = [Layer(cluster.socket(host), PATIENCE_S) for host in (0, 1)]
+    layers = [Layer(cluster.socket(host), TIMEOUT_S) for host in (0, 1)]
     models = [load(cluster.connect(host), "tiny", "1", shared=bool(host)) for host in (0, 1)]
     yield list(map(Sessions, models, layers))
     for layer in layers:

@@ -32,7 +32,7 @@ class NodeLoad:
     turns_per_s: float
     pulls_per_s: float
     lookups_per_s: float
-    room_bytes: int
+    available_bytes: int
     shards: list[ShardLoad]
     sessions: list[SessionLoad]
 

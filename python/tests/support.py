@@ -11,7 +11,7 @@ T = TypeVar("T")
 
 KIB, MIB = 1 << 10, 1 << 20
 # Only a failing test waits this long.
-PATIENCE_S = 60
+TIMEOUT_S = 60
 
 
 class Contents(NamedTuple):
@@ -41,7 +41,7 @@ def holds(blocks: tk.Blocks, expected: Contents) -> bool:
 
 def until(condition: Callable[[], object]) -> None:
     """Waits for something that another process brings about."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         assert time.monotonic() < deadline, "the condition never came true"
         time.sleep(0.005)
@@ -49,7 +49,7 @@ def until(condition: Callable[[], object]) -> None:
 
 def retried(call: Callable[[], T]) -> T:
     """Repeats a call for as long as its errors say that this is safe."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while True:
         try:
             return call()

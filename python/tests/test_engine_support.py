@@ -12,7 +12,7 @@ from typing import Any
 import numpy
 import pytest
 import tensorkeel as tk
-from support import KIB, MIB, PATIENCE_S, fresh, until
+from support import KIB, MIB, TIMEOUT_S, fresh, until
 from tensorkeel.engines import identity
 from tensorkeel.engines.checkout import checkout, open_weights
 from tensorkeel.engines.context import Context
@@ -105,8 +105,8 @@ def test_a_context_finds_what_another_host_saved_and_leaves_no_gap(
 ) -> None:
     keys, buffers = fresh(4)
     with (
-        closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as here,
-        closing(Layer(shared_cluster.socket(1), PATIENCE_S)) as there,
+        closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as here,
+        closing(Layer(shared_cluster.socket(1), TIMEOUT_S)) as there,
     ):
         writer = Context(here, namespace, 4 * KIB, session)
         assert writer.find(keys) == []
@@ -120,8 +120,8 @@ def test_a_context_finds_what_another_host_saved_and_leaves_no_gap(
 def test_a_context_that_only_reads_fences_nobody_off(shared_cluster: tk.LocalCluster, namespace: str) -> None:
     keys, buffers = fresh(2)
     with (
-        closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as here,
-        closing(Layer(shared_cluster.socket(1), PATIENCE_S)) as there,
+        closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as here,
+        closing(Layer(shared_cluster.socket(1), TIMEOUT_S)) as there,
     ):
         writer = Context(here, namespace, 4 * KIB, "chat")
         reader = Context(there, namespace, 4 * KIB, "chat", writes=False)
@@ -144,7 +144,7 @@ def test_a_context_without_a_session_names_the_key_that_each_put_follows(
         return put(*arguments, after=after, timeout=timeout)
 
     monkeypatch.setattr(tk.Cache, "put", recorded)
-    with closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as layer:
+    with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:
         for prompt, start, end in [(1, 0, 2), (3, 2, 5)]:
             turn = Context(layer, namespace, 4 * KIB, None)
             assert len(turn.find(keys[:prompt])) == start
@@ -157,7 +157,7 @@ def test_a_context_without_a_session_names_the_key_that_each_put_follows(
 def test_a_layer_misses_while_its_node_is_down_and_then_follows_it(lone_node: tk.LocalCluster) -> None:
     keys, buffers = fresh(1)
     lone_node.kill(0)
-    with closing(Layer(lone_node.socket(0), PATIENCE_S)) as layer:
+    with closing(Layer(lone_node.socket(0), TIMEOUT_S)) as layer:
         assert layer.attempt("down", lambda cache: cache.put(keys, buffers)) is None
 
         lone_node.restart(0)
@@ -175,13 +175,13 @@ def test_what_the_node_calls_invalid_is_a_miss_too(
     def of_another_release(*_: object, **__: object) -> None:
         raise ValueError("the engine speaks protocol version 1 and the node 2")
 
-    with closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as layer:
+    with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:
         assert Context(layer, namespace, KIB, "a name that a user chose" * 100).find([b"key"]) == []
 
         with monkeypatch.context() as upgraded:
             upgraded.setattr(tk.Client, "status", of_another_release)
             until(lambda: layer.arena is None)
-            with closing(Layer(shared_cluster.socket(0), PATIENCE_S)) as newcomer:
+            with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as newcomer:
                 assert newcomer.arena is None
 
         until(lambda: layer.arena is not None)

@@ -14,7 +14,7 @@ use crate::trace::Host;
 /// What recomputing one missed block is taken to cost.
 const RECOMPUTE: Duration = Duration::from_millis(2);
 /// How long anything is retried, and the wait of a turn that never succeeds.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Collects the records and counts of a replay.
 pub(crate) struct Recorder {
@@ -234,7 +234,7 @@ impl Phases {
 impl Timing {
     /// When to stop trying. Set-up has no schedule, so its time runs from now.
     pub(crate) fn deadline(&self) -> Instant {
-        self.t.map_or_else(Instant::now, |_| self.due) + PATIENCE
+        self.t.map_or_else(Instant::now, |_| self.due) + TIMEOUT
     }
 }
 
@@ -264,9 +264,9 @@ impl Stopwatch {
 
     /// The turn will never succeed.
     pub(crate) fn fail(&mut self) {
-        let queue_ms = self.record.phases.queue_ms.min(ms(PATIENCE));
-        self.record.phases = Phases { queue_ms, retry_ms: ms(PATIENCE) - queue_ms, ..Phases::default() };
-        (self.record.wait_ms, self.record.failed, self.record.found) = (ms(PATIENCE), true, 0);
+        let queue_ms = self.record.phases.queue_ms.min(ms(TIMEOUT));
+        self.record.phases = Phases { queue_ms, retry_ms: ms(TIMEOUT) - queue_ms, ..Phases::default() };
+        (self.record.wait_ms, self.record.failed, self.record.found) = (ms(TIMEOUT), true, 0);
     }
 }
 

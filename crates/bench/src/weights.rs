@@ -20,13 +20,13 @@ use tokio::task::JoinSet;
 use crate::BenchError;
 use crate::meter::Meter;
 use crate::order::Loan;
-use crate::record::{PATIENCE, Timing, TurnRecord};
+use crate::record::{TIMEOUT, Timing, TurnRecord};
 use crate::sample::Sample;
 use crate::stage::Stage;
 use crate::trace::Host;
 
-/// A transfer is given up after [`PATIENCE`] and this many times its floor.
-const FLOORS_OF_PATIENCE: u32 = 20;
+/// A transfer is given up after [`TIMEOUT`] and this many times its floor.
+const TIMEOUT_FLOORS: u32 = 20;
 /// Stands for the rate of an uncapped link, or of a disk, in that limit.
 const MODEST_BYTES_PER_S: u64 = 500_000_000;
 
@@ -175,7 +175,7 @@ impl Models {
     }
 
     async fn save(&self, model: &Model, host: Host, shards: &[Bytes]) -> Result<()> {
-        let mut retries = self.stage.retries(Instant::now() + self.patience(shards));
+        let mut retries = self.stage.retries(Instant::now() + self.timeout(shards));
         loop {
             let host = self.stage.router.route(host, host).host;
             let source = Source::Buffers((0..).map(shard_name).zip(shards.iter().cloned()).collect());
@@ -262,10 +262,10 @@ impl Models {
         }
     }
 
-    fn patience(&self, shards: &[Bytes]) -> Duration {
+    fn timeout(&self, shards: &[Bytes]) -> Duration {
         let rate = self.stage.trace.header.link_bytes_per_s.unwrap_or(u64::MAX).min(MODEST_BYTES_PER_S);
         let bytes: usize = shards.iter().map(Bytes::len).sum();
-        PATIENCE + Duration::from_secs_f64(bytes as f64 / rate as f64) * FLOORS_OF_PATIENCE
+        TIMEOUT + Duration::from_secs_f64(bytes as f64 / rate as f64) * TIMEOUT_FLOORS
     }
 }
 
@@ -315,7 +315,7 @@ impl Engine {
     async fn resolve(&self) -> Result<Arc<[Shard]>> {
         let (stage, Model { name, version, .. }) = (&self.models.stage, &*self.model);
         let client = &stage.engines[self.host].client;
-        let mut retries = stage.retries(Instant::now() + self.models.patience(&self.shards));
+        let mut retries = stage.retries(Instant::now() + self.models.timeout(&self.shards));
         // Held from one attempt to the next, so that a timeout does not stop the loading.
         let mut opened: Option<Weights> = None;
         loop {

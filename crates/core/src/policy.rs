@@ -30,7 +30,7 @@ pub struct NodeLoad {
     /// Lookups of keys, which count towards no shard.
     pub lookups_per_s: f64,
     /// It could take at least this much without evicting an only copy.
-    pub room_bytes: u64,
+    pub available_bytes: u64,
     /// The shards that it owns.
     pub shards: Vec<ShardLoad>,
     /// Its busiest sessions, except those that have only just begun or been moved there.

@@ -17,7 +17,7 @@ const STRANGER_ADDRESS: &str = "127.0.0.1:7000";
 const PEER_MAGIC: [u8; 4] = *b"keel";
 const SERVICES: usize = 3;
 /// The node may rightly take long over a request, and the next input need not wait for that.
-const PATIENCE: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_millis(50);
 
 static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
     let listener = TcpListener::bind(STRANGER_ADDRESS).unwrap();
@@ -87,7 +87,7 @@ pub(crate) fn run(input: &[u8], doors: &[Door]) {
 /// Mostly soon, so that calls do not pile up.
 fn deadline_us(pick: usize) -> u64 {
     let now = Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)).unwrap();
-    if pick == usize::from(u8::MAX) { u64::MAX } else { (now + 4 * PATIENCE).as_micros() as u64 }
+    if pick == usize::from(u8::MAX) { u64::MAX } else { (now + 4 * TIMEOUT).as_micros() as u64 }
 }
 
 fn greeting() -> Vec<u8> {
@@ -109,7 +109,7 @@ fn to_peer_port(bytes: &[u8]) -> io::Result<()> {
 
 fn to_socket(path: &std::path::Path, bytes: &[u8], linger: bool) -> io::Result<()> {
     let mut socket = UnixStream::connect(path).expect("the node listens");
-    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
     socket.write_all(bytes)?;
     if linger {
         // Calls get no memory once their engine has left, so let them start.
@@ -121,7 +121,7 @@ fn to_socket(path: &std::path::Path, bytes: &[u8], linger: bool) -> io::Result<(
 }
 
 fn say(mut socket: TcpStream, bytes: &[u8]) -> io::Result<()> {
-    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
     socket.write_all(bytes)?;
     socket.shutdown(Shutdown::Write)?;
     io::copy(&mut socket, &mut io::sink()).map(drop)

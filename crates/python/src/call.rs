@@ -56,8 +56,8 @@ impl Call {
         Self { borrowed, ..self }
     }
 
-    /// Polls until the call is over, or has been pending for `patience`.
-    fn drive(&mut self, py: Python<'_>, waker: &Waker, patience: Duration) -> PyResult<Option<Py<PyAny>>> {
+    /// Polls until the call is over, or has been pending for `timeout`.
+    fn drive(&mut self, py: Python<'_>, waker: &Waker, timeout: Duration) -> PyResult<Option<Py<PyAny>>> {
         let (runtime, future) = (runtime(py)?, self.future.get()?);
         let finish = py.detach(|| {
             let (_context, start) = (runtime.enter(), Instant::now());
@@ -66,7 +66,7 @@ impl Call {
             loop {
                 match (
                     future.as_mut().poll(&mut Context::from_waker(waker)),
-                    patience.checked_sub(start.elapsed()),
+                    timeout.checked_sub(start.elapsed()),
                 ) {
                     (Poll::Ready(finish), _) => return PyResult::Ok(Some(finish)),
                     (Poll::Pending, Some(rest)) => thread::park_timeout(rest),

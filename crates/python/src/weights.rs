@@ -23,14 +23,14 @@ impl Client {
         wait: bool,
         timeout: Timeout,
     ) -> PyResult<Call> {
-        let (patience, client) = (timeout.0, self.within(timeout)?);
+        let (limit, client) = (timeout.0, self.within(timeout)?);
         Ok(Call::new(async move {
             let start = std::time::Instant::now();
             let shards: Option<Vec<&str>> =
                 shards.as_ref().map(|names| names.iter().map(String::as_str).collect());
             let weights = client.open_weights(&model, &version, shards.as_deref()).await?;
             if wait {
-                weights.with_timeout(patience.saturating_sub(start.elapsed())).shards().await?;
+                weights.with_timeout(limit.saturating_sub(start.elapsed())).shards().await?;
             }
             Ok::<_, Error>(Weights {
                 version: weights.version().to_string(),

@@ -40,14 +40,14 @@ impl Sim {
     }
 
     pub(crate) fn go_on_draining(&mut self, node: usize, until: Duration) {
-        let (leaving, heirs): (Vec<_>, Vec<_>) = self.store.members().partition(|member| member.draining);
+        let (leaving, targets): (Vec<_>, Vec<_>) = self.store.members().partition(|member| member.draining);
         if self.now >= until || leaving.iter().all(|member| index_of(member.id) != node) {
             return self.set_draining(node, false);
         }
-        let heirs: Vec<_> = heirs.iter().map(|member| index_of(member.id)).collect();
+        let targets: Vec<_> = targets.iter().map(|member| index_of(member.id)).collect();
         self.schedule(PAUSE.min(until - self.now), Event::Mend(Mend::Drain { node, until }));
         let process = self.nodes[node].process.as_ref().filter(|process| process.paused_since.is_none());
-        let Some(host) = process.map(|process| &process.host).filter(|_| !heirs.is_empty()) else { return };
+        let Some(host) = process.map(|process| &process.host).filter(|_| !targets.is_empty()) else { return };
 
         let owned = self.store.shards().filter(|config| config.owner == host.id);
         let shards: Vec<_> = owned.map(|config| config.shard).collect();
@@ -57,12 +57,12 @@ impl Sim {
             (id.clone(), Handoff::of(host.id, copy, here))
         }));
         for shard in shards {
-            let heir = *heirs.choose(&mut self.rng).expect("there are some");
-            self.input(heir, Input::Adopt(shard));
+            let target = *targets.choose(&mut self.rng).expect("there are some");
+            self.input(target, Input::Adopt(shard));
         }
         for (session, handoff) in handoffs {
-            let heir = *heirs.choose(&mut self.rng).expect("there are some");
-            self.begin(heir, &session, Call::Inherit(handoff));
+            let target = *targets.choose(&mut self.rng).expect("there are some");
+            self.begin(target, &session, Call::Inherit(handoff));
         }
     }
 }

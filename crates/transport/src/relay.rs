@@ -31,7 +31,7 @@ pub(crate) const STALL: Duration = Duration::from_millis(240);
 /// How long each helper has before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(40);
 /// How long a helper has to reach the callee. It allows for one lost SYN.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 /// The ends cannot see a leg fail beyond the helper, so it hangs up on them soon.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many connections a node carries or tries to make for others. Each has two threads.
@@ -88,7 +88,7 @@ async fn through(
         check_uncut(endpoint, helper).map(|()| socket)
     };
     // Whatever the helper's failure is, it says nothing about `to`.
-    timeout(PATIENCE, ask).await?.map_err(|error: io::Error| io::Error::other(error.to_string()))
+    timeout(TIMEOUT, ask).await?.map_err(|error: io::Error| io::Error::other(error.to_string()))
 }
 
 /// A node's part as a helper.
@@ -112,7 +112,7 @@ impl Helper {
     ) -> io::Result<()> {
         let _place = self.places.clone().try_acquire_owned().map_err(io::Error::other)?;
         check_uncut(&self.endpoint, from)?;
-        let callee = timeout(PATIENCE, reach(&self.endpoint, to)).await??;
+        let callee = timeout(TIMEOUT, reach(&self.endpoint, to)).await??;
         caller.write_all(consent).await?;
         let legs = [blocking(caller)?, blocking(callee)?];
         let splice = Arc::new(Splice { endpoint: self.endpoint.clone(), ends: [from, to], legs, _place });

@@ -17,7 +17,7 @@ use super::part::Load;
 use super::relay::{Relay, Topic};
 use super::script::{Action, Model, PlannedTurn, Step};
 use crate::contents::{BytesSerial, Contents, KeySerial};
-use crate::record::{PATIENCE, Recorder, Stopwatch, Timing, TurnRecord, add};
+use crate::record::{Recorder, Stopwatch, TIMEOUT, Timing, TurnRecord, add};
 use crate::request::{Attempt, History};
 use crate::stage::Retries;
 use crate::trace::Host;
@@ -290,7 +290,7 @@ impl Engine {
     }
 
     async fn load(&self, model: &Model) -> Result<()> {
-        let client = self.client.with_timeout(PATIENCE);
+        let client = self.client.with_timeout(TIMEOUT);
         let weights = client.open_weights(&self.model_name(model), &model.version, None).await?;
         let (shards, expected): (Arc<[Shard]>, Arc<[Bytes]>) =
             (weights.shards().await?.into(), self.shards(model).collect());

@@ -28,14 +28,14 @@ use crate::contents::NAMESPACE;
 use crate::meter::{Totals, Usage};
 use crate::order::Loans;
 use crate::pace::pace;
-use crate::record::{PATIENCE, Recorder, Timing};
+use crate::record::{Recorder, TIMEOUT, Timing};
 use crate::verify::Checker;
 use crate::{BenchError, Trace, Verify};
 
 /// How many of a host's set-up events are under way at once.
 const SETUP_AT_ONCE: usize = 4;
 /// How long the others are waited for at the start.
-const SETUP_PATIENCE: Duration = Duration::from_secs(600);
+const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// From the end of the last host's set-up to the start, so that all hear of it in time.
 const NOTICE: Duration = Duration::from_secs(1);
 /// How long a host that has finished keeps trying to reach others, which may be gone.
@@ -95,7 +95,7 @@ impl Share {
 
         let replay = async {
             let before = read(&Totals::default()).await;
-            let origin = timeout(SETUP_PATIENCE, set_up(&engine, &script, header.hosts, start)).await;
+            let origin = timeout(SETUP_TIMEOUT, set_up(&engine, &script, header.hosts, start)).await;
             let origin =
                 origin.map_err(|_| BenchError::Share("some host never finished its set-up".into()))??;
             engine.state.origin.get_or_init(|| origin);
@@ -110,7 +110,7 @@ impl Share {
             let ((first, half), ()) = tokio::join!(first, run_timed(&engine, &script, origin));
             let (elapsed, mut end) = (origin.elapsed(), read(&half).await);
             // Others may still be loading from this host.
-            drop(timeout(PATIENCE, await_all(&engine, &script)).await);
+            drop(timeout(TIMEOUT, await_all(&engine, &script)).await);
             end.take_transfers(&read(&end).await);
             let usage = Usage::new([before, first, half, end], Totals::pid(&socket).await);
             engine.checker.finish().await;

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::BenchError;
-use crate::record::PATIENCE;
+use crate::record::TIMEOUT;
 use crate::router::DETECTION;
 use crate::trace::{Fault, Host, Op, Place, Request, SessionIndex, Target, Trace, Turn};
 
@@ -287,7 +287,7 @@ impl<'a> Writer<'a> {
             self.outages.iter().filter(|&&(victim, from, to)| victim == host && to - from > DETECTION);
         let noticed =
             outages.map(|(_, from, _)| *from + DETECTION).filter(|&noticed| Some(noticed) > start).min();
-        let until = t.map(|t| (t + PATIENCE).min(noticed.unwrap_or(Duration::MAX)));
+        let until = t.map(|t| (t + TIMEOUT).min(noticed.unwrap_or(Duration::MAX)));
         let mark = Mark { id: self.next_step, host, until, doomed: until.is_some() && until == noticed };
         if host == self.me {
             let step = Step { mark, t, after, action: action(self) };

@@ -30,7 +30,7 @@ use crate::{CatalogError, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// The wait before the next endpoint is tried too. It grows, so that a busy store is not buried in repeats.
-const FIRST_PATIENCE: Duration = Duration::from_millis(300);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(300);
 /// etcd hangs up on clients that ping more often than every five seconds.
 const PING_INTERVAL: Duration = Duration::from_millis(5500);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -101,11 +101,11 @@ impl Etcd {
     async fn race<R: Rpc>(&self, request: &R) -> Result<R::Response> {
         let mut index = *self.preferred.borrow();
         let mut attempts = FuturesUnordered::new();
-        let (mut patience, mut failures) = (FIRST_PATIENCE, 0);
+        let (mut timeout, mut failures) = (FIRST_TIMEOUT, 0);
         loop {
             attempts.push(async move { (index, self.attempt(index, request.clone()).await) });
             index = (index + 1) % self.endpoints.len();
-            let next_attempt = Instant::now() + patience;
+            let next_attempt = Instant::now() + timeout;
             loop {
                 let (answerer, status) = tokio::select! {
                     biased;
@@ -117,7 +117,7 @@ impl Etcd {
                         Err(status) => (answerer, status),
                     },
                     () = sleep_until(next_attempt) => {
-                        patience = patience.mul_f64(1.4);
+                        timeout = timeout.mul_f64(1.4);
                         break;
                     }
                 };

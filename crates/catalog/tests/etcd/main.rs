@@ -17,7 +17,7 @@ use tensorkeel_core::{
 };
 
 /// Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 async fn start_etcd(metadata_members: usize) -> Result<Metadata> {
     Ok(Metadata::start(&ClusterOptions { metadata_members, ..ClusterOptions::default() }).await?)
@@ -68,11 +68,11 @@ async fn persist<T>(call: impl AsyncFn() -> Result<T, CatalogError>) -> Result<T
             }
         }
     };
-    tokio::time::timeout(PATIENCE, attempts).await.expect("etcd stayed unavailable")
+    tokio::time::timeout(TIMEOUT, attempts).await.expect("etcd stayed unavailable")
 }
 
 async fn next(watch: &mut (impl Stream<Item = Update> + Unpin)) -> Update {
-    tokio::time::timeout(PATIENCE, watch.next()).await.expect("the watch stayed silent").unwrap()
+    tokio::time::timeout(TIMEOUT, watch.next()).await.expect("the watch stayed silent").unwrap()
 }
 
 /// Calls etcd's JSON gateway, for what the catalog never does.

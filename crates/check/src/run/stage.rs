@@ -16,7 +16,7 @@ use crate::record::{BlockNo, Demand, Fault, FaultKind, Host, Micros, Record, Ses
 /// With five, a group can lose a member and be refilled while another host is down.
 pub(super) const HOSTS: usize = 5;
 /// How long a demand may take to be met. It allows for a very busy machine.
-pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Stage {
     pub(super) cluster: LocalCluster,
@@ -104,7 +104,7 @@ impl Stage {
         let began = Instant::now();
         loop {
             let outcome = attempt().await;
-            if outcome.is_ok() || began.elapsed() > PATIENCE {
+            if outcome.is_ok() || began.elapsed() > TIMEOUT {
                 return self.demand(promise, what, outcome);
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use tokio::time::{Duration, sleep, timeout};
 
-use super::stage::{PATIENCE, Stage, host_of};
+use super::stage::{Stage, TIMEOUT, host_of};
 use crate::record::Issue;
 
 pub(super) async fn watch(stage: Arc<Stage>) {
@@ -48,5 +48,5 @@ pub(super) async fn catch_up(stage: &Stage) -> Result<()> {
             }
         }
     };
-    timeout(PATIENCE, caught_up).await.context("etcd did not tell of its tokens")
+    timeout(TIMEOUT, caught_up).await.context("etcd did not tell of its tokens")
 }

@@ -1,13 +1,13 @@
 //! Drives the directory's state machine with real links, a real clock and etcd.
 //!
-//! Only the machine decides what is committed, and who owns a shard. `patience` says how long a caller waits for
+//! Only the machine decides what is committed, and who owns a shard. `timeouts` says how long a caller waits for
 //! that, `handovers` takes the machine's business to etcd, and `checkpoints` takes it to the disk.
 
 mod checkpoint_file;
 mod checkpoints;
 mod handovers;
-mod patience;
 mod peek;
+mod timeouts;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
@@ -25,8 +25,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub(crate) use self::checkpoint_file::CheckpointFile;
 pub(crate) use self::checkpoints::Checkpoints;
-use self::patience::Refusals;
 pub(crate) use self::peek::Peek;
+use self::timeouts::Refusals;
 use crate::clock::Clock;
 use crate::history::History;
 

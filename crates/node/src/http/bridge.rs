@@ -21,8 +21,8 @@ const FIGURES_REST: Duration = Duration::from_millis(100);
 const OVERVIEW_REST: Duration = Duration::from_millis(700);
 const STORY_REST: Duration = Duration::from_millis(50);
 /// Figures need nothing but the control thread, so one that takes this long is stuck.
-const FIGURES_PATIENCE: Duration = Duration::from_secs(5);
-const SURVEY_PATIENCE: Duration = Duration::from_secs(10);
+const FIGURES_TIMEOUT: Duration = Duration::from_secs(5);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_QUEUED: usize = 8;
 
 /// Asks the control thread.
@@ -71,7 +71,7 @@ impl Bridge {
     pub(super) async fn figures(self: &Arc<Self>) -> Result<Arc<Figures>, Silence> {
         let this = self.clone();
         to_the_end(async move {
-            let ask = async { this.ask(Question::Figures, FIGURES_PATIENCE).await.map(Arc::new) };
+            let ask = async { this.ask(Question::Figures, FIGURES_TIMEOUT).await.map(Arc::new) };
             this.figures.get(FIGURES_REST, ask).await
         })
         .await
@@ -95,7 +95,7 @@ impl Bridge {
     }
 
     async fn inspect(&self, request: InspectRequest) -> Result<Bytes, Silence> {
-        let json = match self.ask(|reply| Question::Inspect(request, reply), SURVEY_PATIENCE).await? {
+        let json = match self.ask(|reply| Question::Inspect(request, reply), SURVEY_TIMEOUT).await? {
             InspectResponse::Overview(overview) => serde_json::to_vec(&overview),
             InspectResponse::Session(story) => serde_json::to_vec(&story),
         };
@@ -105,11 +105,11 @@ impl Bridge {
     async fn ask<T>(
         &self,
         question: impl FnOnce(oneshot::Sender<T>) -> Question,
-        patience: Duration,
+        limit: Duration,
     ) -> Result<T, Silence> {
         let (reply, answer) = oneshot::channel();
         self.control.get().ok_or(Silence::Starting)?.try_send(question(reply)).map_err(|_| Silence::Stuck)?;
-        timeout(patience, answer).await.ok().and_then(Result::ok).ok_or(Silence::Stuck)
+        timeout(limit, answer).await.ok().and_then(Result::ok).ok_or(Silence::Stuck)
     }
 }
 

@@ -27,7 +27,7 @@ use crate::peer_calls::Calls;
 use crate::steering::Policies;
 use crate::weights::Weights;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// Peers are asked a few at a time, so that hundreds of answers do not land on the control thread at once.
 const PEERS_AT_ONCE: usize = 8;
 const PAUSE_BETWEEN_PEERS: Duration = Duration::from_millis(2);
@@ -153,7 +153,7 @@ impl Inspector {
         for few in nodes.chunks(PEERS_AT_ONCE) {
             asked.extend(few.iter().map(|&node| {
                 let (calls, question) = (self.calls.clone(), question.clone());
-                spawn_local(async move { calls.call(node, question, Instant::now() + PATIENCE).await?.ok() })
+                spawn_local(async move { calls.call(node, question, Instant::now() + TIMEOUT).await?.ok() })
             }));
             sleep(PAUSE_BETWEEN_PEERS).await;
         }
@@ -166,7 +166,7 @@ impl Inspector {
 
     /// The coordinator's decisions, the newest first; none if it does not answer.
     async fn decisions(&self) -> impl Iterator<Item = Event> {
-        let decisions = match self.policies.serve(PolicyRequest::Log, Instant::now() + PATIENCE).await {
+        let decisions = match self.policies.serve(PolicyRequest::Log, Instant::now() + TIMEOUT).await {
             Ok(PolicyResponse::Decisions(decisions)) => decisions,
             _ => Vec::new(),
         };

@@ -12,7 +12,7 @@ use tensorkeel_core::{Error, NodeId};
 use tensorkeel_protocol::directory::Topology;
 use tokio::time::Instant;
 
-use super::{Answer, Inspector, PATIENCE, Question, newest, shard_view};
+use super::{Answer, Inspector, Question, TIMEOUT, newest, shard_view};
 use crate::history::unix_ms;
 
 const HOT_SESSIONS: usize = 12;
@@ -74,7 +74,7 @@ impl Inspector {
     }
 
     async fn hot_sessions(&self) -> Vec<HotSession> {
-        let observed = self.policies.serve(PolicyRequest::Observe, Instant::now() + PATIENCE).await;
+        let observed = self.policies.serve(PolicyRequest::Observe, Instant::now() + TIMEOUT).await;
         let Ok(PolicyResponse::Load(load)) = observed else { return Vec::new() };
         let mut sessions: Vec<_> =
             load.nodes.iter().flat_map(|node| node.sessions.iter().map(|load| (&node.name, load))).collect();
@@ -90,7 +90,7 @@ impl Inspector {
 
     async fn read_catalog(&self) -> Option<Rc<[(Located, Vec<VersionName>)]>> {
         let saves = &self.admin.saves;
-        let listed = saves.serve(ModelsRequest::List, Instant::now() + PATIENCE).await;
+        let listed = saves.serve(ModelsRequest::List, Instant::now() + TIMEOUT).await;
         let Ok(Response::Models(models)) = listed else { return None };
         if let Some(last) = self.catalog.borrow().as_ref().filter(|last| last.models == models)
             && Instant::now() < last.good_until
@@ -101,7 +101,7 @@ impl Inspector {
             models.iter().flat_map(|(name, model)| model.versions.keys().map(move |it| (name, model, it)));
         let mut lookups = stream::iter(all)
             .map(|(name, model, version)| async move {
-                let located = saves.locate(name, version, Instant::now() + PATIENCE).await?;
+                let located = saves.locate(name, version, Instant::now() + TIMEOUT).await?;
                 Ok((located, model.aliases_of(version).cloned().collect()))
             })
             .buffered(CONCURRENT_LOOKUPS);

@@ -8,13 +8,13 @@ use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::Locations;
 use tokio::time::Instant;
 
-use super::{Answer, EVENTS_OF_EACH_KIND, Inspector, PATIENCE, Question, newest, shard_view};
+use super::{Answer, EVENTS_OF_EACH_KIND, Inspector, Question, TIMEOUT, newest, shard_view};
 use crate::history::name_of;
 
 impl Inspector {
     pub(super) async fn story(&self, id: SessionId) -> SessionStory {
         let (record, decisions) =
-            tokio::join!(self.admin.sessions.look_up(&id, Instant::now() + 2 * PATIENCE), self.decisions());
+            tokio::join!(self.admin.sessions.look_up(&id, Instant::now() + 2 * TIMEOUT), self.decisions());
         let holders = record.iter().flat_map(|it| it.holders.iter().rev().map(|holder| holder.node));
         let mut nodes: Vec<NodeId> = record.iter().map(|session| session.home).chain(holders).collect();
         // This node may remember a session that it no longer holds, or that no longer exists.

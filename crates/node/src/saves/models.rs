@@ -18,8 +18,8 @@ use tokio::time::{Instant, timeout_at};
 /// How often an edit or a lookup may lose a race before it gives up.
 const RACES: usize = 16;
 /// How long a lookup that has an answer from memory waits for a better one, and how long once etcd has failed it.
-const PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// The models of the cluster.
 pub(super) struct Models {
@@ -70,8 +70,8 @@ impl Models {
         by: Instant,
     ) -> Result<Located> {
         let now = Instant::now();
-        let patience = if self.unreachable.get() { PATIENCE_AFTER_FAILURE } else { PATIENCE };
-        let by = if self.recall(name, version).is_some() { now + patience.min((by - now) / 2) } else { by };
+        let timeout = if self.unreachable.get() { TIMEOUT_AFTER_FAILURE } else { TIMEOUT };
+        let by = if self.recall(name, version).is_some() { now + timeout.min((by - now) / 2) } else { by };
 
         let outcome = within(by, self.look_up(name, version)).await.flatten();
         self.unreachable.set(matches!(outcome, Err(Error::Unavailable(_))));

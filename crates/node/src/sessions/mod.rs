@@ -8,12 +8,12 @@ mod by_key;
 mod chains;
 mod fork;
 mod holdings;
+mod inspection;
 mod moves;
 mod prefix;
 mod retention;
 mod sources;
 mod spares;
-mod testimony;
 mod upkeep;
 
 use std::convert::identity;
@@ -46,7 +46,7 @@ use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Store};
 
 /// How long a `read` that has a local copy waits for the directory, before it serves that copy as stale.
-const CONFIRM_PATIENCE: Duration = Duration::from_secs(1);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This node's sessions.
 pub(crate) struct Sessions {
@@ -170,8 +170,8 @@ impl Sessions {
     ) -> Result<(u32, bool)> {
         let local_len = || self.holdings.with_copy(session, |copy| copy.handle().len);
         let now = Instant::now();
-        let patience = CONFIRM_PATIENCE.min(deadline.saturating_duration_since(now) / 2);
-        let until = if local_len().is_some() { now + patience } else { deadline };
+        let timeout = CONFIRM_TIMEOUT.min(deadline.saturating_duration_since(now) / 2);
+        let until = if local_len().is_some() { now + timeout } else { deadline };
         match (self.listed_len(session, listing, until).await, local_len()) {
             (Ok(len), _) => Ok((len, false)),
             (Err(Error::Unavailable(_)), Some(len)) => Ok((len, true)),

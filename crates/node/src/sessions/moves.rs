@@ -19,7 +19,7 @@ use crate::history::Note;
 use crate::peer_calls::Calls;
 use crate::store::Purpose;
 
-const ABORT_PATIENCE: Duration = Duration::from_secs(1);
+const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks for moves and prefetches, and carries out those whose target is this node.
 pub(crate) struct Moves {
@@ -125,7 +125,7 @@ impl Moves {
         let tiers = if handoff.is_some() { Tiers::Memory } else { Tiers::All };
         let outcome = self.drive(id, &mut moving, tiers, deadline).await;
         if let Some(abort) = moving.abort() {
-            drop(self.ask(id, abort, Instant::now() + ABORT_PATIENCE).await);
+            drop(self.ask(id, abort, Instant::now() + ABORT_TIMEOUT).await);
         }
         outcome
     }

@@ -19,7 +19,7 @@ use crate::store::Cached;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How much later than its last chunk anywhere a chain may be freed.
 const MAX_CHAIN_PAUSE: Duration = Duration::from_secs(4);
-const SETTLEMENT_PATIENCE: Duration = Duration::from_millis(100);
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Sessions {
     /// Only the home does this, so that it is sure to know.
@@ -92,7 +92,7 @@ impl Sessions {
                 self.holdings.change.notified().await;
             }
         };
-        drop(timeout(SETTLEMENT_PATIENCE, released).await);
+        drop(timeout(SETTLEMENT_TIMEOUT, released).await);
         if self.holdings.with_copy(session, |copy| handoff.covers(copy)) == Some(true) {
             self.holdings.remove(session);
         }

@@ -17,7 +17,7 @@ use super::holdings::MAX_SOURCES;
 use super::prefix::Prefix;
 
 /// How long a shard may have kept this node waiting, in all, before misses stop waiting for it.
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 /// The question stays open for this long. A late answer serves the next resolve, and until then none waits again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(2);
 /// How often in a row a call starts afresh without getting further.
@@ -69,7 +69,7 @@ impl Sessions {
 
     /// Returns whether the directory answered in time.
     async fn ask_for_sources(&self, session: &SessionId, deadline: Instant) -> bool {
-        let Some(until) = self.patience_for(session, deadline) else { return false };
+        let Some(until) = self.wait_limit(session, deadline) else { return false };
         matches!(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await, Ok(Ok(true)))
     }
 
@@ -83,17 +83,17 @@ impl Sessions {
 
     /// A handle can outlast its copy: a policy or a drain moves the session, and the spare is then evicted.
     pub(super) async fn list_again(&self, session: &SessionId, deadline: Instant) {
-        if let Some(until) = self.patience_for(session, deadline) {
+        if let Some(until) = self.wait_limit(session, deadline) {
             drop(self.list(session, until).await);
         }
     }
 
     /// Until when the directory is waited for, if at all.
-    fn patience_for(&self, session: &SessionId, deadline: Instant) -> Option<Instant> {
-        let patience =
-            PATIENCE.saturating_sub(self.directory.machine().stalled_for(self.now(), session.slot()));
+    fn wait_limit(&self, session: &SessionId, deadline: Instant) -> Option<Instant> {
+        let timeout =
+            TIMEOUT.saturating_sub(self.directory.machine().stalled_for(self.now(), session.slot()));
         let now = Instant::now();
-        (!patience.is_zero()).then(|| now + patience.min(deadline.saturating_duration_since(now) / 2))
+        (!timeout.is_zero()).then(|| now + timeout.min(deadline.saturating_duration_since(now) / 2))
     }
 
     /// It takes nothing but hints from the reply, and so need not wait for the session's lock.

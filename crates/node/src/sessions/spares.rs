@@ -24,7 +24,7 @@ use crate::store::{Cached, Purpose};
 /// Offers are weighed at most this often.
 const ROUND: Duration = Duration::from_millis(100);
 const MAX_FETCHES: usize = 2;
-const LIST_PATIENCE: Duration = Duration::from_secs(2);
+const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of memory that is left to whatever comes, so that each append does not evict a planned spare.
 const SLACK: f64 = 0.03;
 /// The part of that share which standbys may keep, once they are here.
@@ -216,7 +216,7 @@ impl Spares {
         let step = MAX_STEP_BYTES
             .min((holdings.store.memory().arena().usage().capacity_bytes as f64 * SLACK) as u64);
         self.await_leisure().await;
-        let listing = self.sessions.list(session, Instant::now() + LIST_PATIENCE).await?;
+        let listing = self.sessions.list(session, Instant::now() + LIST_TIMEOUT).await?;
         let chunks = |bytes| covering(listing.chunks.iter().copied(), bytes);
         while let before = self.held_bytes(session)
             && before < bytes

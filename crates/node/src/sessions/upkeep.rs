@@ -22,7 +22,7 @@ use crate::store::Cached;
 
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a settlement waits for an append, with which it shares every message on the way to its commit.
 const SETTLEMENT_RIDE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -136,7 +136,7 @@ impl Sessions {
 
     async fn check(&self, session: &SessionId) -> Result<Finding> {
         let Some(presence) = self.presence(session).await else { return Ok(Finding::Resolved) };
-        let (deadline, is_in_use) = (Instant::now() + PATIENCE, self.holdings.is_in_use(session));
+        let (deadline, is_in_use) = (Instant::now() + TIMEOUT, self.holdings.is_in_use(session));
         let about =
             |copy: &SessionCopy<Cached>| Inquiry::about(self.now(), session, copy, presence, is_in_use);
         let first = self.holdings.with_copy(session, about);

@@ -29,14 +29,14 @@ use crate::store::Store;
 
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
-const ORDER_PATIENCE: Duration = Duration::from_secs(120);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
 const SESSIONS_AT_ONCE: usize = 8;
 /// How many nodes are tried for one thing in one pass.
 const MAX_TRIES: usize = 8;
 /// A stop takes no longer than this, which is within the 30 s that Kubernetes allows by default.
 const STOP_TIME: Duration = Duration::from_secs(25);
 /// Nor does it wait longer than this for anything further to be handed over.
-const STOP_PATIENCE: Duration = Duration::from_secs(8);
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// This node's departure.
 pub(crate) struct Drain {
@@ -142,7 +142,7 @@ impl Drain {
         };
         let emptied = async {
             let (mut least, mut since) = (u64::MAX, Instant::now());
-            while least > 0 && since.elapsed() < STOP_PATIENCE && !self.survey.targets().is_empty() {
+            while least > 0 && since.elapsed() < STOP_TIMEOUT && !self.survey.targets().is_empty() {
                 sleep(PAUSE).await;
                 let left = self.remains().in_memory();
                 if left < least {
@@ -198,7 +198,7 @@ impl Drain {
     }
 
     async fn hand_over(&self, id: SessionId) -> Result<()> {
-        let session = match self.sessions.look_up(&id, Instant::now() + ORDER_PATIENCE).await {
+        let session = match self.sessions.look_up(&id, Instant::now() + ORDER_TIMEOUT).await {
             Err(Error::Miss(_)) => return Ok(()),
             session => session?,
         };
@@ -242,7 +242,7 @@ impl Drain {
                 break;
             }
             if !self.silent.borrow().contains(&target) {
-                match self.orders.give(target, order(), Instant::now() + ORDER_PATIENCE).await {
+                match self.orders.give(target, order(), Instant::now() + ORDER_TIMEOUT).await {
                     Some(answer) => (outcome, tries) = (answer.map(|()| target), tries + 1),
                     None => _ = self.silent.borrow_mut().insert(target),
                 }

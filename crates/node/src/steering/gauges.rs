@@ -14,7 +14,7 @@ use crate::sessions::Sessions;
 use crate::store::Store;
 
 /// Room is counted up to this fraction of the memory, which is enough for a node to grow into.
-const ROOM_DIVISOR: u64 = 4;
+const AVAILABLE_DIVISOR: u64 = 4;
 
 /// Measures this node's load.
 pub(crate) struct Gauges {
@@ -55,7 +55,9 @@ impl Gauges {
         )
     }
 
-    pub(crate) fn room_bytes(&self) -> u64 {
-        self.store.available_bytes().min(self.store.memory().arena().usage().capacity_bytes / ROOM_DIVISOR)
+    pub(crate) fn available_bytes(&self) -> u64 {
+        self.store
+            .available_bytes()
+            .min(self.store.memory().arena().usage().capacity_bytes / AVAILABLE_DIVISOR)
     }
 }

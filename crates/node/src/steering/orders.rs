@@ -19,7 +19,7 @@ use crate::sessions::{Moves, Sessions};
 use crate::steering::gauges::Gauges;
 
 /// A handover takes milliseconds unless the metadata store is down.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
 
 /// Gives orders to other nodes, and carries out theirs.
@@ -125,7 +125,7 @@ impl Orders {
 
     /// Waits for the configuration that follows `old`, which should be this node's.
     async fn replaced(&self, old: &ShardConfig, deadline: Instant) -> Result<ShardConfig> {
-        let deadline = deadline.min(Instant::now() + HANDOVER_PATIENCE);
+        let deadline = deadline.min(Instant::now() + HANDOVER_TIMEOUT);
         while Instant::now() < deadline {
             sleep(POLL).await;
             match self.directory.machine().topology().shard(old.shard).filter(|new| *new != old) {

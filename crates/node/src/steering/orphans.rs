@@ -25,7 +25,7 @@ const SWEEPS_PER_GRACE: u32 = 4;
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// While chains that are only in memory are left, a sweep rests this much longer for each.
 const PAUSE_PER_CHAIN: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const AT_ONCE: usize = 8;
 
 /// Looks after the orphans in the shards that this node owns.
@@ -91,7 +91,7 @@ impl Orphans {
             matches!(session.retention, Retention::WhileUsed(lifetime) if since.elapsed() >= lifetime);
         if has_outlived || !self.may_be_held(id, session).await {
             // If this fails, the next sweep finds it again.
-            drop(self.sessions.expire(id, session.epoch, Instant::now() + PATIENCE).await);
+            drop(self.sessions.expire(id, session.epoch, Instant::now() + TIMEOUT).await);
         }
     }
 
@@ -101,7 +101,7 @@ impl Orphans {
                 continue;
             }
             let answer =
-                self.orders.give(holder.node, Order::Vouch(id.clone()), Instant::now() + PATIENCE).await;
+                self.orders.give(holder.node, Order::Vouch(id.clone()), Instant::now() + TIMEOUT).await;
             if !matches!(answer, Some(Err(Error::Miss(_)))) {
                 return true;
             }

@@ -18,7 +18,7 @@ use crate::store::Store;
 
 /// However large the cluster is, one of so many has capacity if much of it does.
 const MAX_ASKED: usize = 8;
-const PATIENCE: Duration = Duration::from_millis(200);
+const TIMEOUT: Duration = Duration::from_millis(200);
 /// A node that did not answer is not asked for this long, or it would hold up every session of a drain.
 const PASSED_OVER: Duration = Duration::from_secs(1);
 
@@ -48,7 +48,7 @@ impl Survey {
 
     /// Those of the first few of `nodes` that answer, each with its free capacity, the largest first.
     pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, u64)> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         self.silent_since.borrow_mut().retain(|_, since| since.elapsed() < PASSED_OVER);
         let asked =
             nodes.iter().filter(|node| !self.silent_since.borrow().contains_key(node)).take(MAX_ASKED);

@@ -46,7 +46,7 @@ pub(super) struct Transfer {
 
 pub(super) enum Source {
     Disk(Arc<Disk>),
-    Peer { streams: Streams, node: NodeId, patience: Duration, express: bool },
+    Peer { streams: Streams, node: NodeId, timeout: Duration, express: bool },
 }
 
 /// What a feed has brought since it was last taken.
@@ -102,8 +102,8 @@ impl Lane {
         thread::Builder::new().name("feed".into()).stack_size(STACK_BYTES).spawn(move || {
             let outcome = match &self.feed.source {
                 Source::Disk(disk) => self.read_disk(disk),
-                Source::Peer { streams, node, patience, express } => {
-                    self.read_peer(streams, *node, *patience, *express)
+                Source::Peer { streams, node, timeout, express } => {
+                    self.read_peer(streams, *node, *timeout, *express)
                 }
             };
             // The shards are let go first, so that their memory is free as soon as they are evicted.
@@ -141,20 +141,14 @@ impl Lane {
         Ok(())
     }
 
-    fn read_peer(
-        &self,
-        streams: &Streams,
-        node: NodeId,
-        patience: Duration,
-        express: bool,
-    ) -> io::Result<()> {
+    fn read_peer(&self, streams: &Streams, node: NodeId, timeout: Duration, express: bool) -> io::Result<()> {
         let (shards, parts) = self.parts();
         if parts.is_empty() {
             return Ok(());
         }
-        let mut stream = streams.connect_within(node, Service::Weights, patience + SYN_RETRY)?;
+        let mut stream = streams.connect_within(node, Service::Weights, timeout + SYN_RETRY)?;
         self.streams.lock().as_mut().ok_or(ErrorKind::ConnectionAborted)?.push(stream.canceller());
-        stream.set_timeout(patience)?;
+        stream.set_timeout(timeout)?;
         stream.set_express(express);
         let wish = Wish { topic: self.feed.topic, express, parts };
         stream.send(&wish, URGENCY)?;

@@ -232,7 +232,7 @@ impl Spread {
             match action {
                 Action::Report(to, report) => self.weights.send(to, &Message::Report(report)),
                 Action::Close(id) => drop(feeds.remove(&id)),
-                Action::Open(id, feed, patience) => drop(feeds.insert(id, self.open(id, feed, patience))),
+                Action::Open(id, feed, timeout) => drop(feeds.insert(id, self.open(id, feed, timeout))),
             }
         }
         if replica.is_complete() {
@@ -241,13 +241,13 @@ impl Spread {
         }
     }
 
-    fn open(self: &Rc<Self>, id: FeedId, feed: Feed, patience: Duration) -> OpenFeed {
+    fn open(self: &Rc<Self>, id: FeedId, feed: Feed, timeout: Duration) -> OpenFeed {
         let Feed { from, shards, stripe, express } = feed;
         tracing::debug!(topic = ?self.topic.0, ?from, ?stripe, "opening a feed");
         let Weights { links, streams, saves, .. } = &*self.weights;
         let source = match from == links.id() {
             true => Source::Disk(saves.disk().clone()),
-            false => Source::Peer { streams: streams.clone(), node: from, patience, express },
+            false => Source::Peer { streams: streams.clone(), node: from, timeout, express },
         };
         let shards =
             shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))).collect();

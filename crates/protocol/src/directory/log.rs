@@ -105,8 +105,8 @@ impl Log {
     /// When the oldest uncommitted entry that only one backup was sent should go to the other.
     pub(super) fn hedge_at(&self, state: &ShardState) -> Option<Time> {
         let needless = self.sent_to_all().max(state.index());
-        let patience = (self.commit_time * HEDGE_COMMITS).clamp(self.hedge, self.hedge * MAX_HEDGE_STRETCH);
-        Some(self.logged_at(needless)? + patience)
+        let timeout = (self.commit_time * HEDGE_COMMITS).clamp(self.hedge, self.hedge * MAX_HEDGE_STRETCH);
+        Some(self.logged_at(needless)? + timeout)
     }
 
     /// Sends every backup everything.

@@ -19,7 +19,7 @@ const MAX_HANDOVERS: usize = 32;
 /// Terms after which an intent proves nothing any more. A store that is merely slow must still allow handovers.
 const INTENT_TERMS: u32 = 16;
 /// Terms after which an attempt that got no seal is judged afresh.
-const PATIENCE_TERMS: u32 = 4;
+const TIMEOUT_TERMS: u32 = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Succession {
@@ -81,7 +81,7 @@ impl Succession {
     pub(super) fn tick(&mut self, situation: &Situation, out: &mut Outbox) {
         let (now, term) = (situation.now, situation.settings.lease);
         self.handovers
-            .retain(|_, handover| handover.sealing_for(now).is_none_or(|span| span < term * PATIENCE_TERMS));
+            .retain(|_, handover| handover.sealing_for(now).is_none_or(|span| span < term * TIMEOUT_TERMS));
         for handover in self.handovers.values_mut() {
             ask_for_seals(handover, situation, out);
             handover.send_cut(now, term, out);

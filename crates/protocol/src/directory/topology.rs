@@ -177,15 +177,15 @@ mod tests {
 
     #[test]
     fn only_a_node_that_has_lost_its_last_shard_without_draining_is_deposed() {
-        let heir = NodeId { key: NodeKey(8), incarnation: Incarnation(1) };
+        let target = NodeId { key: NodeKey(8), incarnation: Incarnation(1) };
         let mut topology = Topology::default();
-        [life(1), heir].into_iter().for_each(|id| topology.learn_member(member(id)));
+        [life(1), target].into_iter().for_each(|id| topology.learn_member(member(id)));
         [config(0, 9, 1, 1), config(10, u32::MAX, 1, 2)].iter().for_each(|it| _ = topology.learn_config(it));
-        assert!(!topology.is_deposed(life(1)) && !topology.is_deposed(heir));
+        assert!(!topology.is_deposed(life(1)) && !topology.is_deposed(target));
 
-        topology.learn_config(&ShardConfig { owner: heir, ..config(0, 9, 2, 3) });
+        topology.learn_config(&ShardConfig { owner: target, ..config(0, 9, 2, 3) });
         assert!(!topology.is_deposed(life(1)));
-        topology.learn_config(&ShardConfig { owner: heir, ..config(10, u32::MAX, 2, 4) });
+        topology.learn_config(&ShardConfig { owner: target, ..config(10, u32::MAX, 2, 4) });
         assert!(topology.is_deposed(life(1)));
 
         topology.learn_member(Member { draining: true, ..member(life(1)) });

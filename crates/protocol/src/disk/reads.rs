@@ -15,9 +15,9 @@ use super::{Fragment, FragmentId, Locations, TICK};
 /// A pull is late after this many ticks, and three times as many more as pulls usually take.
 const LATE_TICKS: u32 = 4;
 /// It is given up after this many, and the time that its bytes need at the least rate. Recomputing is quicker then.
-const PATIENCE_TICKS: u32 = 200;
+const TIMEOUT_TICKS: u32 = 200;
 /// The same for one that every turn may pass.
-const BACKGROUND_PATIENCE_TICKS: u32 = 3000;
+const BACKGROUND_TIMEOUT_TICKS: u32 = 3000;
 /// For how long a holder that was given up is left alone.
 const SHUN_TICKS: u32 = 300;
 /// A batch has at most this many chunks.
@@ -251,8 +251,8 @@ impl<B> ReadPlan<B> {
             if is_late && !std::mem::replace(&mut pull.is_late, true) {
                 hedged.extend(pull.fragments.iter().map(|id| id.chunk));
             }
-            let patience = if pull.is_urgent { PATIENCE_TICKS } else { BACKGROUND_PATIENCE_TICKS };
-            if u64::from(pull.ticks) > u64::from(patience) + pull.bytes / self.limits.least_bytes_per_tick {
+            let timeout = if pull.is_urgent { TIMEOUT_TICKS } else { BACKGROUND_TIMEOUT_TICKS };
+            if u64::from(pull.ticks) > u64::from(timeout) + pull.bytes / self.limits.least_bytes_per_tick {
                 hopeless.push(pull.holder);
             }
         }

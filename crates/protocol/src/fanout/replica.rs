@@ -317,9 +317,9 @@ impl Replica {
         for feed in planned {
             let failures = self.failures.get(&feed.from);
             if failures.is_none_or(|failures| now >= failures.retry) {
-                let patience = SILENCE * (1 << failures.map_or(0, |failures| failures.count.min(4)));
+                let timeout = SILENCE * (1 << failures.map_or(0, |failures| failures.count.min(4)));
                 self.next_feed.0 += 1;
-                self.actions.push_back(Action::Open(self.next_feed, feed.clone(), patience));
+                self.actions.push_back(Action::Open(self.next_feed, feed.clone(), timeout));
                 self.feeds
                     .insert(self.next_feed, Open { feed, bytes: 0, starved: false, paces: VecDeque::new() });
             }

@@ -43,7 +43,7 @@ pub struct Report {
     pub(super) pulls_per_s: f64,
     pub(super) lookups_per_s: f64,
     /// How much the node could take without evicting an only copy.
-    pub room_bytes: u64,
+    pub available_bytes: u64,
     pub(super) shards: Vec<ShardLoad>,
     pub(super) sessions: Vec<SessionLoad>,
     /// Moves to this node that were undone since the last report.

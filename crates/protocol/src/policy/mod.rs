@@ -29,7 +29,7 @@ pub trait Policy {
     fn purpose(&self) -> &'static str;
 
     /// For how many rounds it must have wanted something before it gets its way.
-    fn patience(&self) -> u32;
+    fn rounds_to_act(&self) -> u32;
 
     /// What should be done about `load`. All of it is attempted at once, and any of it may fail.
     fn propose(&self, load: &Load) -> Vec<Proposal>;
@@ -49,9 +49,9 @@ impl Damper {
         self.insistence = if proposals.is_empty() {
             self.insistence.saturating_sub(1)
         } else {
-            (self.insistence + 1).min(2 * policy.patience())
+            (self.insistence + 1).min(2 * policy.rounds_to_act())
         };
-        if self.insistence >= policy.patience() { proposals } else { Vec::new() }
+        if self.insistence >= policy.rounds_to_act() { proposals } else { Vec::new() }
     }
 }
 

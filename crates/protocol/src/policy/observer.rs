@@ -76,7 +76,7 @@ impl Observer {
                     turns_per_s: report.turns_per_s,
                     pulls_per_s: report.pulls_per_s,
                     lookups_per_s: report.lookups_per_s,
-                    room_bytes: report.room_bytes,
+                    available_bytes: report.available_bytes,
                     shards: Vec::new(),
                     sessions: report.sessions.clone(),
                 };

@@ -35,13 +35,13 @@ impl Policy for SpreadSessions {
         "moves busy sessions off loaded hosts, while the router follows them"
     }
 
-    fn patience(&self) -> u32 {
+    fn rounds_to_act(&self) -> u32 {
         3
     }
 
     fn propose(&self, load: &Load) -> Vec<Proposal> {
         let mut turns: Vec<_> = load.nodes.iter().map(|node| node.turns_per_s).collect();
-        let mut room: Vec<_> = load.nodes.iter().map(|node| node.room_bytes).collect();
+        let mut room: Vec<_> = load.nodes.iter().map(|node| node.available_bytes).collect();
         let mut movable: Vec<Vec<_>> = load.nodes.iter().map(|node| node.sessions.iter().collect()).collect();
         let mean = mean(&turns);
         let noise = STANDARD_DEVIATIONS * (mean / TURN_WINDOW.as_secs_f64()).sqrt();

@@ -52,7 +52,7 @@ impl Policy for SpreadShards {
         "evens out the directory's owners by load and by range, and splits shards that are too large"
     }
 
-    fn patience(&self) -> u32 {
+    fn rounds_to_act(&self) -> u32 {
         2
     }
 

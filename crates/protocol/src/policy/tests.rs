@@ -15,7 +15,7 @@ fn node(number: usize) -> NodeLoad {
         turns_per_s: 0.0,
         pulls_per_s: 0.0,
         lookups_per_s: 0.0,
-        room_bytes: 1 << 30,
+        available_bytes: 1 << 30,
         shards: Vec::new(),
         sessions: Vec::new(),
     }
@@ -185,7 +185,7 @@ fn one_hot_name_is_neither_split_nor_chased_around() {
 #[test]
 fn sessions_spread_from_a_crowded_host_to_those_with_room() {
     let mut load = crowded();
-    load.nodes[3].room_bytes = 0;
+    load.nodes[3].available_bytes = 0;
     assert_eq!(SpreadSessions.propose(&load).len(), 2, "it starts slowly");
 
     assert!(settle(&SpreadSessions, &mut load) <= 22);

@@ -146,7 +146,7 @@ mod tests {
     }
 
     #[test]
-    fn both_holders_pick_the_same_heir_for_one_that_drains() {
+    fn both_holders_pick_the_same_target_for_one_that_drains() {
         let mut all = members("abcdef");
         let placement_group = placement_group_on(&all[..2]);
         all[0].draining = true;

@@ -15,7 +15,7 @@ use super::{Call, Outcome, Output, Report, Ticket};
 use crate::Interleaving;
 
 /// How long an engine waits for a call.
-const PATIENCE: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Job {
@@ -80,7 +80,7 @@ impl Job {
             has_pass: false,
             listed: Vec::new(),
             pins: BTreeSet::new(),
-            deadline: now + PATIENCE,
+            deadline: now + TIMEOUT,
             ticket: Some(ticket),
         }
     }

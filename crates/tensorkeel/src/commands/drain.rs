@@ -23,7 +23,7 @@ pub(crate) struct Args {
     undo: bool,
     /// Fails once nothing has been handed over for this long. The node goes on draining
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
-    patience: Duration,
+    stall_timeout: Duration,
     #[command(flatten)]
     node: NodeTarget,
 }
@@ -42,13 +42,13 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         client.set_draining(node, !args.undo).await?;
     }
     for node in nodes.iter().filter(|_| !args.undo) {
-        wait(&client, node, args.patience).await?;
+        wait(&client, node, args.stall_timeout).await?;
     }
     output.print(&Report { nodes, drained: !args.undo });
     Ok(())
 }
 
-async fn wait(client: &Client, node: &str, patience: Duration) -> anyhow::Result<()> {
+async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::Result<()> {
     let (mut least, mut advanced, mut shown) = (u64::MAX, Instant::now(), None::<Instant>);
     loop {
         let remains = client.remains(node).await?;
@@ -58,7 +58,7 @@ async fn wait(client: &Client, node: &str, patience: Duration) -> anyhow::Result
         let left = remains.in_memory() + remains.saved_shards + remains.fragments;
         if left < least {
             (least, advanced) = (left, Instant::now());
-        } else if advanced.elapsed() > patience {
+        } else if advanced.elapsed() > stall_timeout {
             bail!("{node} still has {}. It goes on draining until you give --undo", describe(&remains));
         }
         if shown.is_none_or(|shown| shown.elapsed() >= PROGRESS_INTERVAL) {

@@ -32,7 +32,7 @@ pub(crate) struct Args {
     withdraw: bool,
     /// Gives up once no node has got any further for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
-    patience: Duration,
+    stall_timeout: Duration,
     #[command(flatten)]
     target: NodeTarget,
 }
@@ -88,7 +88,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
     loop {
         let rollout = match client.declare(&args.model, &version, shards, nodes).await {
             Ok(rollout) => rollout,
-            Err(error) if is_passing(&error) && advanced.elapsed() < args.patience => {
+            Err(error) if is_passing(&error) && advanced.elapsed() < args.stall_timeout => {
                 tokio::time::sleep(POLL_PERIOD).await;
                 continue;
             }
@@ -112,7 +112,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
 
         let mut outcomes = rollout.replicas.iter().map(|(_, outcome)| outcome.as_ref());
         let pending = outcomes.any(|outcome| outcome.map_or_else(is_passing, |it| !it.is_complete()));
-        if !pending || advanced.elapsed() >= args.patience {
+        if !pending || advanced.elapsed() >= args.stall_timeout {
             bar.finish_and_clear();
             return Ok(rollout);
         }

@@ -19,7 +19,7 @@ async fn cluster(release_wait: &str) -> Result<Fixture> {
     let cluster =
         Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, node_args, ..options(3) }).await?;
     cluster.caches[1].open("large").await?.append(blocks(50..62, MIB)).await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
     Ok(cluster)
 }
 
@@ -101,7 +101,7 @@ async fn a_new_home_that_lacked_a_chunk_is_asked_again_once_the_old_one_has_let_
 
 /// Makes `host` the home of `name` while it has no room, so that it has none of the bytes until it resolves them.
 async fn open_without_fetching(cluster: &Fixture, host: usize, name: &str) -> Result<Session> {
-    cluster.switch_relief(false).await?;
+    cluster.switch_migration(false).await?;
     let ballast = cluster.caches[host].open("ballast").await?;
     ballast.append(blocks(100..132, MIB)).await?;
     let pin = ballast.resolve().await?;
@@ -109,7 +109,7 @@ async fn open_without_fetching(cluster: &Fixture, host: usize, name: &str) -> Re
     assert!(matches!(session.resolve().await, Err(Error::Full(_))));
     drop(pin);
     cluster.caches[host].free("ballast").await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
     Ok(session)
 }
 

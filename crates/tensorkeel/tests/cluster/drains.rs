@@ -65,7 +65,7 @@ async fn a_drain_waits_for_room_and_hands_over_what_is_left_of_an_evicted_sessio
     assert!((1..10).contains(&left.len()));
     cluster.caches[1].open("resident").await?.append(blocks(20..35, 1 << 20)).await?;
 
-    let stuck = cluster.command(1, &["drain", "host-0", "--patience", "500ms"]).await?;
+    let stuck = cluster.command(1, &["drain", "host-0", "--stall-timeout", "500ms"]).await?;
     assert!(stuck["error"].is_string(), "{stuck}");
     assert_eq!(numbers(&cluster.caches[1].read("resident").await?), Vec::from_iter(20..35));
     cluster.caches[1].free("resident").await?;
@@ -178,7 +178,7 @@ async fn a_stopping_host_leaves_alone_the_sessions_that_have_found_another_home(
         cluster.caches[0].open(name).await?.append(blocks(0..1, 100)).await?;
     }
 
-    // These opens cross the handovers, so some land after the old home has looked and before its heir begins.
+    // These opens cross the handovers, so some land after the old home has looked and before its target begins.
     let reopen = async {
         for some in names.chunks(4) {
             try_join_all(some.iter().map(|name| cluster.caches[1].open(name))).await?;

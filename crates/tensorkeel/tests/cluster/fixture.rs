@@ -15,7 +15,7 @@ pub(crate) const NAMESPACE: &str = "model@1";
 /// Too large to travel in a call or on a control link.
 pub(crate) const BLOCK_BYTES: usize = 384 << 10;
 /// Only a bug takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES: usize = 40;
 
 pub(crate) struct Fixture {
@@ -33,12 +33,12 @@ impl Fixture {
     pub(crate) async fn without_spares(mut options: ClusterOptions) -> Result<Self> {
         options.node_args.push("--spare-copies=never".into());
         let cluster = Self::with(options).await?;
-        cluster.switch_relief(false).await?;
+        cluster.switch_migration(false).await?;
         Ok(cluster)
     }
 
     /// Whether a full host may move sessions away. Every host knows when this returns.
-    pub(crate) async fn switch_relief(&self, on: bool) -> Result<()> {
+    pub(crate) async fn switch_migration(&self, on: bool) -> Result<()> {
         for client in &self.clients {
             client.switch_policy("memory", on).await?;
         }
@@ -143,7 +143,7 @@ pub(crate) fn numbers(view: &Blocks) -> Vec<u32> {
 }
 
 pub(crate) async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !holds().await? {
         ensure!(Instant::now() < deadline, "it never came true that {what}");
         sleep(Duration::from_millis(10)).await;

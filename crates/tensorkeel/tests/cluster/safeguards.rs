@@ -12,7 +12,7 @@ use crate::rollouts;
 use crate::runbook::restores;
 use crate::saves::{crashes, publishing, upkeep};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 thread_local! {
     static OFF: Cell<Option<Safeguard>> = const { Cell::new(None) };
@@ -24,8 +24,8 @@ pub(crate) fn environment() -> Vec<(String, String)> {
 }
 
 /// A story that is meant to fail does not wait as long for what will never come.
-pub(crate) fn shorten(patience: Duration) -> Duration {
-    OFF.get().map_or(patience, |_| PATIENCE)
+pub(crate) fn shorten(timeout: Duration) -> Duration {
+    OFF.get().map_or(timeout, |_| TIMEOUT)
 }
 
 /// `complaints` are the ways in which `story` notices, as opposed to failing for another reason.

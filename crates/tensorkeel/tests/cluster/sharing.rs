@@ -289,7 +289,7 @@ async fn what_a_conversation_has_left_behind_goes_before_older_only_copies() -> 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_full_host_would_evict_goes_to_hosts_with_room() -> Result<()> {
     let cluster = cramped(4).await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
     for first in (0..64).step_by(2) {
         cluster.caches[0].put(blocks(first..first + 2, SMALL)).await?;
     }

@@ -93,14 +93,14 @@ impl Streams {
     }
 
     /// The same, for a caller that has others to turn to.
-    pub fn connect_within(&self, to: NodeId, service: Service, patience: Duration) -> io::Result<Stream> {
+    pub fn connect_within(&self, to: NodeId, service: Service, timeout: Duration) -> io::Result<Stream> {
         let via = self.0.endpoint.via(to).filter(|_| service.may_relay());
         while let Some(stream) = self.take_pooled(to, via, service) {
             if stream.is_quiet() {
                 return Ok(stream);
             }
         }
-        self.dial(to, via, service, patience)
+        self.dial(to, via, service, timeout)
     }
 
     /// Adds streams to `to`, one after another, until the pool has `count` that have been greeted. It blocks.
@@ -123,7 +123,7 @@ impl Streams {
         to: NodeId,
         via: Option<NodeId>,
         service: Service,
-        patience: Duration,
+        timeout: Duration,
     ) -> io::Result<Stream> {
         let (endpoint, may_relay) = (&self.0.endpoint, service.may_relay());
         let address = match endpoint.locate(to) {
@@ -132,20 +132,20 @@ impl Streams {
             Whereabouts::Superseded => return Err(io::ErrorKind::ConnectionRefused.into()),
         };
         if via.is_none() {
-            match self.connect_directly(to, &address, if may_relay { STALL } else { patience }) {
+            match self.connect_directly(to, &address, if may_relay { STALL } else { timeout }) {
                 Ok(socket) => return Stream::call(endpoint.clone(), to, None, service, socket),
                 Err(error) if may_relay && error.kind() == io::ErrorKind::TimedOut => {}
                 Err(error) => return Err(error),
             }
         }
-        let (socket, via) = self.connect_somehow(to, &address, via, patience.saturating_sub(STALL))?;
+        let (socket, via) = self.connect_somehow(to, &address, via, timeout.saturating_sub(STALL))?;
         Stream::call(endpoint.clone(), to, via, service, socket)
     }
 
-    fn connect_directly(&self, to: NodeId, address: &str, patience: Duration) -> io::Result<TcpStream> {
+    fn connect_directly(&self, to: NodeId, address: &str, timeout: Duration) -> io::Result<TcpStream> {
         let mut failure = None;
         for address in address.to_socket_addrs()? {
-            match connect_to(address, patience) {
+            match connect_to(address, timeout) {
                 Ok(socket) => return Ok(socket),
                 // No refusal would come back through a partition.
                 Err(_) if self.0.endpoint.is_cut_from(to) => return Err(io::ErrorKind::TimedOut.into()),
@@ -161,7 +161,7 @@ impl Streams {
         to: NodeId,
         address: &str,
         via: Option<NodeId>,
-        patience: Duration,
+        timeout: Duration,
     ) -> io::Result<(TcpStream, Option<NodeId>)> {
         let (endpoint, handshakes) = (&self.0.endpoint, Handshakes::default());
         let near = [to, endpoint.id].into_iter().flat_map(|end| endpoint.neighbours(end, |id| id != to));
@@ -173,7 +173,7 @@ impl Streams {
             }
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (socket, via) = runtime.block_on(async { tokio::time::timeout(patience, race).await })??;
+        let (socket, via) = runtime.block_on(async { tokio::time::timeout(timeout, race).await })??;
         let socket = socket.into_std()?;
         socket.set_nonblocking(false).map(|()| (socket, via))
     }
@@ -248,8 +248,8 @@ impl Streams {
     }
 }
 
-fn connect_to(address: SocketAddr, patience: Duration) -> io::Result<TcpStream> {
+fn connect_to(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
     let socket = socket::open(address)?;
-    socket.connect_timeout(&address.into(), patience)?;
+    socket.connect_timeout(&address.into(), timeout)?;
     Ok(socket.into())
 }

@@ -17,7 +17,7 @@ use tokio::task::LocalSet;
 use tokio::time::timeout;
 
 const CLUSTER: ClusterId = ClusterId(7);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Node {
     member: Member,
@@ -129,5 +129,5 @@ fn on_every_network(story: impl AsyncFn(Network)) {
 
 fn on_control_thread<T>(story: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    LocalSet::new().block_on(&runtime, async { timeout(PATIENCE, story).await.expect("the story hung") })
+    LocalSet::new().block_on(&runtime, async { timeout(TIMEOUT, story).await.expect("the story hung") })
 }

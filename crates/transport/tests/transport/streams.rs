@@ -186,7 +186,7 @@ fn a_peer_that_stalls_on_every_stream_leaves_threads_for_the_others() {
         let (started, mut stalls) = unbounded_channel();
         b.streams.serve(Service::Chunks, move |_, stream| {
             started.send(()).ok();
-            stream.set_timeout(PATIENCE * 2)?;
+            stream.set_timeout(TIMEOUT * 2)?;
             let number: u8 = stream.receive(Turn)?;
             stream.send(&number, Turn)
         });

@@ -5,7 +5,7 @@ import { chart, grid, strip } from "./draw.js";
 import { Series, sum } from "./series.js";
 
 const PACE_MS = 1000;
-const PATIENCE_MS = 12_000;
+const TIMEOUT_MS = 12_000;
 // More nodes than this are shown as gauges without text.
 const MAX_CARDS = 32;
 const MAX_ROWS = 8;
@@ -46,7 +46,7 @@ function make(what, ...children) {
 }
 
 async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -25,7 +25,7 @@ pub(crate) const WEIGHTS: &str = "weights";
 const WEIGHTS_PURPOSE: &str = "loads declared replicas again after their node has restarted";
 /// A little longer than between reports, so that each round sees what the last one did.
 const ROUND: Duration = Duration::from_millis(1100);
-const ROUND_PATIENCE: Duration = Duration::from_secs(30);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_PROPOSALS: usize = 256;
 const MAX_REASON_BYTES: usize = 1024;
 const MAX_DECISIONS: usize = 1024;
@@ -111,7 +111,7 @@ impl Coordinator {
             let is_founded = self.directory.machine().topology().is_complete();
             if *acting.borrow() && is_founded && self.rules.allows(policy.name()) {
                 let proposals = damper.round(policy, &self.load());
-                self.decide(&name(policy.name()), proposals, Instant::now() + ROUND_PATIENCE).await;
+                self.decide(&name(policy.name()), proposals, Instant::now() + ROUND_TIMEOUT).await;
             } else {
                 damper = Damper::default();
             }

@@ -110,7 +110,7 @@ impl Policies {
             if report.resting && is_known {
                 continue;
             }
-            report.room_bytes = self.gauges.room_bytes();
+            report.available_bytes = self.gauges.available_bytes();
             let until = if report.resting { now + RESTING_INTERVAL } else { now };
             let answer =
                 self.ask(coordinator, Question::Report(self.me, report), now + RESTING_INTERVAL).await;

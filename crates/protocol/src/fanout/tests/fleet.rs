@@ -61,7 +61,7 @@ struct Transfer {
     lacking: Vec<u32>,
     partial_bytes: u64,
     silent: Duration,
-    patience: Duration,
+    timeout: Duration,
     express: bool,
 }
 
@@ -256,7 +256,7 @@ impl Node {
         let whole = feed.partial_bytes >= CHUNK_BYTES;
         if sender == Health::Dead {
             return Some(Err(Fault::Gone));
-        } else if feed.silent >= feed.patience || (whole && sender == Health::Lying) {
+        } else if feed.silent >= feed.timeout || (whole && sender == Health::Lying) {
             return Some(Err(Fault::Broken));
         } else if whole {
             feed.partial_bytes -= CHUNK_BYTES;
@@ -280,7 +280,7 @@ impl Node {
             match action {
                 Action::Report(to, report) => send(to, Message::Report(report)),
                 Action::Close(feed) => drop(self.feeds.remove(&feed)),
-                Action::Open(feed, Feed { from, shards, stripe, express }, patience) => {
+                Action::Open(feed, Feed { from, shards, stripe, express }, timeout) => {
                     let mut lacking: Vec<u32> = shards
                         .iter()
                         .filter(|&shard| stripe.contains(shard.into()) && !self.has[shard as usize])
@@ -294,7 +294,7 @@ impl Node {
                             partial_bytes: 0,
                             silent: Duration::ZERO,
                             express,
-                            patience,
+                            timeout,
                         },
                     );
                 }

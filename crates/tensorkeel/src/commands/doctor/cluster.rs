@@ -13,7 +13,7 @@ use super::Finding;
 use super::machine::numbers;
 use crate::target::listening;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_NAMED_MEMBERS: usize = 5;
 const UNREACHABLE: &str =
     "check that it runs and has a leader, and check --etcd-endpoints, --etcd-certs and the firewall";
@@ -27,7 +27,7 @@ pub(super) struct Node {
 
 pub(super) async fn node(config: &Config) -> Node {
     let status = async {
-        Client::connect_lightly(&config.socket, PATIENCE).await?.with_timeout(PATIENCE).status().await
+        Client::connect_lightly(&config.socket, TIMEOUT).await?.with_timeout(TIMEOUT).status().await
     };
     let status = match status.await {
         Ok(status) => status,

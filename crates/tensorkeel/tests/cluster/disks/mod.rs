@@ -22,7 +22,7 @@ fn with_disks(hosts: usize) -> ClusterOptions {
 /// No session moves unless the test says so.
 async fn start(options: ClusterOptions) -> Result<Fixture> {
     let cluster = Fixture::with(options).await?;
-    cluster.switch_relief(false).await?;
+    cluster.switch_migration(false).await?;
     Ok(cluster)
 }
 

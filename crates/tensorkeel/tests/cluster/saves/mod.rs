@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::command::BINARY;
 
 const MODEL: &str = "org/smol";
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn options(hosts: usize, node_args: &[&str]) -> ClusterOptions {
     ClusterOptions {
@@ -142,7 +142,7 @@ async fn until_all_disks_are_empty(cluster: &LocalCluster) -> Result<()> {
 
 /// An error counts as "not yet", since calls may fail while nodes come back.
 async fn until(what: &str, mut holds: impl AsyncFnMut() -> Result<bool>) -> Result<()> {
-    let deadline = Instant::now() + crate::safeguards::shorten(PATIENCE);
+    let deadline = Instant::now() + crate::safeguards::shorten(TIMEOUT);
     loop {
         match holds().await {
             Ok(true) => return Ok(()),

@@ -73,10 +73,10 @@ async fn both_holders_go_for_good_one_after_the_other_and_their_late_copies_are_
 async fn a_copy_that_was_written_off_saves_the_day() -> Result<()> {
     let (cluster, files, holders) = saved_on(3, &["--repair-after=500ms"]).await?;
     cluster.kill(holders[0]).await?;
-    let heirs = files.settled(&cluster, "1", &holders[..1]).await?;
-    cluster.kill(heirs[0]).await?;
-    cluster.restart(heirs[1], Disk::Empty).await?;
-    cluster.restart(heirs[0], Disk::Empty).await?;
+    let targets = files.settled(&cluster, "1", &holders[..1]).await?;
+    cluster.kill(targets[0]).await?;
+    cluster.restart(targets[1], Disk::Empty).await?;
+    cluster.restart(targets[0], Disk::Empty).await?;
 
     cluster.restart(holders[0], Disk::Same).await?;
 

@@ -13,10 +13,10 @@ use super::Directory;
 
 /// A shard that has not answered for this long has lost more than one member, or etcd as well. Callers
 /// are better off recomputing than waiting for that.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a further request waits for such a shard to recover, before it is refused unsent. No request waits
 /// longer for a shard whose owner and a backup both refuse connections.
-const STALLED_PATIENCE: Duration = Duration::from_secs(1);
+const STALLED_TIMEOUT: Duration = Duration::from_secs(1);
 const STALLED_POLL: Duration = Duration::from_millis(20);
 const SUPERSEDED: &str = "the directory drops this node's requests, because it knows of a later life of it";
 
@@ -29,7 +29,7 @@ impl Directory {
         mut outcome: impl Future<Output = T> + Unpin,
     ) -> Option<T> {
         let now = Instant::now();
-        let (deadline, mut until) = (deadline.min(now + PATIENCE), now + STALLED_PATIENCE);
+        let (deadline, mut until) = (deadline.min(now + TIMEOUT), now + STALLED_TIMEOUT);
         loop {
             match timeout_at(until.min(deadline), &mut outcome).await {
                 Ok(outcome) => return Some(outcome),
@@ -51,8 +51,8 @@ impl Directory {
         if let Some(refusal) = self.refusal() {
             return Err(Error::Unavailable(refusal.into()));
         }
-        let deadline = deadline.min(Instant::now() + STALLED_PATIENCE);
-        while self.machine().stalled_for(self.clock.now(), slot) >= PATIENCE {
+        let deadline = deadline.min(Instant::now() + STALLED_TIMEOUT);
+        while self.machine().stalled_for(self.clock.now(), slot) >= TIMEOUT {
             if Instant::now() + STALLED_POLL > deadline {
                 return Err(Error::Unavailable(self.trouble_at(slot)));
             }
@@ -101,11 +101,11 @@ pub(super) struct Refusals(RefCell<HashMap<NodeId, Instant>>);
 impl Refusals {
     pub(super) fn note(&self, peer: NodeId) {
         let mut refusals = self.0.borrow_mut();
-        refusals.retain(|_, at| at.elapsed() < STALLED_PATIENCE);
+        refusals.retain(|_, at| at.elapsed() < STALLED_TIMEOUT);
         refusals.insert(peer, Instant::now());
     }
 
     fn is_recent(&self, peer: NodeId) -> bool {
-        self.0.borrow().get(&peer).is_some_and(|at| at.elapsed() < STALLED_PATIENCE)
+        self.0.borrow().get(&peer).is_some_and(|at| at.elapsed() < STALLED_TIMEOUT)
     }
 }

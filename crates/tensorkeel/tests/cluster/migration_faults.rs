@@ -20,7 +20,7 @@ const HOSTS: usize = 4;
 /// The host that runs short of room.
 const FULL: usize = 0;
 /// Only a bug takes this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
@@ -55,7 +55,7 @@ impl Fault {
     }
 }
 
-/// Strikes the source or the heir in the middle of a move, while an engine appends on every host.
+/// Strikes the source or the target in the middle of a move, while an engine appends on every host.
 async fn a_move_under_fire(fault: Fault, strikes_source: bool) -> Result<()> {
     let shape = ClusterOptions { memory_bytes: 64 << 20, link_bytes_per_s: Some(8 << 20), ..options(HOSTS) };
     let cluster = Fixture::without_spares(shape).await?;
@@ -69,19 +69,19 @@ async fn a_move_under_fire(fault: Fault, strikes_source: bool) -> Result<()> {
     let busy = |host: usize| format!("busy-{host}");
     let start = async |host: usize| Writer::start(&cluster.caches[host], &busy(host)).await;
     let writers = try_join_all((0..HOSTS).map(start)).await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
 
     cluster.caches[FULL].open("last straw").await?.append(blocks(60..61, MIB)).await?;
-    let mut heir = FULL;
+    let mut target = FULL;
     eventually("a move has begun", async || {
-        heir = heir % (HOSTS - 1) + 1;
-        Ok(cluster.status(heir).await?.used_bytes >= MIB as u64)
+        target = target % (HOSTS - 1) + 1;
+        Ok(cluster.status(target).await?.used_bytes >= MIB as u64)
     })
     .await?;
-    let victim = if strikes_source { FULL } else { heir };
+    let victim = if strikes_source { FULL } else { target };
     fault.strike(&cluster, victim).await?;
     if !strikes_source {
-        eventually("room is made without that heir", async || {
+        eventually("room is made without that target", async || {
             Ok(cluster.status(FULL).await?.home_sessions < idle.len() as u64 + 2)
         })
         .await?;
@@ -120,9 +120,9 @@ macro_rules! under_fire {
 }
 
 under_fire! {
-    a_killed_heir_costs_no_block: Kill, false;
-    a_paused_heir_costs_no_block: Pause, false;
-    an_isolated_heir_costs_no_block: Isolate, false;
+    a_killed_target_costs_no_block: Kill, false;
+    a_paused_target_costs_no_block: Pause, false;
+    an_isolated_target_costs_no_block: Isolate, false;
     a_killed_source_costs_only_bytes: Kill, true;
     a_paused_source_costs_no_block: Pause, true;
     an_isolated_source_costs_no_block: Isolate, true;
@@ -212,8 +212,8 @@ async fn a_host_that_sheds_sessions_all_the_time_loses_no_append_and_gives_no_wr
     cluster.clients[FULL].switch_policy("sessions", false).await?;
     let crowd = Crowd { cluster, sessions_begun: 0.into(), found_elsewhere: 0.into(), is_done: false.into() };
     let faults = async {
-        for (fault, heir) in [(Fault::Pause, 1), (Fault::Isolate, 2), (Fault::Kill, 3)] {
-            for host in [heir, FULL] {
+        for (fault, target) in [(Fault::Pause, 1), (Fault::Isolate, 2), (Fault::Kill, 3)] {
+            for host in [target, FULL] {
                 crowd.sees_sessions_leave().await?;
                 fault.strike(cluster, host).await?;
                 fault.mend(cluster, host).await?;
@@ -246,7 +246,7 @@ async fn home_of(cluster: &Fixture, name: &str) -> Result<usize, Error> {
 
 /// Repeats a call for as long as a fault can explain its error.
 async fn persist<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> Result<T> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match call().await {
             Err(Error::Moved(_) | Error::Unavailable(_) | Error::Unconfirmed(_))

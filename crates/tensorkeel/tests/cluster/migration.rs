@@ -15,7 +15,7 @@ async fn crowded(full: u32) -> Result<Fixture> {
         let (name, first) = (format!("idle-{host}-{number}"), 100 * host + 4 * number);
         cluster.caches[host as usize].open(&name).await?.append(blocks(first..first + 4, MIB)).await?;
     }
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
     Ok(cluster)
 }
 
@@ -73,10 +73,10 @@ async fn idle_sessions_make_way_for_a_large_one_that_is_read_on_their_host() -> 
 #[tokio::test]
 async fn a_tiny_append_evicts_nothing_from_a_host_that_a_move_has_filled() -> Result<()> {
     let cluster = crowded(1).await?;
-    cluster.switch_relief(false).await?;
+    cluster.switch_migration(false).await?;
     cluster.caches[1].open("last").await?.append(blocks(50..54, MIB)).await?;
     cluster.caches[1].move_to("last", "host-0").await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
 
     cluster.caches[0].open("tiny").await?.append(blocks(60..61, 1000)).await?;
 
@@ -130,7 +130,7 @@ async fn a_handle_that_has_truncated_follows_its_session_too_and_gets_none_of_it
 #[tokio::test]
 async fn a_read_or_fork_that_misses_lists_its_session_once_and_asks_twice_for_holders() -> Result<()> {
     let cluster = crowded(0).await?;
-    cluster.switch_relief(false).await?;
+    cluster.switch_migration(false).await?;
     let (name, cache) = (cluster.name_owned_by(2, "evicted").await?, &cluster.caches[1]);
     cluster.caches[0].open(&name).await?.append(blocks(0..4, MIB)).await?;
     cluster.caches[0].open("busy").await?.append(blocks(50..82, MIB)).await?;
@@ -175,7 +175,7 @@ async fn assert_that_no_idle_block_is_lost(cluster: &Fixture, blocks_each: u32) 
 #[tokio::test]
 async fn idle_sessions_make_way_for_weights_which_need_larger_holes_than_any_block() -> Result<()> {
     let cluster = fragmented(16).await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
     publish(&cluster, "1", 6).await?;
 
     cluster.clients[0].weights("smol", "1").await?;
@@ -202,7 +202,7 @@ async fn a_read_does_not_lose_its_own_spare_to_the_room_that_is_made_for_it() ->
     session.append(blocks(50..53, MIB)).await?;
     drop(cluster.caches[0].read("read").await?);
     session.append(blocks(53..54, MIB)).await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
 
     assert_eq!(numbers(&cluster.caches[0].read("read").await?), [50, 51, 52, 53]);
     Ok(())
@@ -211,7 +211,7 @@ async fn a_read_does_not_lose_its_own_spare_to_the_room_that_is_made_for_it() ->
 #[tokio::test]
 async fn idle_sessions_make_way_when_the_free_memory_is_in_holes_that_are_too_small() -> Result<()> {
     let cluster = fragmented(4).await?;
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
 
     let busy = cluster.caches[0].open("busy").await?;
     for number in 50..58 {
@@ -233,7 +233,7 @@ async fn chequered() -> Result<Fixture> {
         cache.fork(&format!("idle-{host}"), &format!("fork-{host}"), None).await?;
         cache.free("between").await?;
     }
-    cluster.switch_relief(true).await?;
+    cluster.switch_migration(true).await?;
     Ok(cluster)
 }
 
@@ -259,7 +259,7 @@ async fn a_host_closes_its_holes_rather_than_evict_and_moves_nothing_under_a_vie
 #[tokio::test]
 async fn holes_are_closed_before_an_eviction_even_if_no_session_can_leave() -> Result<()> {
     let cluster = chequered().await?;
-    cluster.switch_relief(false).await?;
+    cluster.switch_migration(false).await?;
 
     cluster.caches[0].open("busy").await?.append(blocks(50..51, 2 * MIB)).await?;
 
