@@ -1,4 +1,5 @@
-"""A tour of tensorkeel on a local cluster: turns on changing hosts and from disk, a rollout, and a host that dies."""
+        """A tour of tensorkeel on a local cluster: turns on changing hosts and from disk, a rollout, and a
+        host that dies."""
 
 import contextlib
 import itertools

@@ -82,8 +82,9 @@ class Cache(CacheHandle):
     ) -> Blocks:
         """The longest prefix of ``keys`` that can be had from any host, pinned in local memory.
 
-        A key from the middle of a put is found alone too, on other hosts within a second. A session's blocks are found at the
-        positions that they have in the session. With ``versions``, any other version ends the prefix.
+        A key from the middle of a put is found alone too, on other hosts within a second. A session's blocks
+        are found at the positions that they have in the session. With ``versions``, any other version ends
+        the prefix.
         """
         return Blocks(self._native.resolve(keys, versions, verify, timeout).wait())
 
