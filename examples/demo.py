@@ -1,5 +1,4 @@
-        """A tour of tensorkeel on a local cluster: turns on changing hosts and from disk, a rollout, and a
-        host that dies."""
+"""A tour of tensorkeel: turns on changing hosts and from disk, a rollout, and a host that dies."""
 
 import contextlib
 import itertools
