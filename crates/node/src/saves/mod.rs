@@ -24,8 +24,8 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use tensorkeel_catalog::Catalog;
+use futures::{Stream, StreamExt};
+use tensorkeel_catalog::{Catalog, Touched};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{Located, ModelName, PlacementGroup, Upload, UploadState, VersionName};
@@ -107,6 +107,11 @@ impl Saves {
         deadline: Instant,
     ) -> Result<Located> {
         self.models.locate(model, version, deadline).await
+    }
+
+    /// Tells of every change to any upload, such as its deletion.
+    pub(crate) fn watch_uploads(&self) -> impl Stream<Item = Touched> + use<> {
+        self.models.catalog.watch_uploads()
     }
 
     /// Answers an engine's request about the catalog.

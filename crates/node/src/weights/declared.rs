@@ -2,6 +2,9 @@
 //!
 //! The list is a file in the node's own directory, written before a declaration is acknowledged, so it
 //! outlasts a restart without costing the metadata store a record for each replica.
+//!
+//! A declaration ends with its version. One that was unconfirmed may land after a withdrawal, and nobody would
+//! think of withdrawing a version that is no longer listed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -10,10 +13,12 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use tensorkeel_catalog::Touched;
 use tensorkeel_core::engine::{LoadProgress, Selection};
 use tensorkeel_core::weights::{ModelName, VersionName};
 use tensorkeel_core::{Error, Result};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,12 +27,13 @@ use super::{Opening, Weights};
 const FILE_NAME: &str = "declared.json";
 /// How long to wait for a version's record and its manifest.
 const OPEN_TIME: Duration = Duration::from_secs(10);
-const RESTORE_RETRY: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_secs(1);
 
 /// The declarations. They change one at a time, in the order in which they were asked for.
 pub(super) struct Declared {
     path: PathBuf,
     entries: Mutex<Entries>,
+    changed: Notify,
 }
 
 /// The opening is `None` from a restart until the version could be opened again.
@@ -41,7 +47,7 @@ impl Declared {
             Vec::new()
         });
         let entries = selections.into_iter().map(|selection| (key(&selection), (selection, None))).collect();
-        Self { path, entries: Mutex::new(entries) }
+        Self { path, entries: Mutex::new(entries), changed: Notify::new() }
     }
 
     /// Bounded, because operators repeat their requests while an earlier one is stuck.
@@ -70,6 +76,7 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Resu
     weights.declared.save(others(&entries, &selection).chain([selection.clone()]).collect()).await?;
     let progress = opening.load.progress();
     entries.insert(key(&selection), (selection, Some(opening)));
+    weights.declared.changed.notify_one();
     Ok(progress)
 }
 
@@ -79,19 +86,19 @@ pub(super) async fn withdraw(weights: &Weights, selection: &Selection) -> Result
     if entries.contains_key(&key(selection)) {
         weights.declared.save(others(&entries, selection).collect()).await?;
         entries.remove(&key(selection));
+        weights.declared.changed.notify_one();
     }
     Ok(())
 }
 
-/// Opens what was declared before a restart, and forgets versions that have been deleted since.
+/// Opens what was declared before a restart.
 pub(super) async fn restore(weights: Rc<Weights>) {
     loop {
         let mut entries = weights.declared.entries.lock().await;
-        let (mut deleted, mut unopened) = (Vec::new(), false);
+        let mut unopened = false;
         for (selection, opening) in entries.values_mut().filter(|(_, opening)| opening.is_none()) {
             match weights.open(selection, Instant::now() + OPEN_TIME).await {
                 Ok(opened) => *opening = Some(opened),
-                Err(Error::Miss(_)) => deleted.push(selection.clone()),
                 Err(error) => {
                     tracing::warn!(%error, model = %selection.model, "cannot load a declared replica yet");
                     unopened = true;
@@ -99,14 +106,46 @@ pub(super) async fn restore(weights: Rc<Weights>) {
             }
         }
         drop(entries);
-        for selection in deleted {
-            unopened |= withdraw(&weights, &selection).await.is_err();
-        }
         if !unopened {
             return;
         }
-        sleep(RESTORE_RETRY).await;
+        sleep(RETRY).await;
     }
+}
+
+/// Ends the declarations of versions as they are deleted. A node without any does not watch the metadata store.
+pub(super) async fn follow_deletions(weights: Rc<Weights>) {
+    loop {
+        let changed = weights.declared.changed.notified();
+        if weights.declared.entries.lock().await.is_empty() {
+            changed.await;
+            continue;
+        }
+        // A new watch begins with `Any`, so a new declaration is looked at too.
+        let mut touches = std::pin::pin!(weights.saves.watch_uploads().take_until(changed));
+        while let Some(touched) = touches.next().await {
+            let concerns_versions = !matches!(&touched, Touched::These(uploads) if uploads.is_empty());
+            while concerns_versions && !withdraw_deleted(&weights).await {
+                sleep(RETRY).await;
+            }
+        }
+    }
+}
+
+/// Returns whether the metadata store has answered for every declaration.
+async fn withdraw_deleted(weights: &Weights) -> bool {
+    let entries = weights.declared.entries.lock().await;
+    let selections = Vec::from_iter(entries.values().map(|(selection, _)| selection.clone()));
+    drop(entries);
+    let mut is_settled = true;
+    for selection in selections {
+        let deadline = Instant::now() + OPEN_TIME;
+        is_settled &= match weights.saves.locate(&selection.model, &selection.version, deadline).await {
+            Err(Error::Miss(_)) => withdraw(weights, &selection).await.is_ok(),
+            located => located.is_ok_and(|located| !located.stale),
+        };
+    }
+    is_settled
 }
 
 fn key(selection: &Selection) -> (ModelName, VersionName) {

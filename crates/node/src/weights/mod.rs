@@ -110,6 +110,7 @@ impl Weights {
         });
         let this = weights.clone();
         weights.orders.serve(move |(order, selection), _| rollout::obey(this.clone(), order, selection));
+        tokio::task::spawn_local(declared::follow_deletions(weights.clone()));
         weights
     }
 

@@ -354,3 +354,17 @@ async fn a_declared_replica_is_kept_across_a_restart_until_it_is_withdrawn() -> 
     .await?;
     fleet.load(host, "2", &other).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_declaration_that_nobody_withdraws_ends_with_its_version() -> Result<()> {
+    let fleet = Fleet::start(3, None).await?;
+    let (model, other) = (files(&[5 * MIB; 2]), files(&[5 * MIB; 2]));
+    let host = fleet.publish("1", &model).await?.1[0];
+    fleet.publish("2", &other).await?;
+    fleet.rollout(&["1", "--to", &fleet.name(host)]).await?;
+    assert!(matches!(fleet.clients[host].weights("model", "2").await, Err(Error::Full(_))));
+
+    fleet.clients[0].delete_version("model", "1").await?;
+
+    eventually("its memory can be used", async || Ok(fleet.load(host, "2", &other).await.is_ok())).await
+}
