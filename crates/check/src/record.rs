@@ -24,6 +24,8 @@ pub(crate) const NAMESPACE: &str = "check@1/bf16/tp0";
 pub struct Record {
     /// What the run's choices were drawn from.
     pub seed: u64,
+    /// The `memory` policy was on, so a session may have changed its home unasked.
+    pub migrates: bool,
     /// The clients' calls.
     pub calls: Vec<Call>,
     /// The faults.
@@ -32,6 +34,8 @@ pub struct Record {
     pub tokens: Vec<Issue>,
     /// What the probes demanded and got.
     pub demands: Vec<Demand>,
+    /// What the clients with conversations of their own expected and got.
+    pub expectations: Vec<Expectation>,
 }
 
 /// One call of the public client.
@@ -65,8 +69,9 @@ pub enum Op {
     Pin { session: SessionNo },
     Move { session: SessionNo, to: Host },
     Prefetch { session: SessionNo, to: Host },
-    Put { keys: Vec<u64>, blocks: Vec<BlockNo>, versions: Vec<u64> },
+    Put { after: Option<u64>, keys: Vec<u64>, blocks: Vec<BlockNo>, versions: Vec<u64> },
     Find { keys: Vec<u64> },
+    PrefixLen { keys: Vec<u64> },
     // Reads a view again, a while after it was taken.
     Recheck { taken: Micros },
     // A rival has other contents than the version that already has the name.
@@ -84,6 +89,7 @@ pub enum Answer {
     Handle { incarnation: Stamp, epoch: Stamp, len: u32 },
     View { blocks: Vec<BlockNo>, missed: u32, stale: bool },
     Home(Host),
+    Count(u32),
     // The first eight bytes of each.
     Versions(Vec<u64>),
     // How many hosts' disks then held the shard with the fewest intact copies.
@@ -152,6 +158,14 @@ pub enum FaultKind {
     EtcdCutOff,
     Forget,
     WrongClock,
+    Overfill,
+    Quota,
+    CorruptCache,
+    FailingCache,
+    ForeignCache,
+    StopAll,
+    // Not injected: a node was seen to stand still.
+    Stall,
 }
 
 /// A token, which was issued no later than it was seen.
@@ -182,9 +196,26 @@ pub struct Demand {
     pub failure: Option<String>,
 }
 
+/// A hit that a client was owed, unless a fault excuses its absence.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Expectation {
+    /// What was expected.
+    pub what: String,
+    /// The hosts on which it rests. If that is empty, it may rest on any.
+    pub holders: Vec<Host>,
+    /// When they were last known to have the blocks.
+    pub since: Micros,
+    /// When it was settled.
+    pub at: Micros,
+    /// What happened instead, if it was not met.
+    pub failure: Option<String>,
+}
+
 #[derive(Serialize, Deserialize)]
-enum Line<C, F, I, D> {
+enum Line<C, F, I, D, E> {
     Seed(u64),
+    Migrates(bool),
+    Expectation(E),
     Call(C),
     Fault(F),
     Token(I),
@@ -195,10 +226,12 @@ impl Record {
     /// Writes it to a file.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
-        let lines = std::iter::once(Line::Seed(self.seed))
+        let lines = [Line::Seed(self.seed), Line::Migrates(self.migrates)]
+            .into_iter()
             .chain(self.faults.iter().map(Line::Fault))
             .chain(self.tokens.iter().map(Line::Token))
             .chain(self.demands.iter().map(Line::Demand))
+            .chain(self.expectations.iter().map(Line::Expectation))
             .chain(self.calls.iter().map(Line::Call));
         for line in lines {
             serde_json::to_writer(&mut file, &line)?;
@@ -213,6 +246,8 @@ impl Record {
         for line in BufReader::new(File::open(path)?).lines() {
             match serde_json::from_str(&line?)? {
                 Line::Seed(seed) => record.seed = seed,
+                Line::Migrates(migrates) => record.migrates = migrates,
+                Line::Expectation(expected) => record.expectations.push(expected),
                 Line::Call(call) => record.calls.push(call),
                 Line::Fault(fault) => record.faults.push(fault),
                 Line::Token(issue) => record.tokens.push(issue),
@@ -266,6 +301,7 @@ impl Op {
             Self::Prefetch { .. } => "prefetch",
             Self::Put { .. } => "put",
             Self::Find { .. } => "resolve_keys",
+            Self::PrefixLen { .. } => "prefix_len",
             Self::Recheck { .. } => "recheck",
             Self::Publish { .. } => "publish",
             Self::Load { .. } => "weights",
@@ -319,7 +355,7 @@ impl FaultKind {
     }
 
     pub(crate) fn hands_over(self) -> bool {
-        matches!(self, Self::Terminate | Self::Drain)
+        matches!(self, Self::Terminate | Self::Drain | Self::StopAll)
     }
 
     pub(crate) fn strikes_etcd(self) -> bool {

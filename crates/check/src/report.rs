@@ -17,7 +17,7 @@ pub struct Report {
     pub seconds: f64,
     /// Calls of the client. Reading a held view again is none.
     pub operations: u64,
-    /// Faults injected.
+    /// Faults injected. A stall is none.
     pub faults: u64,
     /// A count for each promise.
     pub violations: BTreeMap<Promise, u64>,
@@ -31,11 +31,13 @@ pub struct Report {
     pub tokens: u64,
     /// Demands that probes made.
     pub demands: u64,
+    /// Hits that clients were owed, with no fault to excuse a miss.
+    pub expectations: u64,
     /// Where the record is saved.
     pub record: Option<PathBuf>,
 }
 
-/// The five promises, and the two demands without which doing nothing would keep them.
+/// The five promises, and the three demands without which doing nothing would keep them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -53,6 +55,8 @@ pub enum Promise {
     Progress,
     /// Whatever is freed comes back.
     NoLeak,
+    /// Where there is room, only a dead or silent holder costs a block.
+    NoMiss,
 }
 
 /// One broken promise.
@@ -89,7 +93,7 @@ impl Report {
 }
 
 impl Promise {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::Saved,
         Self::RightBytes,
         Self::Fenced,
@@ -97,6 +101,7 @@ impl Promise {
         Self::StillServing,
         Self::Progress,
         Self::NoLeak,
+        Self::NoMiss,
     ];
 }
 
@@ -107,10 +112,10 @@ impl fmt::Display for Report {
             timeline.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
             writeln!(f)?;
         }
-        let Self { seed, operations, faults, tokens, seconds, .. } = self;
+        let Self { seed, operations, faults, tokens, expectations, seconds, .. } = self;
         writeln!(
             f,
-            "Seed {seed}: {operations} operations, {faults} faults and {tokens} tokens in {seconds:.0} s"
+            "Seed {seed}: {operations} operations, {faults} faults, {tokens} tokens and {expectations} owed hits in {seconds:.0} s"
         )?;
         writeln!(
             f,

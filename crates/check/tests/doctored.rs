@@ -1,7 +1,9 @@
 //! Records that are written by hand. Each breaks one promise, or looks as if it did and does not.
 
 use tensorkeel_check::Promise::{self, *};
-use tensorkeel_check::record::{Answer, BlockNo, Call, Demand, Fault, FaultKind, Host, Issue, Op, SessionNo};
+use tensorkeel_check::record::{
+    Answer, BlockNo, Call, Demand, Expectation, Fault, FaultKind, Host, Issue, Op, SessionNo,
+};
 use tensorkeel_check::{Record, judge};
 use tensorkeel_core::Stamp;
 
@@ -282,8 +284,12 @@ fn sessions_are_lost_only_with_two_of_their_group() {
 
 #[test]
 fn a_put_that_lost_is_never_seen() {
-    let put =
-        |block, version| Op::Put { keys: vec![PUT_KEY], blocks: blocks(&[block]), versions: vec![version] };
+    let put = |block, version| Op::Put {
+        after: None,
+        keys: vec![PUT_KEY],
+        blocks: blocks(&[block]),
+        versions: vec![version],
+    };
     let story = Story::default().call(0, put(1, 100), Answer::Versions(vec![100]));
     story.clone().call(1, put(2, 200), Answer::Versions(vec![300])).breaks(&[RightBytes]);
     let lost = story.call(1, put(2, 200), Answer::Versions(vec![100]));
@@ -349,4 +355,52 @@ fn a_session_has_no_home_only_while_its_own_home_is_forgotten() {
     homeless(Story::begun().fault(FaultKind::Kill, &[0])).breaks(&[RightBytes]);
     homeless(Story::begun().fault(FaultKind::Forget, &[0]).read(view(&[1, 2], 0))).breaks(&[RightBytes]);
     Story::begun().fault(FaultKind::Forget, &[0]).read(Answer::Miss(String::new())).breaks(&[RightBytes]);
+}
+
+#[test]
+fn a_migration_explains_another_home_but_supersedes_handles_and_loses_nothing() {
+    let mut story = Story::begun();
+    story.record.migrates = true;
+    let migrated = story.clone().call(1, Op::Home { session: S }, Answer::Home(3));
+
+    migrated.clone().read(view(&[1, 2], 0)).breaks(&[]);
+    migrated.clone().append(1, 2, &[3], Answer::Done).breaks(&[Fenced]);
+    migrated.read(view(&[1], 0)).breaks(&[RightBytes]);
+    story.call(1, Op::Home { session: S }, miss()).breaks(&[RightBytes]);
+}
+
+#[test]
+fn an_owed_block_is_missed_only_for_a_holder_that_died_or_was_silent() {
+    use FaultKind::*;
+    let missed = |mut story: Story, holders: &[Host], since| {
+        let (what, holders, failure) = ("a hit".into(), holders.into(), Some("no".into()));
+        story.record.expectations.push(Expectation { what, holders, since, at: since + 100, failure });
+        story
+    };
+    let after = |kind, host| Story::default().fault(kind, &[host]);
+
+    missed(Story::default(), &[0], 0).breaks(&[NoMiss]);
+    for kind in [Kill, Pause, Stall] {
+        missed(after(kind, 0), &[0], 0).breaks(&[]);
+        missed(after(kind, 1), &[], 0).breaks(&[]);
+        missed(after(kind, 1), &[0], 0).breaks(&[NoMiss]);
+        missed(after(kind, 0), &[0], 2_000_000).breaks(&[NoMiss]);
+    }
+    for kind in [Terminate, Drain, Overfill, ShardMoves, EtcdKill] {
+        missed(after(kind, 0), &[], 0).breaks(&[NoMiss]);
+    }
+    missed(after(Drain, 0).fault(Kill, &[0]), &[0], 0).breaks(&[NoMiss]);
+    missed(after(Drain, 0).fault(Kill, &[1]), &[0], 0).breaks(&[]);
+}
+
+#[test]
+fn a_stop_of_the_whole_cluster_loses_no_list_and_a_crash_brings_back_no_older_one() {
+    let (story, all) = (Story::begun().token(0, 1, [0, 1, 2]), [0, 1, 2, 3, 4]);
+    let stopped = story.fault(FaultKind::StopAll, &all);
+    stopped.clone().token(1, 2, [0, 1, 2]).breaks(&[Fenced]);
+
+    let crashed =
+        stopped.token(0, 2, [0, 1, 2]).free(Answer::Done).fault(FaultKind::Kill, &all).token(1, 3, [0, 1, 2]);
+    crashed.clone().read(miss()).breaks(&[]);
+    crashed.read(view(&[1, 2], 0)).breaks(&[Fenced]);
 }

@@ -2,6 +2,7 @@
 
 mod fencing;
 mod handles;
+mod misses;
 mod model;
 mod origins;
 mod progress;
@@ -10,7 +11,7 @@ mod sessions;
 mod timeline;
 mod weights;
 
-use crate::record::{Answer, Call, Micros, Op, Record};
+use crate::record::{Answer, Call, FaultKind, Micros, Op, Record};
 use crate::{Promise, Report, Violation};
 
 /// One fault in the system tends to break a promise many times, and the first few tell the story.
@@ -23,6 +24,7 @@ pub fn judge(record: &Record) -> Report {
     let losses = fencing::check(&mut verdict);
     sessions::check(&mut verdict, &losses);
     weights::check(&mut verdict);
+    misses::check(&mut verdict);
     progress::check(&mut verdict);
     verdict.report
 }
@@ -53,7 +55,7 @@ fn figures(record: &Record) -> Report {
     let mut report = Report {
         seed: record.seed,
         seconds: record.calls.iter().map(|call| call.end).max().unwrap_or(0) as f64 / 1e6,
-        faults: record.faults.len() as u64,
+        faults: record.faults.iter().filter(|fault| fault.kind != FaultKind::Stall).count() as u64,
         tokens: record.tokens.len() as u64,
         demands: record.demands.len() as u64,
         violations: Promise::ALL.map(|promise| (promise, 0)).into(),

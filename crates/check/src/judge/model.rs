@@ -61,8 +61,13 @@ pub(super) enum Step {
         ended: Micros,
     },
     Home(Host),
-    /// It is absent, or its home is one of these hosts, which were forgotten at the time.
-    Homeless(Vec<Host>),
+    /// As `Home`, where it may have migrated there unasked. That supersedes its handles as any move does.
+    HomeOrMigrated(Host),
+    /// It is absent, or its home is one of these hosts, which were forgotten at the time. It may have migrated there.
+    Homeless {
+        hosts: Vec<Host>,
+        migrates: bool,
+    },
     Move(Host),
     /// The shard began this generation, empty.
     Lose(u32),
@@ -101,7 +106,7 @@ impl State {
             (Step::Create { host, began, grant }, None) => {
                 Some(Session::new(*host, *began, None).opened(*host, grant.as_ref())?)
             }
-            (Step::Absent | Step::Homeless(_) | Step::Free { .. }, None) => None,
+            (Step::Absent | Step::Homeless { .. } | Step::Free { .. }, None) => None,
             (Step::Free { ended }, Some(session)) if session.born <= *ended => None,
             (Step::Lose(generation), Some(_)) if floor.is_none_or(|floor| floor.generation < *generation) => {
                 None
@@ -139,7 +144,12 @@ impl Session {
             Step::Home(host) => {
                 self.home.is_none_or(|home| home == *host).then(|| Self { home: Some(*host), ..self.clone() })
             }
-            Step::Homeless(hosts) => self.home.is_none_or(|home| hosts.contains(&home)).then(|| self.clone()),
+            Step::Homeless { hosts, .. } if self.home.is_none_or(|home| hosts.contains(&home)) => {
+                Some(self.clone())
+            }
+            Step::Homeless { migrates, .. } => {
+                migrates.then(|| Self { home: None, writer: None, ..self.clone() })
+            }
             Step::Leave(host) => self.home.is_none_or(|home| home == *host).then(|| Self {
                 home: None,
                 writer: None,
@@ -148,8 +158,10 @@ impl Session {
             Step::Holds(at, block) => {
                 self.blocks.as_ref().is_none_or(|list| stand(list, *at, &[*block])).then(|| self.clone())
             }
-            Step::Move(to) if self.home == Some(*to) => Some(self.clone()),
-            Step::Move(to) => Some(Self { home: Some(*to), writer: None, ..self.clone() }),
+            Step::Move(to) | Step::HomeOrMigrated(to) if self.home == Some(*to) => Some(self.clone()),
+            Step::Move(to) | Step::HomeOrMigrated(to) => {
+                Some(Self { home: Some(*to), writer: None, ..self.clone() })
+            }
             Step::Absent | Step::Free { .. } | Step::Lose(_) | Step::Expire(_) => None,
         }
     }

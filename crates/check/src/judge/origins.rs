@@ -17,11 +17,12 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
         };
         match &call.op {
             Op::Append { blocks, .. } => blocks.iter().copied().for_each(note),
-            Op::Put { keys, blocks, versions } => {
+            Op::Put { keys, blocks, versions, .. } => {
                 for (index, ((&key, &block), &version)) in keys.iter().zip(blocks).zip(versions).enumerate() {
                     if !matches!(&call.answer, Answer::Versions(won) if won.get(index) != Some(&version)) {
                         note(block);
-                        winners.insert((key, version), call.start);
+                        let first = winners.entry((key, version)).or_insert(call.start);
+                        *first = call.start.min(*first);
                     }
                 }
             }

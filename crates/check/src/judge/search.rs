@@ -127,8 +127,13 @@ impl Search<'_> {
     /// A read that fits and teaches nothing can be placed at once, since waiting gains nothing.
     fn place_reads(&self, world: &mut World) {
         for &index in &self.pending {
-            if let Claim::Certain(step @ (Step::See { .. } | Step::Absent | Step::Home(_) | Step::Holds(..))) =
-                &self.events[index].claim
+            if let Claim::Certain(
+                step @ (Step::See { .. }
+                | Step::Absent
+                | Step::Home(_)
+                | Step::HomeOrMigrated(_)
+                | Step::Holds(..)),
+            ) = &self.events[index].claim
                 && !world.has(index)
                 && world.state.after(step).is_some_and(|state| state == world.state)
             {

@@ -39,7 +39,8 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
             events.extend(expiries(&events));
         }
         let begun = events.first().map_or(0, |event| event.start);
-        for stop in verdict.record.faults.iter().filter(|it| it.kind.hands_over() && it.end >= begun) {
+        let explains_move = |it: &&Fault| !verdict.record.migrates && it.kind.hands_over() && it.end >= begun;
+        for stop in verdict.record.faults.iter().filter(explains_move) {
             let leave = |&host| Event {
                 call: None,
                 start: stop.start,
@@ -93,7 +94,7 @@ impl<'a> Histories<'a> {
             return self.add_find(call, keys, blocks);
         }
         let Some(session) = call.op.session() else { return };
-        let (host, began) = (call.host, call.start);
+        let (host, began, migrates) = (call.host, call.start, verdict.record.migrates);
         let step = match (&call.op, &call.answer) {
             (Op::Read { .. }, Answer::View { blocks, stale: true, .. }) if blocks.is_empty() => return,
             (Op::Read { .. }, Answer::View { blocks, stale: true, .. }) => {
@@ -107,12 +108,13 @@ impl<'a> Histories<'a> {
                 let forgets =
                     verdict.record.faults.iter().filter(|it| it.kind == FaultKind::Forget).filter(overlaps);
                 let hosts: Vec<_> = forgets.flat_map(|fault| fault.targets.clone()).collect();
-                let step = if hosts.is_empty() { Step::Absent } else { Step::Homeless(hosts) };
+                let step = if hosts.is_empty() { Step::Absent } else { Step::Homeless { hosts, migrates } };
                 return self.push(session, call, Some(call.end), Claim::Certain(step));
             }
             (Op::Read { .. }, Answer::Miss(_)) => {
                 return self.push(session, call, Some(call.end), Claim::Certain(Step::Absent));
             }
+            (Op::Home { .. }, Answer::Home(home)) if migrates => Step::HomeOrMigrated(*home),
             (Op::Home { .. }, Answer::Home(home)) => Step::Home(*home),
             // A move can fail after its commit, if the target is lost before it is done.
             (Op::Move { to, .. }, Answer::Refused(_) | Answer::Miss(_)) => {

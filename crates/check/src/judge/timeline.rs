@@ -49,7 +49,7 @@ fn concerns(call: &Call, culprit: &Call) -> bool {
         _ => [call.op.session(), None],
     };
     let first_key = |call: &Call| match &call.op {
-        Op::Put { keys, .. } | Op::Find { keys } => keys.first().copied(),
+        Op::Put { keys, .. } | Op::Find { keys } | Op::PrefixLen { keys } => keys.first().copied(),
         _ => None,
     };
     sessions(call).iter().any(|session| session.is_some() && sessions(culprit).contains(session))

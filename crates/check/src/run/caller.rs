@@ -146,12 +146,27 @@ impl Caller<'_> {
             .await
     }
 
-    pub(super) async fn put(&self, keys: &[u64]) -> Result<Vec<Version>> {
-        let blocks = self.stage.new_blocks(keys.len() as u32);
+    pub(super) async fn put(
+        &self,
+        after: Option<u64>,
+        keys: &[u64],
+        blocks: Vec<BlockNo>,
+    ) -> Result<Vec<Version>> {
         let (new, versions) = self.payload(keys.iter().copied(), &blocks);
         let short = |versions: &Vec<Version>| versions.iter().map(contents::fingerprint).collect();
-        let op = Op::Put { keys: keys.to_vec(), blocks, versions: short(&versions) };
-        self.call(op, self.cache().put(new), |won| Answer::Versions(short(won))).await
+        let op = Op::Put { after, keys: keys.to_vec(), blocks, versions: short(&versions) };
+        self.call(op, self.cache().put_after(after.map(contents::key), new), |won| {
+            Answer::Versions(short(won))
+        })
+        .await
+    }
+
+    pub(super) async fn prefix_len(&self, numbers: &[u64]) -> Result<u32> {
+        let (cache, keys): (_, Vec<_>) = (self.cache(), numbers.iter().copied().map(contents::key).collect());
+        self.call(Op::PrefixLen { keys: numbers.to_vec() }, cache.prefix_len(&keys), |&len| {
+            Answer::Count(len)
+        })
+        .await
     }
 
     pub(super) async fn find(&self, numbers: &[u64], versions: Option<&[Version]>) -> Result<View> {

@@ -9,6 +9,25 @@ use crate::record::BlockNo;
 /// Keys of sessions' blocks lie below this, and keys that are put above it.
 const PUT_KEYS: u64 = 1 << 48;
 
+/// The highest two bits of a block's number, which say how its length is drawn.
+#[derive(Clone, Copy)]
+pub(super) enum Size {
+    /// Most are small, for the sake of many calls a second. One in a thousand has up to half a megabyte.
+    Usual,
+    /// Up to 256 bytes.
+    Small,
+    /// Up to a power of two from 64 bytes to 512 KiB, each as likely as any other.
+    Mixed,
+    /// As usual, for a block that every writer of its key offers.
+    Common,
+}
+
+impl Size {
+    pub(super) fn block(self, serial: u32) -> BlockNo {
+        BlockNo((self as u32) << 30 | serial)
+    }
+}
+
 pub(super) fn put_key(chain: u32, position: u32) -> u64 {
     PUT_KEYS | u64::from(chain) << 16 | u64::from(position)
 }
@@ -17,17 +36,41 @@ pub(super) fn key(number: u64) -> Key {
     Key::new(&number.to_le_bytes()).expect("eight bytes are a key")
 }
 
-/// Most blocks are small, for the sake of many calls a second. One in a thousand has up to half a megabyte.
-/// All are `scale` times that.
+/// Its length is `scale` times what its [`Size`] says.
 pub(super) fn block(key_number: u64, block: BlockNo, scale: u32) -> (Key, Bytes) {
-    let draw = mix(block.0.into());
+    sized_block(key_number, block, len(block, scale))
+}
+
+/// What any four words in a row of this block show, and no other block's.
+pub(super) fn mark(key_number: u64, block: BlockNo, scale: u32) -> u64 {
+    stride(header(block, len(block, scale)), key_number)
+}
+
+/// The marks of the blocks of which `bytes` hold a hundred in a row, wherever those begin, among numbers that are no marks.
+pub(super) fn marks_in(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    let windows = (0..bytes.len().saturating_sub(40)).step_by(56).map(|at| &bytes[at..at + 40]);
+    windows.filter(|window| **window != [0; 40]).flat_map(|window| {
+        (0..8).filter_map(move |shift| {
+            let word = |index: usize| {
+                u64::from_le_bytes(*window[shift + 8 * index..].first_chunk().expect("it fits"))
+            };
+            let step = |index: usize| word(index + 1).wrapping_sub(word(index));
+            Some(step(0)).filter(|&stride| stride & 1 == 1 && step(1) == stride && step(2) == stride)
+        })
+    })
+}
+
+fn len(block: BlockNo, scale: u32) -> usize {
+    let (draw, size) = (mix(block.0.into()), block.0 >> 30);
     let most = match draw % 1000 {
+        _ if size == Size::Small as u32 => 240,
+        _ if size == Size::Mixed as u32 => 64 << (draw % 14),
         0 => 512 << 10,
         1..10 => 64 << 10,
         10..100 => 8 << 10,
         _ => 512,
     };
-    sized_block(key_number, block, 16 + (draw >> 32) as usize % (most * scale as usize))
+    16 + (draw >> 32) as usize % (most * scale as usize)
 }
 
 pub(super) fn sized_block(key_number: u64, block: BlockNo, len: usize) -> (Key, Bytes) {
@@ -69,7 +112,7 @@ fn header(block: BlockNo, len: usize) -> u64 {
 
 /// `header`, then words that depend on it, on `salt` and on their place.
 fn noise(header: u64, salt: u64, len: usize) -> Bytes {
-    let (mut word, stride) = (header, mix(header ^ mix(salt)) | 1);
+    let (mut word, stride) = (header, stride(header, salt));
     let mut bytes = vec![0; len.next_multiple_of(8)];
     for chunk in bytes.chunks_exact_mut(8) {
         chunk.copy_from_slice(&word.to_le_bytes());
@@ -79,10 +122,30 @@ fn noise(header: u64, salt: u64, len: usize) -> Bytes {
     bytes.into()
 }
 
+fn stride(header: u64, salt: u64) -> u64 {
+    mix(header ^ mix(salt)) | 1
+}
+
 /// SplitMix64.
 fn mix(seed: u64) -> u64 {
     let x = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     x ^ x >> 31
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hundred_bytes_of_a_block_are_recognised_wherever_they_lie() {
+        let number = (0..).map(|serial| Size::Mixed.block(serial)).find(|&it| len(it, 1) > 200).unwrap();
+        let bytes = block(7, number, 1).1;
+        for (before, from) in (0..64).flat_map(|before| (0..8).map(move |from| (before, from))) {
+            let disk = [&vec![0; before][..], &bytes[from..from + 100], &[0; 64]].concat();
+            assert!(marks_in(&disk).any(|found| found == mark(7, number, 1)));
+        }
+        assert_eq!(marks_in(&[0; 4096]).count(), 0);
+    }
 }

@@ -11,6 +11,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tensorkeel_client::Bytes;
 use tensorkeel_cluster::LocalCluster;
 
+use super::cache_files;
 use super::stage::HOSTS;
 
 /// Room for the checksums that follow a shard in its file.
@@ -39,15 +40,19 @@ pub(super) async fn fewest_copies(cluster: &LocalCluster, shards: Vec<(String, B
     tokio::task::spawn_blocking(count).await.expect("counting does not panic")
 }
 
-/// Every file below the top of a data directory, where a node keeps only its own settings, with its size.
+/// The files of weights, with their sizes: all but the cache and the top of a data directory, which has a node's settings.
 pub(super) fn stored_files(disk: &Path) -> Vec<(PathBuf, u64)> {
-    let (mut files, mut folders) = (Vec::new(), vec![disk.to_owned()]);
+    files_below(disk, |folder| folder != disk && !folder.starts_with(disk.join(cache_files::FOLDER)))
+}
+
+pub(super) fn files_below(top: &Path, is_wanted: impl Fn(&Path) -> bool) -> Vec<(PathBuf, u64)> {
+    let (mut files, mut folders) = (Vec::new(), vec![top.to_owned()]);
     while let Some(folder) = folders.pop() {
         // The node goes on writing and deleting meanwhile.
         for entry in fs::read_dir(&folder).into_iter().flatten().flatten() {
             match entry.metadata() {
                 Ok(about) if about.is_dir() => folders.push(entry.path()),
-                Ok(about) if folder != disk => files.push((entry.path(), about.len())),
+                Ok(about) if is_wanted(&folder) => files.push((entry.path(), about.len())),
                 _ => {}
             }
         }

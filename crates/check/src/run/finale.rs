@@ -1,5 +1,7 @@
 //! Once the faults and the load are over: everything works, nothing saved is lost, and nothing has leaked.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -7,11 +9,13 @@ use tensorkeel_client::{Error, NodeStatus};
 
 use super::arena::Ballast;
 use super::stage::{HOSTS, Stage};
-use super::{disks, engine, nemesis, probes};
+use super::{cache_files, disks, engine, nemesis, probes, quota};
 use crate::Promise;
 use crate::record::SessionNo;
 
 const AT_ONCE: usize = 16;
+/// The time within which the documents have freed blocks leave the disks.
+const ERASURE: Duration = Duration::from_secs(120);
 
 pub(super) async fn finish(stage: &Stage) {
     if !stage.demand(
@@ -43,6 +47,13 @@ pub(super) async fn finish(stage: &Stage) {
     stage
         .eventually(Promise::Progress, "every version to be deleted", async || delete_all(stage).await)
         .await;
+    stage
+        .eventually(Promise::Progress, "namespaces to be dropped", async || drop_namespaces(stage).await)
+        .await;
+    if stage.disks.is_some() {
+        let erased = async || caches_are_erased(stage).await;
+        stage.within(ERASURE, Promise::NoLeak, "freed blocks to leave the disks", erased).await;
+    }
     let unused = async || every_node(stage, |it| it.pins + it.home_sessions + it.spare_sessions == 0).await;
     stage.eventually(Promise::NoLeak, "no pin or session to be left", unused).await;
     stage.eventually(Promise::NoLeak, "all memory to be usable", async || flush(stage).await).await;
@@ -97,6 +108,28 @@ async fn delete_all(stage: &Stage) -> Result<()> {
             Ok(()) | Err(Error::Miss(_)) => caller.delete(version).await?,
             Err(error) => return Err(error.into()),
         }
+    }
+    Ok(())
+}
+
+/// Without disks, the load's keys are left for [`flush`] to evict.
+async fn drop_namespaces(stage: &Stage) -> Result<()> {
+    stage.on(0).client().cache(quota::NAMESPACE)?.drop_all().await?;
+    if stage.disks.is_some() {
+        stage.on(0).cache().drop_all().await?;
+    }
+    Ok(())
+}
+
+async fn caches_are_erased(stage: &Stage) -> Result<()> {
+    every_node(stage, |it| it.disk.fragments + it.disk.erasing_bytes == 0).await?;
+    for host in 0..HOSTS {
+        let marks = cache_files::marks(stage.cluster.data_dir(host)?).await?;
+        ensure!(
+            marks.is_empty(),
+            "host-{host} says that it has none, but has bytes of up to {}",
+            marks.len()
+        );
     }
     Ok(())
 }

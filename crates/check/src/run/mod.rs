@@ -1,9 +1,13 @@
-//! A run: a real cluster with tight memory, clients that race on it, faults, and then the finale.
+//! A run: a real cluster with clients that race on it, faults, and then the finale.
 
+mod agent;
 mod arena;
+mod cache_files;
 mod caller;
 mod clocks;
 mod contents;
+mod conversations;
+mod disk_faults;
 mod disks;
 mod engine;
 mod finale;
@@ -12,7 +16,10 @@ mod nemesis;
 mod operator;
 mod probes;
 mod publisher;
+mod quota;
+mod scenario;
 mod stage;
+mod stalls;
 mod tokens;
 mod worker;
 
@@ -27,16 +34,16 @@ use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use agent::Habits;
 pub use engine::engine;
 use names::Names;
 use nemesis::Nemesis;
+pub use scenario::{Disks, Memory};
 use stage::{HOSTS, Stage};
 
 use crate::{Promise, Record};
 
 const WORKERS: usize = 8 * HOSTS;
-/// The load's sessions, keys and weights need several times this.
-const MEMORY_BYTES: u64 = 12 << 20;
 /// Repairs and scrubs must come round between one fault and the next. The model does not know that a dead home's
 /// sessions are forgotten.
 const NODE_ARGS: [&str; 3] = ["--repair-after=2s", "--scrub-interval=2s", "--forget-lost-after=1day"];
@@ -54,6 +61,12 @@ pub struct Options {
     pub rate: u32,
     /// Multiplies the lengths of blocks and the nodes' memory.
     pub scale: u32,
+    /// How much memory the nodes have for the load.
+    pub memory: Memory,
+    /// Their cache disks, if they have any.
+    pub disks: Option<Disks>,
+    /// Leaves the `memory` policy on. Without it, every change of a session's home must have a cause in the record.
+    pub migrates: bool,
     /// Gives the nodes and etcd certificates.
     pub secure: bool,
     /// More flags for every node.
@@ -65,26 +78,28 @@ pub struct Options {
 /// Makes a record. It fails only if no cluster could be started; all later trouble is in the record.
 pub async fn run(options: Options) -> Result<Record> {
     let defaults = ClusterOptions::default();
-    let shape = ClusterOptions {
+    let mut shape = ClusterOptions {
         hosts: HOSTS,
-        memory_bytes: MEMORY_BYTES * u64::from(options.scale),
+        memory_bytes: options.memory.bytes() * u64::from(options.scale),
         metadata_members: 3,
         secure: options.secure,
         clock_offsets_s: clocks::first_offsets_s(&mut SmallRng::seed_from_u64(!options.seed)),
-        node_args: NODE_ARGS.map(String::from).into_iter().chain(options.node_args).collect(),
+        node_args: NODE_ARGS.map(String::from).into_iter().chain(options.node_args.clone()).collect(),
         binary: Some(options.binary.clone()),
         keep_files: options.keep_files || defaults.keep_files,
         ..defaults
     };
+    if let Some(disks) = options.disks {
+        shape = disks.fit(shape, options.scale);
+    }
     let keep_files = shape.keep_files;
-    let stage = Arc::new(Stage::new(LocalCluster::start(shape).await?, options.seed, options.scale).await?);
+    let stage = Arc::new(Stage::new(LocalCluster::start(shape).await?, &options).await?);
     if keep_files {
         eprintln!("Logs are in {}", stage.cluster.dir().display());
     }
-    // Their moves would be in no record. They take the same path as the moves that the clients ask for.
-    for policy in ["sessions", "memory"] {
-        stage.clients[0].switch_policy(policy, false).await?;
-    }
+    // Its moves take the same path as those that the clients ask for, and it stands still for a router like this one.
+    stage.clients[0].switch_policy("sessions", false).await?;
+    stage.clients[0].switch_policy("memory", options.migrates).await?;
     let watcher = tokio::spawn(tokens::watch(stage.clone()));
 
     let mut seeds = SmallRng::seed_from_u64(options.seed);
@@ -95,9 +110,19 @@ pub async fn run(options: Options) -> Result<Record> {
     }
     load.spawn(publisher::publish(stage.clone(), seeds.random()));
     load.spawn(probes::leave_keepsakes(stage.clone()));
+    let nemesis = Nemesis::new(&stage, &options.binary, seeds.random(), Instant::now() + options.duration);
+    let habits = Habits::with(options.memory);
+    for _ in 0..habits.agents {
+        load.spawn(agent::converse(stage.clone(), habits, seeds.random()));
+    }
+    for _ in 0..conversations::ENGINES {
+        load.spawn(conversations::converse(stage.clone(), seeds.random()));
+    }
+    for host in (0..HOSTS).filter(|_| options.memory != Memory::Tight) {
+        load.spawn(stalls::watch(stage.clone(), host));
+    }
 
-    let faults =
-        Nemesis::new(&stage, &options.binary, seeds.random(), Instant::now() + options.duration).run().await;
+    let faults = nemesis.run().await;
     stage.end_load();
     while let Some(ended) = load.join_next().await {
         if let Err(panic) = ended {

@@ -19,14 +19,17 @@ use super::arena::Ballast;
 use super::disks::{self, Damage};
 use super::engine::{self, EngineProcess};
 use super::probes::{self, LocalCopies};
+use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use super::{clocks, contents, operator, tokens};
+use super::{clocks, contents, disk_faults, operator, quota, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
 const LONG_PAUSE: Duration = Duration::from_secs(20);
 /// On average, so many episodes come between one forget and the next.
 const EPISODES_PER_FORGET: u32 = 12;
+/// So many episodes come between one of [`RARE`] and the next.
+const EPISODES_PER_RARE: u32 = 5;
 
 #[derive(Debug, Clone, Copy)]
 enum Episode {
@@ -37,6 +40,14 @@ enum Episode {
     MoveThenIsolate,
     /// All of etcd fails. Sometimes a host does too.
     Outage(FaultKind),
+    /// Three to five hosts at once, or two for a long time.
+    KillMany,
+    Flap,
+    HarshDrain,
+    RollingRestart,
+    DiskRace,
+    LoseHome,
+    FreeWhileAway,
 }
 
 const DECK: &[Episode] = {
@@ -80,56 +91,142 @@ const DECK: &[Episode] = {
     ]
 };
 
+const RARE: &[Episode] = {
+    use Episode::*;
+    &[KillMany, Flap, HarshDrain, RollingRestart, Single(FaultKind::Overfill), Single(FaultKind::Quota)]
+};
+
+/// One of these follows each episode, if there are cache disks.
+const ON_DISKS: &[Episode] = {
+    use Episode::*;
+    use FaultKind::*;
+    &[
+        DiskRace,
+        DiskRace,
+        LoseHome,
+        FreeWhileAway,
+        Single(CorruptCache),
+        Single(FailingCache),
+        Single(ForeignCache),
+        Single(StopAll),
+    ]
+};
+
+/// All that happens where memory is snug. None of it may cost a block.
+const PLANNED: &[Episode] = {
+    use Episode::*;
+    use FaultKind::*;
+    &[Single(Overfill), Single(Overfill), Single(Drain), Single(ShardMoves), HarshDrain, RollingRestart]
+};
+
+/// Episodes in a random order, each once before any comes again.
+struct Deck {
+    all: &'static [Episode],
+    left: Vec<Episode>,
+}
+
+impl Deck {
+    fn of(all: &'static [Episode]) -> Self {
+        Self { all, left: Vec::new() }
+    }
+
+    fn deal(&mut self, rng: &mut SmallRng) -> (Episode, [Host; HOSTS]) {
+        if self.left.is_empty() {
+            self.left = self.all.to_vec();
+            self.left.shuffle(rng);
+        }
+        let mut hosts = std::array::from_fn(|host| host);
+        hosts.shuffle(rng);
+        (self.left.pop().expect("it was just filled"), hosts)
+    }
+}
+
 pub(super) struct Nemesis<'a> {
     stage: &'a Stage,
     binary: &'a Path,
     rng: SmallRng,
     /// Clocks and forgets come between the episodes, and leave a seed's order of those as it is.
     clock_rng: SmallRng,
+    /// So do the episodes of the other decks.
+    extra_rng: SmallRng,
     until: Instant,
     etcd_is_whole: bool,
 }
 
 impl<'a> Nemesis<'a> {
     pub(super) fn new(stage: &'a Stage, binary: &'a Path, seed: u64, until: Instant) -> Self {
-        let [rng, clock_rng] = [seed, !seed].map(SmallRng::seed_from_u64);
-        Self { stage, binary, rng, clock_rng, until, etcd_is_whole: true }
+        let [rng, clock_rng, extra_rng] = [seed, !seed, seed.rotate_left(32)].map(SmallRng::seed_from_u64);
+        Self { stage, binary, rng, clock_rng, extra_rng, until, etcd_is_whole: true }
     }
 
     /// Fails if the cluster could not be brought back after a fault, or if a node ended by itself.
     pub(super) async fn run(mut self) -> Result<()> {
         let cluster = &self.stage.cluster;
-        let mut deck = Vec::new();
+        let is_snug = self.stage.memory == Memory::Snug;
+        let [mut deck, mut rare, mut on_disks] =
+            [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS].map(Deck::of);
         cluster.metadata().snapshot(Members::All).await?;
         for host in 0..HOSTS {
             cluster.snapshot(host).await?;
         }
-        loop {
-            self.a_while(100, 1000).await;
+        for count in 1.. {
+            self.rest().await;
             (0..HOSTS).try_for_each(|host| cluster.pid(host).map(drop))?;
             if Instant::now() >= self.until {
-                return Ok(());
+                break;
             }
-            if deck.is_empty() {
-                deck = DECK.to_vec();
-                deck.shuffle(&mut self.rng);
-            }
-            let mut hosts: [Host; HOSTS] = std::array::from_fn(|host| host);
-            hosts.shuffle(&mut self.rng);
+            let (episode, hosts) = deck.deal(&mut self.rng);
             let host = self.clock_rng.random_range(0..HOSTS);
-            if self.clock_rng.random_ratio(1, EPISODES_PER_FORGET) {
+            if self.clock_rng.random_ratio(1, EPISODES_PER_FORGET) && !is_snug {
                 self.single(FaultKind::Forget, &[host]).await?;
             }
             self.single(FaultKind::WrongClock, &[host]).await?;
-            match deck.pop().expect("it was just filled") {
-                Episode::Single(kind) => self.single(kind, &hosts).await?,
-                Episode::KillTwo => self.kill_two(hosts[0], hosts[1]).await?,
-                Episode::MoveThenIsolate => probes::move_then_isolate(self.stage, hosts[0], hosts[1]).await?,
-                Episode::Outage(kind) => self.outage(kind, &hosts).await?,
-            }
-            if self.rng.random_ratio(1, 3) {
+            self.play(episode, &hosts).await?;
+            if self.rng.random_ratio(1, 3) && !is_snug {
                 cluster.snapshot(hosts[2]).await?;
             }
+            let extras =
+                [(self.stage.disks.is_some(), &mut on_disks), (count % EPISODES_PER_RARE == 0, &mut rare)];
+            for (is_due, deck) in extras {
+                if is_due && !is_snug && Instant::now() < self.until {
+                    std::mem::swap(&mut self.rng, &mut self.extra_rng);
+                    self.rest().await;
+                    let (episode, hosts) = deck.deal(&mut self.rng);
+                    self.play(episode, &hosts).await?;
+                    std::mem::swap(&mut self.rng, &mut self.extra_rng);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Where misses are judged, the rest is long enough for some to have no excuse.
+    fn rest(&mut self) -> Sleep {
+        if self.stage.memory == Memory::Roomy { self.a_while(2000, 5000) } else { self.a_while(100, 1000) }
+    }
+
+    async fn play(&mut self, episode: Episode, hosts: &[Host]) -> Result<()> {
+        let stage = self.stage;
+        match episode {
+            Episode::Single(kind) => self.single(kind, hosts).await,
+            Episode::KillTwo => self.kill_two(hosts[0], hosts[1]).await,
+            Episode::MoveThenIsolate => probes::move_then_isolate(stage, hosts[0], hosts[1]).await,
+            Episode::Outage(kind) => self.outage(kind, hosts).await,
+            Episode::KillMany => {
+                let count = self.rng.random_range(2..=HOSTS);
+                let down = if count == 2 { self.a_while(8000, 16000) } else { self.a_while(0, 1000) };
+                operator::kill_together(stage, &hosts[..count], async || {
+                    down.await;
+                    Ok(())
+                })
+                .await
+            }
+            Episode::Flap => self.flap(hosts).await,
+            Episode::HarshDrain => operator::drain_then_kill(stage, hosts[0], hosts[1], true).await,
+            Episode::RollingRestart => operator::roll(stage, hosts).await,
+            Episode::DiskRace => disk_faults::race(stage, hosts, &mut self.rng).await,
+            Episode::LoseHome => disk_faults::lose_the_home(stage, hosts).await,
+            Episode::FreeWhileAway => disk_faults::free_while_away(stage, hosts, &mut self.rng).await,
         }
     }
 
@@ -169,7 +266,17 @@ impl<'a> Nemesis<'a> {
             WrongClock => clocks::jump(stage, host, &mut self.clock_rng),
             Forget => clocks::forget_then_rejoin(stage, host, &mut self.clock_rng).await,
             DeadLinks => self.dead_links(hosts).await,
-            Drain => operator::drain_then_kill(stage, host, hosts[1]).await,
+            Drain => operator::drain_then_kill(stage, host, hosts[1], false).await,
+            Overfill => {
+                operator::overfill(stage, host).await;
+                Ok(())
+            }
+            Quota => quota::press(stage).await,
+            CorruptCache => disk_faults::rot(stage, host, &mut self.rng).await,
+            FailingCache => disk_faults::fail_reads(stage, host, &mut self.rng).await,
+            ForeignCache => disk_faults::swap_drive(stage, hosts, &mut self.rng).await,
+            StopAll => disk_faults::stop_all(stage, hosts, &mut self.rng).await,
+            Stall => unreachable!("no deck has it"),
             ShardMoves => operator::shuffle_shards(stage, host, &mut self.rng).await,
             LongPause => self.long_pause(hosts).await,
             FullDisk => {
@@ -252,6 +359,22 @@ impl<'a> Nemesis<'a> {
             self.strike(kind, bystanders[0]).await?;
         }
         Ok(self.stage.cluster.heal().await?)
+    }
+
+    /// One host's links to some others go down and up, faster than a lease or slower.
+    async fn flap(&mut self, hosts: &[Host]) -> Result<()> {
+        let ends = &hosts[..self.rng.random_range(2..=HOSTS)];
+        let _fault = self.stage.inject(FaultKind::DeadLinks, ends);
+        for _ in 0..8 {
+            self.stage
+                .cluster
+                .partition(&[ends[..1].to_vec(), ends[1..].to_vec()], self.rng.random())
+                .await?;
+            self.a_while(10, 500).await;
+            self.stage.cluster.heal().await?;
+            self.a_while(10, 200).await;
+        }
+        Ok(())
     }
 
     /// Other hosts fail while one sleeps, so that it wakes up several tokens behind.

@@ -3,25 +3,34 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tensorkeel_client::Name;
 use tensorkeel_client::policy::{Action, Proposal};
-use tensorkeel_cluster::Disk;
+use tensorkeel_cluster::{Disk, Members};
 use tokio::time::{sleep, timeout};
 
 use super::stage::{HOSTS, Stage};
+use super::{nemesis, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
 /// The others may have no room for all that a host holds, so a drain need not end.
 const DRAIN: Duration = Duration::from_secs(5);
+const OUTAGE: Duration = Duration::from_millis(1500);
+const OVERFILL: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
 const ROUNDS: usize = 10;
 const MOVES_A_ROUND: usize = 4;
 
 /// Drains `host`, and kills it the moment that it says that this is safe. A pinned session must not suffer.
-pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host) -> Result<()> {
+///
+/// With `is_harsh`, etcd is paused for a while during the drain, and the host loses its disk too.
+pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host, is_harsh: bool) -> Result<()> {
+    if is_harsh && !nemesis::weights_are_safe(stage).await {
+        return Ok(());
+    }
     let (here, there, name) = (stage.on(host), stage.on(other), stage.cluster.name(host));
     let session = stage.new_session();
     let prepared = async {
@@ -39,9 +48,25 @@ pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host) -> R
             sleep(POLL).await;
         }
     };
-    if timeout(DRAIN, drained).await.is_ok() {
-        let _fault = stage.inject(FaultKind::Kill, &[host]);
-        stage.cluster.kill(host).await?;
+    let outage = async {
+        if is_harsh {
+            let _fault = stage.inject(FaultKind::EtcdPause, &[0, 1, 2]);
+            stage.cluster.metadata().pause(Members::All)?;
+            sleep(OUTAGE).await;
+            stage.cluster.metadata().resume(Members::All)?;
+        }
+        anyhow::Ok(())
+    };
+    let (death, disk) =
+        if is_harsh { (FaultKind::EmptyDisk, Disk::Empty) } else { (FaultKind::Kill, Disk::Same) };
+    let killed = async {
+        timeout(DRAIN, drained).await.ok()?;
+        Some((stage.inject(death, &[host]), stage.cluster.kill(host).await))
+    };
+    let (killed, outage) = tokio::join!(killed, outage);
+    outage?;
+    if let Some((_fault, killed)) = killed {
+        killed?;
         if let Ok(blocks) = blocks {
             let whole = async || {
                 let view = there.read(session).await?;
@@ -51,10 +76,44 @@ pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host) -> R
             let what = format!("{} to outlast its drained host", session.name());
             stage.eventually(Promise::Moved, what, whole).await;
         }
-        stage.cluster.restart(host, Disk::Same).await?;
+        stage.cluster.restart(host, disk).await?;
     }
     stage.eventually(Promise::Progress, "a drain to be undone", async || mark(false).await).await;
     there.free(session).await.ok();
+    Ok(stage.cluster.wait_ready().await?)
+}
+
+/// Stops and starts every host in turn, each as soon as the cluster is ready again.
+pub(super) async fn roll(stage: &Stage, hosts: &[Host]) -> Result<()> {
+    for &host in hosts {
+        stage.cluster.wait_ready().await?;
+        let _fault = stage.inject(FaultKind::Terminate, &[host]);
+        stage.cluster.terminate(host).await?;
+        stage.cluster.restart(host, Disk::Same).await?;
+    }
+    Ok(stage.cluster.wait_ready().await?)
+}
+
+/// Plays a router that sends every turn to one host.
+pub(super) async fn overfill(stage: &Stage, host: Host) {
+    let fault = stage.inject(FaultKind::Overfill, &[host]);
+    *stage.favourite.lock() = Some(host);
+    fault.during(sleep(OVERFILL)).await;
+    *stage.favourite.lock() = None;
+}
+
+/// Kills all of `hosts` at once, and starts them again after `meanwhile`.
+pub(super) async fn kill_together(
+    stage: &Stage,
+    hosts: &[Host],
+    meanwhile: impl AsyncFnOnce() -> Result<()>,
+) -> Result<()> {
+    // Only deaths that follow the group's formation excuse a lost shard, so that must be on record.
+    tokens::catch_up(stage).await?;
+    let _fault = stage.inject(FaultKind::Kill, hosts);
+    try_join_all(hosts.iter().map(|&host| stage.cluster.kill(host))).await?;
+    meanwhile().await?;
+    try_join_all(hosts.iter().map(|&host| stage.cluster.restart(host, Disk::Same))).await?;
     Ok(stage.cluster.wait_ready().await?)
 }
 

@@ -92,13 +92,13 @@ pub(super) async fn life_of_a_session(stage: &Stage, host: Host) -> Result<()> {
 
 /// The first put wins while its blocks are held, and every host then finds those.
 pub(super) async fn life_of_a_key(stage: &Stage, host: Host) -> Result<()> {
-    let chain = u32::MAX - stage.new_session().0;
+    let chain = stage.new_chain();
     let keys: Vec<_> = (0..4).map(|position| contents::put_key(chain, position)).collect();
     let (here, there) = (stage.on(host), stage.on((host + 1) % HOSTS));
-    let versions = here.put(&keys).await?;
+    let versions = here.put(None, &keys, stage.new_blocks(4)).await?;
     let held = here.find(&keys, Some(&versions)).await?;
     ensure!(held.blocks.len() == keys.len(), "what was just put is missed");
-    ensure!(there.put(&keys).await? == versions, "the second put won");
+    ensure!(there.put(None, &keys, stage.new_blocks(4)).await? == versions, "the second put won");
     ensure!(there.find(&keys, None).await?.blocks == held.blocks, "another host misses it");
     Ok(())
 }

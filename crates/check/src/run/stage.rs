@@ -6,12 +6,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use rand::Rng;
 use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::Client;
 use tensorkeel_cluster::LocalCluster;
 
+use super::Options;
+use super::contents::Size;
+use super::scenario::{Disks, Memory};
 use crate::Promise;
-use crate::record::{BlockNo, Demand, Fault, FaultKind, Host, Micros, Record, SessionNo};
+use crate::record::{BlockNo, Demand, Expectation, Fault, FaultKind, Host, Micros, Record, SessionNo};
 
 /// With five, a group can lose a member and be refilled while another host is down.
 pub(super) const HOSTS: usize = 5;
@@ -25,11 +29,16 @@ pub(super) struct Stage {
     pub(super) record: Mutex<Record>,
     /// Multiplies the lengths of blocks.
     pub(super) scale: u32,
+    pub(super) memory: Memory,
+    pub(super) disks: Option<Disks>,
+    /// The host to which the router sends every turn, if there is one.
+    pub(super) favourite: Mutex<Option<Host>>,
     /// Versions that were acknowledged, and that nobody has begun to delete.
     pub(super) saved: Mutex<BTreeSet<u32>>,
     pub(super) sessions: Counter,
     pub(super) versions: Counter,
     blocks: Counter,
+    chains: Counter,
     ending: AtomicBool,
     began: Instant,
 }
@@ -45,7 +54,8 @@ pub(super) struct Injection<'a> {
 }
 
 impl Stage {
-    pub(super) async fn new(cluster: LocalCluster, seed: u64, scale: u32) -> Result<Self> {
+    pub(super) async fn new(cluster: LocalCluster, options: &Options) -> Result<Self> {
+        let &Options { seed, scale, memory, disks, migrates, .. } = options;
         let clients = futures::future::try_join_all((0..HOSTS).map(|host| cluster.connect(host))).await?;
         Ok(Self {
             catalog: Catalog::connect(
@@ -56,11 +66,15 @@ impl Stage {
             cluster,
             clients,
             scale,
-            record: Mutex::new(Record { seed, ..Record::default() }),
+            memory,
+            disks,
+            favourite: Mutex::default(),
+            record: Mutex::new(Record { seed, migrates, ..Record::default() }),
             saved: Mutex::default(),
             sessions: Counter::default(),
             versions: Counter::default(),
             blocks: Counter::default(),
+            chains: Counter::default(),
             ending: false.into(),
             began: Instant::now(),
         })
@@ -83,7 +97,35 @@ impl Stage {
     }
 
     pub(super) fn new_blocks(&self, count: u32) -> Vec<BlockNo> {
-        (0..count).map(|_| BlockNo(self.blocks.next())).collect()
+        self.new_blocks_of(Size::Usual, count)
+    }
+
+    pub(super) fn new_blocks_of(&self, size: Size, count: u32) -> Vec<BlockNo> {
+        (0..count).map(|_| size.block(self.blocks.next())).collect()
+    }
+
+    /// The number for keys that nobody else puts.
+    pub(super) fn new_chain(&self) -> u32 {
+        u32::MAX - self.chains.next()
+    }
+
+    /// The host of a conversation's next turn.
+    pub(super) fn route(&self, last: Host, went_well: bool, rng: &mut impl Rng) -> Host {
+        let usual = if went_well && rng.random_ratio(2, 3) { last } else { rng.random_range(0..HOSTS) };
+        self.favourite.lock().unwrap_or(usual)
+    }
+
+    /// Records a hit that `holders` have owed from `since` on. Tight memory owes none.
+    pub(super) fn expect(&self, what: String, holders: Vec<Host>, since: Micros, failure: Option<String>) {
+        if self.memory != Memory::Tight {
+            self.record.lock().expectations.push(Expectation {
+                what,
+                holders,
+                since,
+                at: self.now(),
+                failure,
+            });
+        }
     }
 
     /// Records whether something that had to happen did.
@@ -99,12 +141,23 @@ impl Stage {
         &self,
         promise: Promise,
         what: impl Into<String>,
+        attempt: impl AsyncFnMut() -> Result<()>,
+    ) -> bool {
+        self.within(TIMEOUT, promise, what, attempt).await
+    }
+
+    /// Demands that `attempt` succeed within `limit`.
+    pub(super) async fn within(
+        &self,
+        limit: Duration,
+        promise: Promise,
+        what: impl Into<String>,
         mut attempt: impl AsyncFnMut() -> Result<()>,
     ) -> bool {
         let began = Instant::now();
         loop {
             let outcome = attempt().await;
-            if outcome.is_ok() || began.elapsed() > TIMEOUT {
+            if outcome.is_ok() || began.elapsed() > limit {
                 return self.demand(promise, what, outcome);
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -11,14 +11,19 @@ use tensorkeel_client::{Error, Result};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::caller::{Caller, Change, Handle, View};
-use super::contents;
+use super::contents::{self, Size};
 use super::names::{Names, uneven};
+use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use crate::record::{Host, SessionNo};
+use crate::record::{BlockNo, Host, SessionNo};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_SESSION: u32 = 24;
 const PUT_CHAINS: u32 = 8000;
+/// Nothing frees keys, so there are fewer where nothing should be evicted.
+const FEW_PUT_CHAINS: u32 = 100;
+const LONGEST_PREFIX: u32 = 8;
+const BRANCHES: u32 = 3;
 const KEPT_HANDLES: usize = 6;
 const KEPT_VIEWS: usize = 4;
 /// What a step makes on average.
@@ -83,7 +88,8 @@ impl<'a> Worker<'a> {
     }
 
     async fn retire(&mut self, session: SessionNo) -> Result<()> {
-        if self.rng.random_ratio(3, 4) { self.caller().free(session).await } else { Ok(()) }
+        let stays = self.stage.memory == Memory::Tight && self.rng.random_ratio(1, 4);
+        if stays { Ok(()) } else { self.caller().free(session).await }
     }
 
     async fn turn(&mut self, session: SessionNo) -> Result<()> {
@@ -178,19 +184,50 @@ impl<'a> Worker<'a> {
         self.caller().find(&keys, None).await.map(|view| self.hold(view))
     }
 
-    /// As an engine that knows no sessions: looks a prefix up, and stores it if some of it is missing.
+    /// As an engine that knows no sessions: looks a prefix up, and stores it or its rest if some of it is missing.
     async fn share(&mut self) -> Result<()> {
-        let (chain, len) = (uneven(&mut self.rng, PUT_CHAINS), self.rng.random_range(1..9));
-        let keys: Vec<_> = (0..len).map(|position| contents::put_key(chain, position)).collect();
-        let mut view = self.caller().find(&keys, None).await?;
+        let (all, common) = self.draw_prefix();
+        let first = if self.rng.random_ratio(1, 6) { self.rng.random_range(0..all.len()) } else { 0 };
+        let mut view = self.caller().find(&all[first..], None).await?;
         if view.pinned.missed() > 0 || self.rng.random_ratio(1, 4) {
-            let versions = self.caller().put(&keys).await?;
+            let at = match self.rng.random_range(0..4) {
+                0 => 0,
+                1 => self.rng.random_range(0..all.len()),
+                _ => (first + view.blocks.len()).min(all.len() - 1),
+            };
+            let after = match self.rng.random_range(0..8) {
+                0 => None,
+                1 => self.draw_prefix().0.pop(),
+                2 => Some(all[self.rng.random_range(0..all.len())]),
+                3 => Some(self.rng.random()),
+                _ => at.checked_sub(1).map(|last| all[last]),
+            };
+            let (keys, is_common) = (&all[at..], self.rng.random_ratio(1, 4));
+            let blocks =
+                if is_common { common[at..].into() } else { self.stage.new_blocks(keys.len() as u32) };
+            let mut versions = self.caller().put(after, keys, blocks).await?;
             if self.rng.random() {
-                view = self.caller().find(&keys, Some(&versions)).await?;
+                if self.rng.random_ratio(1, 8) {
+                    versions[self.rng.random_range(0..keys.len())].0.0[0] ^= 1;
+                }
+                view = self.caller().find(keys, Some(&versions)).await?;
             }
         }
         self.hold(view);
         Ok(())
+    }
+
+    /// Keys that begin on a chain's trunk and may leave it, with the blocks that writers have in common for them.
+    fn draw_prefix(&mut self) -> (Vec<u64>, Vec<BlockNo>) {
+        let chains = if self.stage.memory == Memory::Tight { PUT_CHAINS } else { FEW_PUT_CHAINS };
+        let (chain, len) = (uneven(&mut self.rng, chains), self.rng.random_range(1..=LONGEST_PREFIX));
+        let branch = self.rng.random_range(0..BRANCHES);
+        let block = |depth| {
+            let position = if depth < 2 * branch { depth } else { branch * LONGEST_PREFIX + depth };
+            let serial = chain * BRANCHES * LONGEST_PREFIX + position;
+            (contents::put_key(chain, position), Size::Common.block(serial))
+        };
+        (0..len).map(block).unzip()
     }
 
     /// Asks for a version that is saved, or else for one that may be half published or just deleted.

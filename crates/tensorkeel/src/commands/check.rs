@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tensorkeel_check::{Options, Record, Report};
+use tensorkeel_check::{Disks, Memory, Options, Record, Report};
 
 use crate::output::Output;
 
@@ -19,9 +19,18 @@ pub(crate) struct Args {
     /// About how many calls a second the clients try to make
     #[arg(long, default_value_t = 5000)]
     rate: u32,
-    /// Multiplies the lengths of blocks and the nodes' memory, which takes 60 MiB in all at 1
+    /// Multiplies the lengths of blocks and the nodes' memory and disks, which take at least 60 MiB in all at 1
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
     scale: u32,
+    /// How much memory there is for the load: tight; snug, where hosts leave only by plan; or roomy
+    #[arg(long, default_value = "tight")]
+    memory: Memory,
+    /// Gives the nodes cache disks, and adds their faults: large, full or slow
+    #[arg(long, value_name = "KIND")]
+    disks: Option<Disks>,
+    /// Turns the `memory` policy off, so that every change of a session's home must have a cause in the record
+    #[arg(long)]
+    no_migration: bool,
     /// Where to save the record [default: tensorkeel-check-SEED-PID.jsonl in the temporary directory]
     #[arg(long, value_name = "PATH")]
     record: Option<PathBuf>,
@@ -50,7 +59,21 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 async fn check(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { seconds, seed, rate, scale, record, again, secure, node_args, keep_files, engine } = args;
+    let Args {
+        seconds,
+        seed,
+        rate,
+        scale,
+        memory,
+        disks,
+        no_migration,
+        record,
+        again,
+        secure,
+        node_args,
+        keep_files,
+        engine,
+    } = args;
     if let Some(socket) = engine {
         return tensorkeel_check::engine(&socket).await;
     }
@@ -64,7 +87,20 @@ async fn check(args: Args, output: Output) -> anyhow::Result<()> {
         Record::default().save(&path).with_context(cannot_write)?;
         eprintln!("Running load and faults for {seconds} s");
         let (binary, duration) = (std::env::current_exe()?, Duration::from_secs(seconds));
-        let options = Options { binary, seed, duration, rate, scale, secure, node_args, keep_files };
+        let migrates = !no_migration;
+        let options = Options {
+            binary,
+            seed,
+            duration,
+            rate,
+            scale,
+            memory,
+            disks,
+            migrates,
+            secure,
+            node_args,
+            keep_files,
+        };
         let record = tensorkeel_check::run(options).await?;
         record.save(&path).with_context(cannot_write)?;
         (record, path)

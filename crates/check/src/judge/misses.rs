@@ -1,0 +1,46 @@
+//! Where there is room, a block is missed only if its holder has died or was silent.
+
+use super::Verdict;
+use crate::Promise;
+use crate::record::{Expectation, Fault, FaultKind, Micros, Record};
+
+/// Links are made again and hints are said again within this time after a fault.
+const RECOVERY: Micros = 1_500_000;
+
+pub(super) fn check(verdict: &mut Verdict<'_>) {
+    let record = verdict.record;
+    for expected in record.expectations.iter().filter(|expected| !is_excused(record, expected)) {
+        verdict.report.expectations += 1;
+        if let Some(failure) = &expected.failure {
+            let summary = format!("expected {}, but {failure}", expected.what);
+            verdict.add(Promise::NoMiss, expected.at, None, summary);
+        }
+    }
+}
+
+fn is_excused(record: &Record, expected: &Expectation) -> bool {
+    use FaultKind::*;
+    let overlaps = |fault: &&Fault| fault.start <= expected.at && expected.since <= fault.end + RECOVERY;
+    let faults = Vec::from_iter(record.faults.iter().filter(overlaps));
+    let strikes_holder = |fault: &Fault| fault.targets.iter().any(|host| expected.holders.contains(host));
+    let may_be_anywhere =
+        expected.holders.is_empty() || faults.iter().any(|it| it.kind.hands_over() && strikes_holder(it));
+    faults.iter().any(|fault| match fault.kind {
+        Kill | EmptyDisk if follows_drain(record, fault) => false,
+        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall => {
+            may_be_anywhere || strikes_holder(fault)
+        }
+        // Filling one host sends its sessions to the others. After a stop, only what the disks took is left.
+        Partition | OneWayPartition | CutPair | DeadLinks | FullMemory | EnginePause | StopAll => true,
+        Terminate | Drain | ShardMoves | Overfill | Quota | WrongClock | EngineKill | CorruptMemory => false,
+        FullDisk | CorruptDisk | CorruptCache | FailingCache | ForeignCache => false,
+        EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff => false,
+    })
+}
+
+/// The run kills a draining host only once it has said that this costs nothing.
+fn follows_drain(record: &Record, death: &Fault) -> bool {
+    let mut drains =
+        record.faults.iter().filter(|it| it.kind == FaultKind::Drain && it.targets == death.targets);
+    drains.any(|drain| (drain.start..=drain.end).contains(&death.start))
+}
