@@ -101,7 +101,8 @@ def read_node(binary, process, command):
 
 def ask_etcd(endpoint, path, request=None):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    return direct.open(endpoint + path, request and json.dumps(request).encode(), timeout=30).read().decode()
+    body = None if request is None else json.dumps(request).encode()
+    return direct.open(endpoint + path, body, timeout=30).read().decode()
 
 
 def read_etcd(endpoint):
@@ -109,7 +110,8 @@ def read_etcd(endpoint):
     records = json.loads(ask_etcd(endpoint, "/v3/kv/range", everything))["kvs"]
     size = sum(len(base64.b64decode(record.get(part, ""))) for record in records for part in ("key", "value"))
     text = ask_etcd(endpoint, "/metrics")
-    return {"etcd_record_bytes": size} | {
+    leases = json.loads(ask_etcd(endpoint, "/v3/lease/leases", {})).get("leases", [])
+    return {"etcd_record_bytes": size, "etcd_leases": len(leases)} | {
         name: float(re.search(rf"^{metric} (\S+)", text, re.MULTILINE)[1]) / unit
         for name, (metric, unit) in ETCD_FIGURES.items()
     }

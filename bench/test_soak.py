@@ -27,6 +27,8 @@ def put(endpoint, records):
         ("a key every 30 s", "etcd_keys grew"),
         # Half a page in each third, which a count of pages cannot tell from noise.
         ("200 bytes a minute in one record", "etcd_record_bytes grew"),
+        # Leases are in no range of keys.
+        ("a lease every 10 s", "etcd_leases grew"),
         ("compaction stops for the last five minutes", "etcd kept old revisions"),
     ],
 )
@@ -44,6 +46,8 @@ def test_the_soak_finds_a_planted_leak_and_nothing_else(leak, finding):
                 records.append((b"/%d" % (now // 30), b""))
             if leak == "200 bytes a minute in one record":
                 records.append((b"/list", bytes(now * 200 // 60)))
+            if leak == "a lease every 10 s":
+                soak.ask_etcd(endpoint, "/v3/lease/grant", {"TTL": 86400})
             put(endpoint, records)
             has_stopped = leak == "compaction stops for the last five minutes" and now > SECONDS - 300
             if now % 60 == 0 and now > 0 and not has_stopped:
