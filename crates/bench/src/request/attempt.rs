@@ -107,7 +107,9 @@ impl Attempt<'_> {
             self.contents.block(serial(key), BytesSerial(put.as_ref().map_or(key, |put| put.first_bytes + i)))
         });
         let after = after.map(|key| self.contents.client_key(serial(key)));
-        let winners = self.cache.put_after(after, blocks.collect()).await?;
+        let winners = self.cache.put_after(after, blocks.collect()).await.inspect_err(|error| {
+            put.iter().filter(|_| error.is_retryable()).for_each(|put| put.refuse(keys.len()));
+        })?;
         assert_eq!(winners.len(), keys.len() as usize, "the layer answers a version for each key");
         if let Some(put) = put {
             put.winners.get_or_init(|| winners);

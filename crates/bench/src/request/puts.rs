@@ -1,7 +1,8 @@
 //! Everything that was put, and so what a key's block may be.
 //!
 //! A key may be stored many times, each time with other bytes, and only the layer knows which version stands.
-//! So a block is right if it is one that was put under its key and was not told that it had lost.
+//! So a block is right if it is one that was put under its key and was told neither that it had lost nor that nothing
+//! was written.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -20,8 +21,9 @@ const LOCKS: usize = 1024;
 const PAGE_KEYS: u64 = 4096;
 /// This many first bytes tell apart the blocks that were put under one key.
 const TELLING_BYTES: usize = 16;
+const NO_VERSION: Version = Version(Digest([0; 16]));
 /// What is expected of a block that no put accounts for.
-const IMPOSSIBLE: (BytesSerial, Option<Version>) = (BytesSerial(0), Some(Version(Digest([0; 16]))));
+const IMPOSSIBLE: (BytesSerial, Option<Version>) = (BytesSerial(0), Some(NO_VERSION));
 
 /// For each span of keys, the puts that included all of it.
 pub(crate) struct Puts(Vec<RwLock<RangeMap<u64, Claims>>>);
@@ -98,6 +100,13 @@ impl Puts {
     }
 }
 
+impl Put {
+    /// The layer has said that none of its `keys` was written.
+    pub(super) fn refuse(&self, keys: u32) {
+        self.winners.get_or_init(|| vec![NO_VERSION; keys as usize]);
+    }
+}
+
 impl Claim {
     /// The bytes that were put under `key`, and the version that the layer answered, if it has.
     fn block(&self, key: u64) -> (BytesSerial, Option<Version>) {
@@ -161,5 +170,8 @@ mod tests {
         }
         assert!(!is_right(4096, loser) && !is_right(4096, (winner.0, loser.1)));
         assert!(!is_right(4095, block(4095, 1)) && !is_right(10, block(10, 0)));
+
+        puts.begin(&keys("[9, 10]"), &contents).refuse(2);
+        assert!(is_right(9, block(9, 5)) && !is_right(9, block(9, 6)) && !is_right(10, block(10, 7)));
     }
 }
