@@ -49,7 +49,8 @@ pub(super) async fn press(stage: &Stage) -> Result<()> {
     let watch = async {
         while Instant::now() < until {
             let all = stage.on(0).client().namespaces().await.unwrap_or_default();
-            let most = all.iter().find(|it| it.namespace.to_string() == NAMESPACE).map_or(0, |it| it.most_bytes);
+            let most =
+                all.iter().find(|it| it.namespace.to_string() == NAMESPACE).map_or(0, |it| it.most_bytes);
             ensure!(most <= QUOTA_BYTES, "a node holds {most} bytes");
             sleep(Duration::from_millis(10)).await;
         }

@@ -269,6 +269,21 @@ async fn a_scan_displaces_neither_a_prefix_in_use_nor_a_session_nor_a_view() -> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_duplicate_goes_before_older_only_copies() -> Result<()> {
+    let cluster = cramped(2).await?;
+    cluster.caches[0].put(blocks(0..18, SMALL)).await?;
+    cluster.caches[1].put(blocks(100..108, SMALL)).await?;
+
+    assert_eq!(cluster.caches[0].resolve(&keys(100..108)).await?.len(), 8);
+    cluster.caches[0].put(blocks(200..214, SMALL)).await?;
+
+    for range in [0..18, 100..108, 200..214] {
+        assert_eq!(cluster.caches[1].prefix_len(&keys(range.clone())).await? as usize, range.len());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_conversation_has_left_behind_goes_before_older_only_copies() -> Result<()> {
     let cluster = cramped(2).await?;
     cluster.caches[0].put(blocks(0..18, SMALL)).await?;
