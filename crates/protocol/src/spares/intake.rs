@@ -175,7 +175,7 @@ impl Intake {
             }
             // The level moves with every turn, and a head should not chase each ripple.
             let step =
-                if keep == standing.bytes { 1 } else { MIN_STEP_BYTES.max((standing.bytes - keep) / 32) };
+                if keep >= standing.bytes { 1 } else { MIN_STEP_BYTES.max((standing.bytes - keep) / 32) };
             if keep >= held.bytes + step {
                 gaps.push((keep - held.bytes, session.clone(), keep));
             }
@@ -258,6 +258,12 @@ mod tests {
         let [(first, huge), (second, large)] = &plan.fetch[..] else { panic!("{plan:?}") };
         assert_eq!([first, second], [&id("huge"), &id("large")]);
         assert!(huge.abs_diff(400 * MIB) < 25 * MIB && (499 * MIB..=500 * MIB).contains(&(huge + large)));
+    }
+
+    #[test]
+    fn a_declined_standby_may_hold_more_than_its_session_has_left() {
+        let plan = plan(&mut intake(&[("rewound", 50, true)]), 0, &[("rewound", 80)]);
+        assert_eq!((plan.decline.len(), plan.fetch.len()), (1, 0));
     }
 
     #[test]
