@@ -36,8 +36,16 @@ pub(super) struct Migration {
     exhausted: Option<Time>,
     peers_have_capacity: bool,
     pub(super) rounds: u64,
-    /// The sessions that have failed to move since memory was last sufficient.
-    refused: Vec<Arc<SessionId>>,
+    /// The sessions that have been tried since memory was last sufficient, each with the table's last use at the time.
+    refused: Vec<(Arc<SessionId>, u64)>,
+}
+
+/// A session with only copies here.
+struct Candidate {
+    session: Arc<SessionId>,
+    bytes: u64,
+    last_use: u64,
+    is_pinned: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -102,9 +110,12 @@ impl Migration {
         let (mut moves, mut idle) =
             (Vec::new(), if most > margin { idle_sessions(table) } else { Vec::new() });
         // A small session takes about as long to move as a large one, so those that fall short of their share go last.
-        idle.sort_by_key(|(_, bytes)| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(*bytes)));
-        for (session, bytes) in
-            idle.into_iter().filter(|(id, _)| !self.refused.contains(id) && !is_growing(id))
+        idle.sort_by_key(|it| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(it.bytes)));
+        // One that has been used here since it was tried has come back.
+        let was_tried =
+            |it: &Candidate| self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
+        for Candidate { session, bytes, .. } in
+            idle.into_iter().filter(|it| !was_tried(it) && !is_growing(&it.session))
         {
             let Some((to, available)) = peers.iter_mut().max_by_key(|(_, bytes)| *bytes) else { break };
             if wanted_bytes > 0 && moves.len() < MAX_MOVES && *available >= bytes + margin {
@@ -120,12 +131,12 @@ impl Migration {
         moves
     }
 
-    pub(super) fn ended(&mut self, session: Arc<SessionId>) {
+    pub(super) fn ended(&mut self, session: Arc<SessionId>, last_use: u64) {
         // One that has moved is passed over too: what is left of it here is shared with sessions that stay.
         if self.refused.len() == MAX_REFUSED {
             self.refused.remove(0);
         }
-        self.refused.push(session);
+        self.refused.push((session, last_use));
         if let Phase::Moving(open) = self.phase {
             self.phase = if open > 1 { Phase::Moving(open - 1) } else { Phase::Resting };
         }
@@ -139,8 +150,8 @@ impl Migration {
 
 /// The sessions whose only copies would be evicted next, each with how much of it there is. None is being read,
 /// and none is of the busiest quarter, which a turn would soon take back.
-fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<(Arc<SessionId>, u64)> {
-    let (mut cursor, mut sessions) = (Cursor::default(), Vec::<(Arc<SessionId>, u64, bool)>::new());
+fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<Candidate> {
+    let (mut cursor, mut sessions) = (Cursor::default(), Vec::<Candidate>::new());
     for _ in 0..MAX_SCANNED_ENTRIES {
         let Some(id) = table.next(&mut cursor) else {
             sessions.truncate((sessions.len() * 3 / 4).max(1));
@@ -148,15 +159,18 @@ fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<(Arc<SessionId>,
         };
         let entry = table.get(id);
         let Some(session) = entry.session().filter(|_| entry.is_only_copy()) else { continue };
-        match sessions.iter().rposition(|(known, ..)| known == session) {
+        let (bytes, last_use, is_pinned) = (entry.bytes(), entry.last_use(), entry.is_pinned());
+        match sessions.iter().rposition(|known| known.session == *session) {
             Some(known) => {
-                sessions[known].1 += entry.bytes();
-                sessions[known].2 |= entry.is_pinned();
+                let known = &mut sessions[known];
+                known.bytes += bytes;
+                known.last_use = known.last_use.max(last_use);
+                known.is_pinned |= is_pinned;
             }
             None if sessions.len() == MAX_CANDIDATES => break,
-            None => sessions.push((session.clone(), entry.bytes(), entry.is_pinned())),
+            None => sessions.push(Candidate { session: session.clone(), bytes, last_use, is_pinned }),
         }
     }
-    let unread = sessions.into_iter().filter(|(.., is_pinned)| !is_pinned);
-    unread.map(|(session, bytes, _)| (session, bytes)).collect()
+    sessions.retain(|it| !it.is_pinned);
+    sessions
 }

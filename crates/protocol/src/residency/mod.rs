@@ -223,7 +223,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// An [`Action::Migrate`] has ended. If the session has moved, its entries are spares by now.
     pub fn migrated(&mut self, now: Time, session: Arc<SessionId>) {
-        self.migration.ended(session);
+        self.migration.ended(session, self.table.last_use());
         self.poll(now);
     }
 

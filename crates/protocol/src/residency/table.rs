@@ -225,6 +225,11 @@ impl<P: Payload, T> Table<P, T> {
         Some(entry.and_then(|entry| entry.payload.as_mut()).map_or(0, P::compact))
     }
 
+    /// The number of the latest use of any entry.
+    pub(super) fn last_use(&self) -> u64 {
+        self.last_use
+    }
+
     /// The memory of spares and replicas.
     pub fn spare_bytes(&self) -> u64 {
         self.queued_bytes[Queue::Spare as usize] + self.queued_bytes[Queue::Replica as usize]
@@ -318,6 +323,10 @@ impl<P: Payload, T> Entry<P, T> {
 
     pub(super) fn bytes(&self) -> u64 {
         self.payload.as_ref().map_or(0, P::bytes)
+    }
+
+    pub(super) fn last_use(&self) -> u64 {
+        self.used
     }
 
     pub(super) fn is_pinned(&self) -> bool {

@@ -243,6 +243,29 @@ fn the_idlest_session_moves_away_while_a_turn_waits() {
 }
 
 #[test]
+fn a_session_that_has_come_back_may_move_away_again() {
+    let (mut node, sessions) = Node::full();
+    node.residency.allow_migration(true);
+    assert!(node.reserve(10, true).is_none());
+    let round = |node: &mut Node| {
+        assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+        node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+        let Some(Action::Migrate { session, .. }) = node.residency.poll_action() else {
+            panic!("none moves")
+        };
+        node.residency.migrated(node.now, session.clone());
+        session
+    };
+    assert_eq!([round(&mut node), round(&mut node)], ["0", "1"].map(|name| session(name).into()));
+
+    for entries in sessions {
+        node.residency.table.touch(entries, Use::Session, None);
+    }
+
+    assert_eq!(*round(&mut node), session("0"));
+}
+
+#[test]
 fn each_eviction_waits_for_a_fresh_survey_until_evictions_are_the_rule() {
     let (mut node, _) = Node::full();
     node.residency.allow_migration(true);
