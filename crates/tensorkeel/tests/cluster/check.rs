@@ -37,7 +37,18 @@ async fn the_promises_hold_under_faults_and_a_doctored_record_fails() -> Result<
 async fn the_promises_hold_under_a_double_kill_a_rotten_disk_and_faults_of_etcd() -> Result<()> {
     let record = tempfile::NamedTempFile::new()?;
     let path = record.path().to_str().expect("it is text");
-    let (passed, report) = check(&["--seconds=15", "--seed=137326", "--rate=1500", "--record", path]).await?;
+    let (passed, report) =
+        check(&["--seconds=15", "--seed=137326", "--rate=1500", "--no-migration", "--record", path]).await?;
+    assert!(passed && report["faults"].as_u64() > Some(0), "{report:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_promises_hold_with_cache_disks_and_freed_blocks_leave_them() -> Result<()> {
+    let record = tempfile::NamedTempFile::new()?;
+    let path = record.path().to_str().expect("it is text");
+    let (passed, report) =
+        check(&["--seconds=15", "--seed=2", "--rate=500", "--disks=large", "--record", path]).await?;
     assert!(passed && report["faults"].as_u64() > Some(0), "{report:#}");
     Ok(())
 }
