@@ -1,0 +1,58 @@
+"""A conversation that no host has in memory any more continues from the drives."""
+
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import pytest
+import tensorkeel as tk
+from harness.models import TINY
+from harness.process import running, until
+from harness.vllm_server import BLOCK_TOKENS, Vllm, connector
+from support import prompt
+
+HOSTS = 4
+MEMORY_BYTES = 16 << 20
+BLOCK_BYTES = 128 << 10
+
+
+@pytest.fixture(scope="module")
+def site():
+    with tk.LocalCluster(HOSTS, MEMORY_BYTES, disk="256MiB", metadata_members=1) as cluster:
+        clients = [cluster.connect(host) for host in range(HOSTS)]
+        engines = Vllm(TINY), *(Vllm(TINY, cluster.socket(host), connector()) for host in range(2))
+        with running(*engines) as (cold, first, second):
+            yield SimpleNamespace(clients=clients, cold=cold, first=first, second=second)
+
+
+@pytest.mark.parametrize("session", [None, "idle"])
+def test_a_conversation_that_was_pushed_out_of_memory_continues_on_another_host(site, session):
+    history = prompt(f"idle {session}")
+    history += site.first.generate(history, session, tokens=70).tokens
+    saved_blocks = (len(history) - 1) // BLOCK_TOKENS
+    site.first.forget()
+    until(lambda: site.clients[0].status()["disk"]["queued_bytes"] == 0)
+    push_out(site.clients)
+    history += prompt("the next question", 50)
+    before = restored_bytes(site.clients[1])
+
+    answer = site.second.generate(history, session, tokens=70)
+
+    assert answer.tokens == site.cold.generate(history, tokens=70).tokens
+    assert answer.cached_tokens == saved_blocks * BLOCK_TOKENS
+    assert restored_bytes(site.clients[1]) - before == saved_blocks * BLOCK_BYTES
+    site.second.forget()
+
+
+def push_out(clients: list[tk.Client]) -> None:
+    """Every host holds one block as large as its memory, all at the same time."""
+    with ExitStack() as stack:
+        for host, client in enumerate(clients):
+            cache, name = client.cache("filler"), f"filler-{host}"
+            filler = cache.open(name)
+            stack.callback(cache.free, name)
+            filler.append([b"filler"], [bytes(MEMORY_BYTES)])
+            assert len(stack.enter_context(filler.resolve())) == 1
+
+
+def restored_bytes(client: tk.Client) -> int:
+    return client.status()["disk"]["restored_bytes"]
