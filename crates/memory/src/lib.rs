@@ -29,5 +29,5 @@ pub use chunk::{Chunk, WeakChunk};
 pub use draft::Draft;
 pub use extent::{ChunkDraft, Extent};
 pub use mapping::{BlockView, Filler, Joined, Mapping, SpanView};
-pub use space::Full;
+pub use space::{Full, footprint};
 pub use streaming::copy_and_hash;

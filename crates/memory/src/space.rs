@@ -120,7 +120,8 @@ impl Space {
     }
 }
 
-fn footprint(len: u32) -> u64 {
+/// What a block of `len` bytes occupies of an arena.
+pub fn footprint(len: u32) -> u64 {
     u64::from(len.max(1)).next_multiple_of(GRANULE_BYTES)
 }
 

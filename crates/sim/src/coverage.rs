@@ -114,6 +114,24 @@ interleavings! {
     ChainBranches,
     /// The sweep removes a link.
     SweepRemovesLink,
+    /// A reservation is granted after it has waited.
+    GrantedAfterWait,
+    /// The caller of a reservation leaves while that waits.
+    CallerLeaves,
+    /// Blocks are moved to join holes.
+    Compacted,
+    /// An only copy is evicted.
+    OnlyCopyEvicted,
+    /// Only copies are evicted in vain: enough memory is free then, but pinned blocks leave no hole large enough.
+    PinsSplitEveryHole,
+    /// An idle session leaves a full node.
+    Migrated,
+    /// Its target has no room after all.
+    MigrationRefused,
+    /// Its target never answers.
+    MigrationHangs,
+    /// A peer does not say how much it could take.
+    SurveyUnanswered,
     /// A process's clock jumps hours ahead.
     ClockJumps,
     /// A node that was forgotten joins again, at an earlier date by its own clock.

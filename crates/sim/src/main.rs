@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
-use tensorkeel_sim::{Crash, Model, Summary, campaign, failover_time, needless_takeovers, run_seed};
+use tensorkeel_sim::{
+    Crash, Model, Summary, campaign, failover_time, needless_takeovers, run_memory_seed, run_seed,
+};
 
 /// The simulator of tensorkeel's directory.
 #[derive(Parser)]
@@ -20,11 +22,17 @@ enum Command {
         /// How many to run at once.
         #[arg(long, default_value_t = 10)]
         threads: usize,
+        /// Run residency on real arenas, instead of the directory.
+        #[arg(long)]
+        memory: bool,
     },
     /// Runs one seed, and prints its events.
     Replay {
         /// The seed.
         seed: u64,
+        /// It is a seed of `campaign --memory`.
+        #[arg(long)]
+        memory: bool,
     },
     /// Visits every state of the small models.
     Explore {
@@ -37,18 +45,22 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Campaign { from, seeds, threads } => {
-            let summary = campaign(from..from + seeds, threads);
+        Command::Campaign { from, seeds, threads, memory } => {
+            let summary = campaign(runner(memory), from..from + seeds, threads);
             print!("{}", summary.coverage);
             conclude(&summary)
         }
-        Command::Replay { seed } => conclude(&run_seed(seed, true)),
+        Command::Replay { seed, memory } => conclude(&runner(memory)(seed, true)),
         Command::Explore { name } => explore(name.as_deref()),
         Command::Leases => {
             tabulate_leases();
             ExitCode::SUCCESS
         }
     }
+}
+
+fn runner(memory: bool) -> fn(u64, bool) -> Summary {
+    if memory { run_memory_seed } else { run_seed }
 }
 
 fn explore(name: Option<&str>) -> ExitCode {

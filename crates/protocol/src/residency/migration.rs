@@ -21,6 +21,10 @@ const URGENT_DIVISOR: u64 = 128;
 const AMPLE_DIVISOR: u64 = 10;
 /// How long a round that moved nothing stands, unless a turn is about to evict.
 const REST: Duration = Duration::from_millis(250);
+/// A turn waits this long for a round's moves. Then another round begins, without their targets.
+const SLOW_MOVE: Duration = Duration::from_secs(1);
+/// Where evictions are the rule, a survey that is no older than this will do.
+const FRESH: Duration = Duration::from_millis(750);
 const MAX_MOVES: usize = 8;
 /// Bounds the search for sessions to move.
 const MAX_CANDIDATES: usize = 256;
@@ -31,9 +35,15 @@ const MAX_REFUSED: usize = 256;
 pub(super) struct Migration {
     capacity_bytes: u64,
     pub(super) is_enabled: bool,
-    phase: Phase,
-    /// When the last round began, if it found nothing to move.
-    exhausted: Option<Time>,
+    /// When the last round began.
+    began: Option<Time>,
+    is_surveying: bool,
+    /// A move has ended since then.
+    has_progressed: bool,
+    /// Each with its target, and when its round began.
+    moving: Vec<(Arc<SessionId>, NodeId, Time)>,
+    /// When the last round that has been planned began, and whether it found nothing to move.
+    planned: Option<(Time, bool)>,
     peers_have_capacity: bool,
     pub(super) rounds: u64,
     /// The sessions that have been tried since memory was last sufficient, each with the table's last use at the time.
@@ -48,20 +58,16 @@ struct Candidate {
     is_pinned: bool,
 }
 
-#[derive(Clone, Copy)]
-enum Phase {
-    Resting,
-    Surveying(Time),
-    Moving(usize),
-}
-
 impl Migration {
     pub(super) fn new(capacity_bytes: u64) -> Self {
         Self {
             capacity_bytes,
             is_enabled: false,
-            phase: Phase::Resting,
-            exhausted: None,
+            began: None,
+            is_surveying: false,
+            has_progressed: false,
+            moving: Vec::new(),
+            planned: None,
             peers_have_capacity: false,
             rounds: 0,
             refused: Vec::new(),
@@ -74,21 +80,39 @@ impl Migration {
 
     /// Whether a reservation that came at `since` should wait, rather than evict an only copy.
     ///
-    /// It waits for a round that began after it came. Where evictions are the rule, the last round will do.
+    /// It waits for a round that began after it came. Where evictions are the rule, a recent one will do.
     pub(super) fn may_help(&self, since: Time, evictions_are_the_rule: bool) -> bool {
-        match self.exhausted {
+        match self.planned {
             _ if !self.is_enabled => false,
-            exhausted if evictions_are_the_rule => exhausted.is_none() && self.peers_have_capacity,
-            exhausted => exhausted.is_none_or(|began| began < since),
+            Some((began, is_exhausted)) if evictions_are_the_rule && since.since(began) <= FRESH => {
+                !is_exhausted && self.peers_have_capacity
+            }
+            Some((began, true)) => began < since,
+            _ => true,
         }
     }
 
     /// Memory is short. Begins a round, unless one is under way or has just been in vain.
     pub(super) fn begin(&mut self, now: Time, is_awaited: bool) -> Option<Action> {
-        let has_rested = self.exhausted.is_none_or(|began| now.since(began) >= REST);
-        (self.is_enabled && matches!(self.phase, Phase::Resting) && (has_rested || is_awaited)).then(|| {
-            self.phase = Phase::Surveying(now);
+        let is_due = match self.planned {
+            _ if !self.moving.is_empty() => is_awaited && self.next_round().is_some_and(|due| due <= now),
+            Some((began, true)) => is_awaited || now.since(began) >= REST,
+            _ => true,
+        };
+        (self.is_enabled && !self.is_surveying && is_due).then(|| {
+            (self.began, self.is_surveying, self.has_progressed) = (Some(now), true, false);
             Action::Survey
+        })
+    }
+
+    /// When a turn stops counting on the moves under way. That is at once if the last round's have all ended.
+    pub(super) fn next_round(&self) -> Option<Time> {
+        let began =
+            self.began.filter(|_| self.is_enabled && !self.is_surveying && !self.moving.is_empty())?;
+        Some(if self.has_progressed && self.moving.iter().all(|(.., since)| *since < began) {
+            began
+        } else {
+            began + SLOW_MOVE
         })
     }
 
@@ -101,12 +125,15 @@ impl Migration {
         is_awaited: bool,
         is_growing: impl Fn(&SessionId) -> bool,
     ) -> Vec<Action> {
-        let Phase::Surveying(began) = self.phase else { return Vec::new() };
+        let Some(began) = self.began.filter(|_| std::mem::take(&mut self.is_surveying)) else {
+            return Vec::new();
+        };
+        peers.retain(|(peer, _)| self.moving.iter().all(|(_, to, _)| to != peer));
         self.rounds += 1;
         let margin = self.capacity_bytes / if is_awaited { URGENT_DIVISOR } else { WATERMARK_DIVISOR };
         let most = peers.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
-        let is_needed = wanted_bytes > 0;
+        let is_needed = wanted_bytes > 0 && self.moving.is_empty();
         let (mut moves, mut idle) =
             (Vec::new(), if most > margin { idle_sessions(table) } else { Vec::new() });
         // A small session takes about as long to move as a large one, so those that fall short of their share go last.
@@ -118,13 +145,14 @@ impl Migration {
             idle.into_iter().filter(|it| !was_tried(it) && !is_growing(&it.session))
         {
             let Some((to, available)) = peers.iter_mut().max_by_key(|(_, bytes)| *bytes) else { break };
-            if wanted_bytes > 0 && moves.len() < MAX_MOVES && *available >= bytes + margin {
+            let is_moving = self.moving.iter().any(|(moving, ..)| *moving == session);
+            if wanted_bytes > 0 && !is_moving && moves.len() < MAX_MOVES && *available >= bytes + margin {
                 (*available, wanted_bytes) = (*available - bytes, wanted_bytes.saturating_sub(bytes));
+                self.moving.push((session.clone(), *to, began));
                 moves.push(Action::Migrate { session, to: *to });
             }
         }
-        self.exhausted = (is_needed && moves.is_empty()).then_some(began);
-        self.phase = if moves.is_empty() { Phase::Resting } else { Phase::Moving(moves.len()) };
+        self.planned = Some((began, is_needed && moves.is_empty()));
         if moves.is_empty() {
             self.refused.clear();
         }
@@ -136,10 +164,11 @@ impl Migration {
         if self.refused.len() == MAX_REFUSED {
             self.refused.remove(0);
         }
-        self.refused.push((session, last_use));
-        if let Phase::Moving(open) = self.phase {
-            self.phase = if open > 1 { Phase::Moving(open - 1) } else { Phase::Resting };
+        if let Some(place) = self.moving.iter().position(|(moving, ..)| *moving == session) {
+            self.moving.remove(place);
         }
+        self.refused.push((session, last_use));
+        self.has_progressed = true;
     }
 
     /// Memory is sufficient.
@@ -154,7 +183,11 @@ fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<Candidate> {
     let (mut cursor, mut sessions) = (Cursor::default(), Vec::<Candidate>::new());
     for _ in 0..MAX_SCANNED_ENTRIES {
         let Some(id) = table.next(&mut cursor) else {
-            sessions.truncate((sessions.len() * 3 / 4).max(1));
+            // Blocks that were put and never read come first however new they are, so the order does not show this.
+            let mut uses = Vec::from_iter(sessions.iter().map(|it| it.last_use));
+            uses.sort_unstable();
+            let busy = uses.get((uses.len() * 3 / 4).max(1));
+            sessions.retain(|it| busy.is_none_or(|busy| it.last_use < *busy));
             break;
         };
         let entry = table.get(id);

@@ -78,7 +78,7 @@ pub trait Allocator {
 /// What a reservation needs, and what it may cost others.
 #[derive(Debug, Clone, Default)]
 pub struct Claim {
-    /// About how much it takes.
+    /// How much it takes, with any padding.
     pub bytes: u64,
     /// An engine waits for it, so even an only copy may be evicted.
     pub is_urgent: bool,
@@ -162,7 +162,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// Asks for memory. The outcome follows, at once or after a later [`Self::poll`].
     pub fn reserve(&mut self, now: Time, request: A::Request, claim: Claim) {
+        let evicted_bytes = self.evicted_bytes;
         self.serve(now, Waiter { request, claim, since: now, wait: (Wait::Release, now), compacts: false });
+        if self.evicted_bytes > evicted_bytes {
+            self.serve_waiters(now);
+        }
         self.work_ahead(now);
     }
 
@@ -199,10 +203,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if self.waiters.iter().any(|waiter| waiter.compacts) {
             self.compaction.step(now, &mut self.table);
         }
-        // A later reservation that can be met does not wait for an earlier one that cannot.
-        for waiter in std::mem::take(&mut self.waiters) {
-            self.serve(now, waiter);
-        }
+        self.serve_waiters(now);
         self.work_ahead(now);
     }
 
@@ -250,7 +251,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// When to call [`Self::poll`] at the latest; `None` if no reservation waits.
     pub fn poll_timeout(&self) -> Option<Time> {
         let due = |waiter: &Waiter<_>| if waiter.compacts { waiter.since } else { waiter.wait.1 };
-        self.waiters.iter().map(due).min()
+        let next_round = self.migration.next_round().filter(|_| self.waits_for(Wait::Migration));
+        self.waiters.iter().map(due).chain(next_round).min()
     }
 
     /// How much this node could take without evicting more than spares and replicas.
@@ -270,6 +272,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             evicted_bytes: self.evicted_bytes,
             waiters: self.waiters.len() as u64,
             surveys: self.migration.rounds,
+        }
+    }
+
+    /// A later reservation that can be met does not wait for an earlier one that cannot. What is evicted for it may
+    /// be enough for the earlier one too, and nothing else would wake that.
+    fn serve_waiters(&mut self, now: Time) {
+        let mut evicted_bytes = None;
+        while evicted_bytes.replace(self.evicted_bytes) != Some(self.evicted_bytes) {
+            std::mem::take(&mut self.waiters).into_iter().for_each(|waiter| self.serve(now, waiter));
         }
     }
 
@@ -306,9 +317,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             let victim = self.next_victim(&mut cursor, claim);
             let is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
             let until = claim.refuse_by.map_or(*since + WRITE_WAIT, |limit| limit.min(*since + WRITE_WAIT));
-            if victim.is_some_and(|id| self.table.get(id).is_unwritten())
-                && now < until
+            let is_unwritten = victim.is_some_and(|id| self.table.get(id).is_unwritten());
+            // Only copies must not go before a wait, after which the reservation may be refused.
+            if now < until
                 && !self.overflows(now)
+                && (is_unwritten || is_loss && !may_lose && self.needs_unwritten(claim))
             {
                 return Attempt::Waits(Wait::Release, until);
             }
@@ -380,6 +393,20 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             }
         }
         (lacking, leaving)
+    }
+
+    /// Whether evicting all that has been written, or never will be, is not enough for `claim`.
+    fn needs_unwritten(&mut self, claim: &Claim) -> bool {
+        let (mut cursor, mut bytes) = (claim.cursor(), self.allocator.free_bytes());
+        while bytes < claim.bytes
+            && let Some(id) = self.next_victim(&mut cursor, claim)
+        {
+            if self.table.get(id).is_unwritten() {
+                return true;
+            }
+            bytes += self.table.get(id).bytes();
+        }
+        false
     }
 
     fn leaving_bytes(&self, now: Time) -> u64 {

@@ -56,6 +56,12 @@ pub enum Promise {
     FirstWins,
     /// An acknowledged put is found from its first key, for as long as it can be had.
     Reachable,
+    /// What is pinned stays in memory, and what is being read stays in its place.
+    Pinned,
+    /// An only copy is evicted only for a caller that waits and is then served, and only if it could not have moved.
+    OnlyCopies,
+    /// What residency counts is what the arena holds.
+    Accounted,
     /// Once the faults end, groups become whole and calls succeed.
     Progress,
     /// Once everything is freed, nothing is left.

@@ -104,8 +104,7 @@ pub fn run_seed_with(seed: u64, flaw: Flaw) -> Summary {
 }
 
 fn summarize(seed: u64, mut scenario: Scenario) -> Summary {
-    let result = catch_unwind(AssertUnwindSafe(|| scenario.run()))
-        .unwrap_or_else(|_| Promise::Progress.require(false, || "an assertion failed".into()));
+    let failures = failures_of(seed, || scenario.run());
     let Scenario { sim, faults, .. } = scenario;
     Summary {
         seeds: 1,
@@ -115,18 +114,25 @@ fn summarize(seed: u64, mut scenario: Scenario) -> Summary {
         largest_cluster: sim.nodes.len(),
         trace: sim.trace(),
         coverage: sim.lookout.coverage,
-        failures: result.err().map(|violation| (seed, violation)).into_iter().collect(),
+        failures,
     }
 }
 
-/// Runs `seeds` on `threads` threads, and says now and then how far a long campaign has come.
-pub fn campaign(seeds: Range<u64>, threads: usize) -> Summary {
+/// The promise that `run` breaks, if any. A failed assertion counts too.
+pub(crate) fn failures_of(seed: u64, run: impl FnOnce() -> Result<(), Violation>) -> Vec<(u64, Violation)> {
+    let result = catch_unwind(AssertUnwindSafe(run))
+        .unwrap_or_else(|_| Promise::Progress.require(false, || "an assertion failed".into()));
+    result.err().map(|violation| (seed, violation)).into_iter().collect()
+}
+
+/// Runs each of `seeds` with `run`, on `threads` threads, and says now and then how far a long campaign has come.
+pub fn campaign(run: fn(u64, bool) -> Summary, seeds: Range<u64>, threads: usize) -> Summary {
     let (next, total) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| *seed < seeds.end)
         {
-            let summary = run_seed(seed, false);
+            let summary = run(seed, false);
             let mut total = total.lock().expect("adding does not panic");
             total.add(summary);
             if total.seeds.is_multiple_of(PROGRESS_EVERY) {
@@ -140,14 +146,15 @@ pub fn campaign(seeds: Range<u64>, threads: usize) -> Summary {
 }
 
 impl Summary {
-    /// Each failure, with the command that replays it.
+    /// Each failure, with the command that replays it. Those of [`crate::run_memory_seed`] need `--memory` too.
     pub fn failure_reports(&self) -> impl Iterator<Item = String> {
         self.failures.iter().map(|(seed, violation)| {
             format!("seed {seed}: {violation}\n  replay: cargo run -p tensorkeel-sim -- replay {seed}")
         })
     }
 
-    fn add(&mut self, other: Self) {
+    /// Adds the runs of `other`.
+    pub fn add(&mut self, other: Self) {
         self.seeds += other.seeds;
         self.simulated += other.simulated;
         self.calls += other.calls;

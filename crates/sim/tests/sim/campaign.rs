@@ -1,11 +1,12 @@
 //! A short, fixed part of the campaign.
 
-use tensorkeel_sim::{Call, Crash, Outcome, Sim, campaign, run_seed, session};
+use tensorkeel_sim::{Call, Crash, Outcome, Sim, campaign, run_memory_seed, run_seed, session};
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_every_interleaving() {
-    let summary =
-        campaign(0..400, std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)));
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let mut summary = campaign(run_seed, 0..400, threads);
+    summary.add(campaign(run_memory_seed, 0..200, threads));
 
     assert!(summary.failures.is_empty(), "{}", summary.failure_reports().collect::<Vec<_>>().join("\n"));
     assert_eq!(summary.coverage.unreached(), []);
@@ -13,8 +14,10 @@ fn random_runs_keep_every_promise_and_reach_every_interleaving() {
 
 #[test]
 fn one_seed_gives_one_trace() {
-    assert_eq!(campaign(0..12, 1), campaign(0..12, 3));
-    assert_ne!(run_seed(1, false).trace, run_seed(2, false).trace);
+    for run in [run_seed, run_memory_seed] {
+        assert_eq!(campaign(run, 0..12, 1), campaign(run, 0..12, 3));
+        assert_ne!(run(1, false).trace, run(2, false).trace);
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
-use tensorkeel_memory::{Arena, Draft, Extent, Full};
+use tensorkeel_memory::{Arena, Draft, Extent, Full, footprint};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{Action, Allocator, Claim, EntryId, Figures, Residency};
 use tokio::sync::{Notify, oneshot};
@@ -105,7 +105,7 @@ impl Memory {
 
     /// Sets aside memory for blocks of these lengths, or answers `Full`.
     pub async fn reserve(self: &Rc<Self>, lens: &[u32], need: Need<'_>) -> Result<Draft> {
-        let bytes = lens.iter().copied().map(u64::from).sum();
+        let bytes = lens.iter().copied().map(footprint).sum();
         match self.request(Shape::Blocks(lens.to_vec()), bytes, need).await? {
             Grant::Draft(draft) => Ok(draft),
             Grant::Extents(_) => unreachable!("blocks were asked for"),
