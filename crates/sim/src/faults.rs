@@ -46,6 +46,9 @@ impl Sim {
         self.lookout.crashed(&process.host, self.store_is_down);
         self.checks.crashed(&process.host);
         self.nodes[node].is_dark = how == Crash::PowerLoss;
+        if how == Crash::PowerLoss {
+            self.cut_drives_power(node);
+        }
         for peer in self.network.peers_of(node) {
             if let Some(other) = self.nodes[peer]
                 .process

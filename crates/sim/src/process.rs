@@ -8,8 +8,10 @@ use tensorkeel_core::NodeId;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::Settings;
 
+use crate::disks::{Context, Tier};
 use crate::event::Event;
 use crate::host::{Effect, Host, Input, Report};
+use crate::sim::Node;
 use crate::store::index_of;
 use crate::{Outcome, Sim};
 
@@ -18,6 +20,7 @@ const INQUIRIES: usize = 2;
 
 pub(crate) struct Process {
     pub(crate) host: Host,
+    pub(crate) tier: Option<Tier>,
     /// The virtual time at which its clock read zero, moved on by the time for which that stood still.
     pub(crate) clock_origin: Duration,
     /// How far its clock has jumped ahead.
@@ -48,8 +51,10 @@ impl Sim {
         host.directory.load(Time::default(), self.nodes[node].files.last().cloned().unwrap_or_default());
         self.survival.started(self.now, me);
         self.nodes[node].is_dark = false;
+        let tier = self.disks.map(|disks| Tier::start(me, disks, &mut self.nodes[node].drive));
         self.nodes[node].process = Some(Process {
             host,
+            tier,
             clock_origin: self.now,
             clock_lead: Duration::ZERO,
             paused_since: None,
@@ -119,9 +124,16 @@ impl Sim {
         if !input.is_routine() {
             self.note(format_args!("{node} <- {input:?}"));
         }
-        let process = self.nodes[node].process.as_mut().expect("it is running");
+        let Node { process: Some(process), drive, .. } = &mut self.nodes[node] else {
+            unreachable!("it is running")
+        };
         self.lookout.before(&process.host, &input, &self.store);
-        let output = process.host.handle(Time(self.now - process.clock_origin + process.clock_lead), input);
+        let now = Time(self.now - process.clock_origin + process.clock_lead);
+        let for_tier = process.tier.as_mut().map(|tier| (tier, input.clone()));
+        let mut output = process.host.handle(now, input);
+        if let Some((tier, input)) = for_tier {
+            tier.handle(input, &mut Context { now, host: &process.host, drive, out: &mut output });
+        }
         let id = process.host.id;
         process.outbox.extend(output.effects);
         for report in output.reports {
@@ -130,6 +142,7 @@ impl Sim {
             }
             self.lookout.reported(id, &report, &self.store);
             self.checks.reported(id, &report);
+            self.judge_disks(&report);
             self.spring_traps_on(id, &report);
             if let Report::Finished(ticket, outcome) = report {
                 self.calls_done += u64::from(matches!(outcome, Outcome::Done(_)));

@@ -10,6 +10,7 @@ use tensorkeel_core::{NodeId, NodeKey, Swap};
 
 use crate::event::Event;
 use crate::host::Input;
+use crate::sim::Node;
 use crate::store::index_of;
 use crate::{Crash, Interleaving, Sim};
 
@@ -25,6 +26,8 @@ pub enum Disk {
     Empty,
     /// As it was at some earlier time.
     Old,
+    /// It has another node's fragments.
+    Foreign,
 }
 
 /// The steps of a stop.
@@ -52,6 +55,7 @@ impl Sim {
             let files = &mut self.nodes[node].files;
             let earlier = files[..files.len().saturating_sub(1)].choose(&mut self.rng);
             files.push(earlier.filter(|_| disk == Disk::Old).cloned().unwrap_or_default());
+            self.change_drive(node, disk);
             self.survival.lost_disk(NodeKey(node as u64));
         }
     }
@@ -86,7 +90,11 @@ impl Sim {
                 self.survival.saved(id);
                 Stage::Exit
             }
-            Stage::Exit => return self.crash(node, Crash::Kill),
+            Stage::Exit => {
+                let Node { process, drive, .. } = &mut self.nodes[node];
+                process.iter_mut().flat_map(|process| &mut process.tier).for_each(|tier| tier.close(drive));
+                return self.crash(node, Crash::Kill);
+            }
         };
         let delay = STEP.mul_f64(self.rng.random::<f64>().powi(2));
         self.schedule(delay, Event::Shutdown(id, next));

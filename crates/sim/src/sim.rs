@@ -15,12 +15,13 @@ use twox_hash::XxHash3_64;
 use crate::check::{Checks, Survival};
 use crate::clocks::WallClock;
 use crate::coverage::Lookout;
+use crate::disks::Drive;
 use crate::event::Event;
 use crate::host::{Effect, Host, Input, Packet, Ticket};
 use crate::network::Network;
 use crate::process::Process;
 use crate::store::{Store, index_of};
-use crate::{Call, Coverage, Flaw, Outcome, Trap, Violation};
+use crate::{Call, Coverage, Disks, Flaw, Outcome, Trap, Violation};
 
 /// The term of a lease, as a node has it by default.
 pub const LEASE: Duration = Duration::from_millis(300);
@@ -35,6 +36,9 @@ pub struct Sim {
     pub(crate) network: Network,
     pub(crate) store: Store,
     pub(crate) store_is_down: bool,
+    pub(crate) disks: Option<Disks>,
+    /// How many requests have brought each chunk to each session, if there are disks.
+    pub(crate) listings: BTreeMap<(SessionId, ChunkId), u32>,
     pub(crate) checks: Checks,
     pub(crate) survival: Survival,
     pub(crate) lookout: Lookout,
@@ -61,6 +65,8 @@ pub(crate) struct Node {
     pub(crate) clock: WallClock,
     /// Each file of checkpoints that it has ever had. It has the last now, since none is removed when used.
     pub(crate) files: Vec<Vec<Checkpoint>>,
+    pub(crate) drive: Drive,
+    pub(crate) earlier_drives: Vec<Drive>,
 }
 
 /// The session with this number.
@@ -118,11 +124,15 @@ impl Sim {
                     is_dark: false,
                     clock: WallClock::default(),
                     files: Vec::new(),
+                    drive: Drive::default(),
+                    earlier_drives: Vec::new(),
                 })
                 .collect(),
             network: Network::default(),
             store: Store::with_racks(racks),
             store_is_down: false,
+            disks: None,
+            listings: BTreeMap::new(),
             checks: Checks::default(),
             survival: Survival::default(),
             lookout: Lookout::default(),

@@ -11,16 +11,17 @@ use std::time::Duration;
 
 use puts::Conversation;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use tensorkeel_core::SessionId;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_protocol::directory::HEDGE;
 
 use crate::event::{Event, Mend};
+use crate::host::Input;
 use crate::store::index_of;
 use crate::{
-    Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
+    Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Disks, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
     Violation, Weather, key, session,
 };
 
@@ -66,6 +67,8 @@ enum Fault {
     Trap,
     StopAll,
     CutAllPower,
+    ChangeDisk,
+    Rot,
 }
 
 struct Scenario {
@@ -87,6 +90,11 @@ struct Scenario {
 /// Whether most calls of this seed are by key.
 pub fn is_by_key(seed: u64) -> bool {
     seed % 13 >= 9
+}
+
+/// Whether the nodes of this seed have drives.
+pub fn has_disks(seed: u64) -> bool {
+    seed % 17 >= 14 && seed % 200 != 199
 }
 
 /// Runs one seed, and prints its events if `verbose`.
@@ -179,7 +187,7 @@ impl Scenario {
         // Sending to both backups at once is the limit of hedging, and has the most messages to reorder.
         let hedge = if seed.is_multiple_of(3) { Duration::ZERO } else { HEDGE };
         let racks = [0, 0, 0, 2, 0, 0, 3][(seed % 7) as usize];
-        let sim = Sim::unfounded((0..nodes).map(|node| node % hosts), racks, seed, LEASE, hedge);
+        let mut sim = Sim::unfounded((0..nodes).map(|node| node % hosts), racks, seed, LEASE, hedge);
         let count = rng.random_range(1..=4) + nodes / 4;
         let sessions = (0..count)
             .map(|_| session(rng.random_range(0..1_000_000)))
@@ -202,6 +210,18 @@ impl Scenario {
         // The largest clusters would do little but start.
         if seed % 11 < 2 && nodes < 100 && kinds != [StopStore] {
             kinds.extend([StopAll, StopAll, CutAllPower]);
+        }
+        if has_disks(seed) {
+            let layout =
+                ["3+1", "3+1", "2+1", "1+1", "2+0"][rng.random_range(0..5)].parse().expect("it is valid");
+            sim.mount(Disks { layout, capacity: [6, 1000, 1000][rng.random_range(0..3)] });
+            if kinds != [StopStore] {
+                kinds.extend(
+                    [ChangeDisk, Rot, Crash, StopAll, CutAllPower]
+                        .into_iter()
+                        .filter(|_| rng.random_bool(0.6)),
+                );
+            }
         }
         Self {
             sim,
@@ -237,6 +257,7 @@ impl Scenario {
                 self.sim.run_for(gap);
             }
             self.sim.take_stock(&self.sessions)?;
+            self.use_disks();
             let gap = self.span(Duration::from_millis(1200), 4);
             self.sim.run_for(gap);
         }
@@ -329,6 +350,18 @@ impl Scenario {
         self.sim.begin(node, &session, call);
     }
 
+    /// Has some node read its copy of a session back, while the calls go on.
+    fn use_disks(&mut self) {
+        if self.sim.disks.is_some() {
+            self.sim.photograph_drives();
+            let node = self.rng.random_range(0..self.sim.nodes.len());
+            let copies = self.sim.nodes[node].process.iter().flat_map(|it| it.host.sessions.copies.iter());
+            if let Some((_, copy)) = copies.choose(&mut self.rng) {
+                self.sim.input(node, Input::ReadBack(copy.prefix(u32::MAX).collect()));
+            }
+        }
+    }
+
     fn new_chunks(&mut self, at_least: u32) -> Vec<tensorkeel_core::ChunkRef> {
         (0..self.rng.random_range(at_least..=2))
             .map(|_| self.sim.new_chunk(self.rng.random_range(1..=3)))
@@ -366,6 +399,13 @@ impl Scenario {
                 self.sim.crash(node, if self.rng.random() { Crash::Kill } else { Crash::PowerLoss });
                 self.sim.schedule(span, Event::Mend(Mend::Restart(node)));
             }
+            Fault::ChangeDisk => {
+                self.sim.crash(node, Crash::Kill);
+                self.sim
+                    .change_disk(node, [Disk::Empty, Disk::Old, Disk::Foreign][self.rng.random_range(0..3)]);
+                self.sim.schedule(span, Event::Mend(Mend::Restart(node)));
+            }
+            Fault::Rot => self.sim.rot(node),
             Fault::Forget => self.sim.forget(node),
             Fault::Pause => {
                 self.sim.pause(node, span, if self.rng.random() { Clock::Running } else { Clock::Frozen })

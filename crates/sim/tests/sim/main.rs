@@ -2,6 +2,7 @@
 
 mod campaign;
 mod chains;
+mod disks;
 mod handovers;
 mod hedging;
 mod models;

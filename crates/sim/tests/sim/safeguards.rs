@@ -4,7 +4,8 @@ use std::process::Command;
 
 use tensorkeel_protocol::Safeguard;
 use tensorkeel_sim::{
-    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, is_by_key, run_seed, run_seed_with,
+    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, has_disks, is_by_key, run_seed,
+    run_seed_with,
 };
 
 use crate::story::{LONG, Story};
@@ -12,26 +13,30 @@ use crate::story::{LONG, Story};
 /// The ordinary random runs must find each. None needs more than a small part of these.
 const SEEDS: u64 = 5_000;
 
-fn assert_some_seed_breaks(promise: Promise, run: impl Fn(u64) -> Summary) {
-    let needs_keys = matches!(promise, Promise::FirstWins | Promise::Reachable);
+fn is_plain(seed: u64) -> bool {
+    !is_by_key(seed) && !has_disks(seed)
+}
+
+fn assert_some_seed_breaks(promise: Promise, is_suited: fn(u64) -> bool, run: impl Fn(u64) -> Summary) {
     let breaks = |seed: &u64| run(*seed).failures.iter().any(|(_, violation)| violation.promise == promise);
     let seed = (0..SEEDS)
-        .filter(|seed| is_by_key(*seed) == needs_keys)
+        .filter(|seed| is_suited(*seed))
         .find(breaks)
         .unwrap_or_else(|| panic!("no seed broke {promise:?}"));
     println!("seed {seed} broke {promise:?}");
 }
 
 macro_rules! without {
-    ($($test:ident: $safeguard:ident breaks $promise:ident,)*) => {$(
+    (where $is_suited:ident: $($test:ident: $safeguard:ident breaks $promise:ident,)*) => {$(
         #[test]
         fn $test() {
-            Safeguard::$safeguard.turned_off(|| assert_some_seed_breaks(Promise::$promise, |seed| run_seed(seed, false)));
+            Safeguard::$safeguard.turned_off(|| assert_some_seed_breaks(Promise::$promise, $is_suited, |seed| run_seed(seed, false)));
         }
     )*};
 }
 
 without! {
+    where is_plain:
     swapping_before_the_seal: SealBeforeSwap breaks Fenced,
     reading_a_backup_without_sealing_it: SealWhatIsRead breaks Fenced,
     sealing_one_backup_only: SealEveryBackup breaks Fenced,
@@ -60,6 +65,10 @@ without! {
     replacing_whatever_an_append_overlaps: OverlapMustAgree breaks RightBytes,
     believing_an_overlapped_reply: InquiriesYield breaks Kept,
     committing_a_partial_copy: CopyBeforeCommit breaks Moved,
+}
+
+without! {
+    where is_by_key:
     appending_a_put_without_its_link: LinkBeforeAppend breaks Reachable,
     creating_a_chain_beside_a_link: LinkExcludesChain breaks FirstWins,
     unlinking_a_rival_that_may_still_append: FenceBeforeUnlink breaks Reachable,
@@ -67,6 +76,14 @@ without! {
     replacing_a_chunk_that_was_lost_a_moment_ago: RecoverBeforeReplace breaks FirstWins,
     cutting_a_chain_at_a_lost_chunk: KeepWhatFollows breaks Reachable,
     replacing_a_chunk_under_its_old_link: ClaimsRenewLinks breaks Reachable,
+}
+
+without! {
+    where has_disks:
+    trusting_an_old_disk: ConfirmFoundFragments breaks Freed,
+    sweeping_without_erasing: SweepsEraseUnlisted breaks NoLeak,
+    erasing_on_the_word_of_an_old_state: SweepsHeedStamps breaks OnDisk,
+    erasing_what_a_fork_still_lists: CountFragmentUses breaks OnDisk,
 }
 
 #[test]
@@ -91,17 +108,21 @@ fn a_restarted_replica_accepting_writes() {
 
 #[test]
 fn a_restarted_replica_answering_a_seal() {
-    assert_some_seed_breaks(Promise::Fenced, |seed| run_seed_with(seed, Flaw::RestartedNodeAnswersSeal));
+    assert_some_seed_breaks(Promise::Fenced, is_plain, |seed| {
+        run_seed_with(seed, Flaw::RestartedNodeAnswersSeal)
+    });
 }
 
 #[test]
 fn a_target_unpinning_while_it_waits() {
-    assert_some_seed_breaks(Promise::Moved, |seed| run_seed_with(seed, Flaw::TargetUnpins));
+    assert_some_seed_breaks(Promise::Moved, is_plain, |seed| run_seed_with(seed, Flaw::TargetUnpins));
 }
 
 #[test]
 fn a_forgotten_node_taking_its_incarnation_from_the_clock() {
-    assert_some_seed_breaks(Promise::Progress, |seed| run_seed_with(seed, Flaw::IncarnationFromClock));
+    assert_some_seed_breaks(Promise::Progress, is_plain, |seed| {
+        run_seed_with(seed, Flaw::IncarnationFromClock)
+    });
 }
 
 #[test]

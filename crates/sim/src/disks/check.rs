@@ -1,0 +1,127 @@
+//! What the disk tier promises, judged by the drives and by the owners' states.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
+use tensorkeel_protocol::disk::{Fragment, members};
+
+use super::tasks::stripe;
+use super::{Disks, Tier};
+use crate::host::{Input, Report};
+use crate::store::index_of;
+use crate::{Promise, Sim, Violation};
+
+/// Without faults, the tier comes to rest within this time.
+const SETTLING_TIME: Duration = Duration::from_secs(120);
+/// Two rounds of sweeps, and the wait before a repair.
+const QUIET: Duration = Duration::from_secs(3);
+
+impl Sim {
+    /// Gives every node an empty drive.
+    pub fn mount(&mut self, disks: Disks) {
+        self.disks = Some(disks);
+        for node in &mut self.nodes {
+            if let Some(process) = &mut node.process {
+                process.tier = Some(Tier::start(process.host.id, disks, &mut node.drive));
+            }
+        }
+    }
+
+    /// Has `node` read `chunks` from the drives, and says whether each has come back.
+    pub fn read_back(&mut self, node: usize, chunks: &[ChunkRef]) -> Vec<bool> {
+        self.input(node, Input::ReadBack(chunks.to_vec()));
+        let outcomes = |sim: &Self| -> Option<Vec<_>> {
+            let restored = &sim.nodes[node].process.as_ref()?.tier.as_ref()?.tasks.restored;
+            chunks.iter().map(|chunk| restored.get(&chunk.id).copied()).collect()
+        };
+        self.run_until(SETTLING_TIME, |sim| outcomes(sim).is_some());
+        outcomes(self).unwrap_or_else(|| vec![false; chunks.len()])
+    }
+
+    /// Runs until nothing is being written, sought or rebuilt, and the holders have swept.
+    pub fn settle_disks(&mut self) -> Result<(), Violation> {
+        if self.disks.is_none() {
+            return Ok(());
+        }
+        let is_idle = |sim: &Self| sim.tiers().all(|tier| tier.tasks.is_idle());
+        for _ in 0..2 {
+            let has_settled = self.run_until(SETTLING_TIME, is_idle);
+            self.checks.verdict().map_err(Violation::clone)?;
+            Promise::Progress.require(has_settled, || "the disk tier never rests".into())?;
+            self.run_for(QUIET);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn judge_disks(&mut self, report: &Report) {
+        let result = match report {
+            Report::Asked(_, session, op) if self.disks.is_some() => {
+                let brought = op.chunks().iter().map(|chunk| (session.clone(), chunk.id));
+                return brought.for_each(|it| *self.listings.entry(it).or_default() += 1);
+            }
+            // What only one request has brought, and is listed now, has been listed ever since.
+            Report::Erased(session, chunk) => {
+                let is_listed =
+                    self.listed(session).is_some_and(|it| it.chunks.iter().any(|it| it.id == *chunk));
+                Promise::OnDisk.require(!is_listed || self.listings[&(session.clone(), *chunk)] > 1, || {
+                    format!("a fragment of {chunk:?} was erased, which {session} lists")
+                })
+            }
+            Report::Restored(chunk, fragments) => Promise::RightBytes
+                .require(is_enough(fragments), || format!("{chunk:?} was restored from {fragments:?}")),
+            _ => return,
+        };
+        self.checks.keep(result);
+    }
+
+    /// Requires that no holder offers what it has found after a restart, unless that has been named since.
+    pub(crate) fn require_confirmation(&self) -> Result<(), Violation> {
+        self.tiers().try_for_each(|tier| {
+            let found = Vec::from_iter(tier.holder.unvouched.iter().copied());
+            let offered = tier.holder.references.holdings(&found).fragments;
+            Promise::Freed
+                .require(offered.is_empty(), || format!("{offered:?} of {found:?} count without a word"))
+        })
+    }
+
+    /// Requires that a chunk of `sessions` can be read back if the running nodes' drives have enough of it.
+    pub(crate) fn require_readable(&mut self, sessions: &[SessionId]) -> Result<(), Violation> {
+        self.settle_disks()?;
+        let Some(reader) = self.hosts().last().filter(|_| self.disks.is_some()) else { return Ok(()) };
+        let holders =
+            members(reader.directory.topology(), stripe()).into_iter().map(|it| &self.nodes[index_of(it.id)]);
+        let drives = Vec::from_iter(holders.filter(|node| node.process.is_some()).map(|node| &node.drive));
+        let is_stored = |chunk: ChunkId| {
+            let sound =
+                drives.iter().flat_map(|drive| drive.records.keys().filter(|id| !drive.rotten.contains(id)));
+            is_enough(&sound.filter(|id| id.chunk == chunk).map(|id| id.fragment).collect())
+        };
+        // One that may end its lifetime meanwhile is left out.
+        let lasting = sessions.iter().filter(|session| self.lifetime(session).is_none());
+        let listed = lasting.filter_map(|session| self.listed(session)).flat_map(|session| &session.chunks);
+        let (chunks, reader) =
+            (Vec::from_iter(listed.filter(|chunk| is_stored(chunk.id)).copied()), index_of(reader.id));
+        let missed = chunks.iter().zip(self.read_back(reader, &chunks)).find(|(_, is_back)| !is_back);
+        Promise::OnDisk
+            .require(missed.is_none(), || format!("{missed:?} is on the drives, and was not read back"))
+    }
+
+    pub(crate) fn require_empty_drives(&mut self) -> Result<(), Violation> {
+        self.settle_disks()?;
+        let mut drives = self.nodes.iter().filter(|node| node.process.is_some()).map(|node| &node.drive);
+        let left = drives.find(|drive| drive.records.len() + drive.notes.len() > 0);
+        Promise::NoLeak.require(left.is_none(), || format!("{left:?} is not empty"))
+    }
+
+    fn tiers(&self) -> impl Iterator<Item = &Tier> {
+        self.nodes.iter().filter_map(|node| node.process.as_ref()?.tier.as_ref())
+    }
+}
+
+/// Whether some layout has as many different fragments among them as it needs.
+fn is_enough(fragments: &BTreeSet<Fragment>) -> bool {
+    fragments
+        .iter()
+        .any(|one| fragments.iter().filter(|it| it.needed() == one.needed()).count() >= one.needed())
+}

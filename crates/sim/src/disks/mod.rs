@@ -1,0 +1,193 @@
+//! The disk tier: each process has a driver for the machines of `protocol::disk`, and each node a drive.
+//!
+//! The driver runs beside the host, and learns of commits from its reports. All chunks have one stripe, since the
+//! nodes' keys lie close together. Drains, budgets and the contents of fragments are left to the tests on real processes.
+
+mod check;
+mod drive;
+mod holder;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(crate) use drive::Drive;
+use holder::Holder;
+use tasks::Tasks;
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::directory::{self, Topology};
+use tensorkeel_protocol::disk::{Fragment, FragmentId, Holdings, Layout, PullId, Reference, Stored};
+use tensorkeel_protocol::state::{Change, RequestId, SessionOp, Verdict};
+
+use crate::Interleaving;
+use crate::host::{Effect, Host, Input, Output, Packet, Report};
+
+/// How often a holder sweeps, writes its notes and looks for lost siblings.
+const UPKEEP: Duration = Duration::from_secs(1);
+
+/// What the disk tiers of a cluster are like.
+#[derive(Debug, Clone, Copy)]
+pub struct Disks {
+    /// How chunks are cut.
+    pub layout: Layout,
+    /// How many fragments a drive has room for.
+    pub capacity: usize,
+}
+
+/// One process's part in the tier.
+pub(crate) struct Tier {
+    holder: Holder,
+    tasks: Tasks,
+    open: BTreeMap<RequestId, (SessionId, SessionOp)>,
+    next_upkeep: Time,
+}
+
+/// What tiers say to each other.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Message {
+    /// With no references, or one for each chunk.
+    Locate(u64, Vec<ChunkId>, Vec<Reference>),
+    /// The parts of [`Holdings`].
+    Located(u64, Vec<(u32, Fragment)>, bool),
+    Write(u64, Vec<Put>),
+    Written(u64),
+    Read(Reader, Vec<FragmentId>),
+    /// Whether it had each.
+    Fragments(Reader, Vec<bool>),
+    Peek(SessionId, Vec<ChunkId>),
+    /// Those that it does not list, if it exists.
+    Standing(SessionId, Stamp, Option<Vec<ChunkId>>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Reader {
+    Pull(PullId),
+    Rebuild(u64),
+}
+
+type Put = (Stored, Reference);
+
+/// What a tier sees, and where its effects go.
+pub(crate) struct Context<'a> {
+    pub(crate) now: Time,
+    pub(crate) host: &'a Host,
+    pub(crate) drive: &'a mut Drive,
+    pub(crate) out: &'a mut Output,
+}
+
+impl Tier {
+    pub(crate) fn start(me: NodeId, disks: Disks, drive: &mut Drive) -> Self {
+        let (holder, tasks) = (Holder::recover(disks.capacity, drive), Tasks::new(me, disks.layout));
+        Self { holder, tasks, open: BTreeMap::new(), next_upkeep: Time::default() }
+    }
+
+    /// The host has just handled `input`, and its reports are in the context.
+    pub(crate) fn handle(&mut self, input: Input, context: &mut Context) {
+        for report in context.out.reports.clone() {
+            match report {
+                Report::Asked(request, session, op) => _ = self.open.insert(request, (session, op)),
+                Report::Answered(request, reply) => match self.open.remove(&request) {
+                    Some((session, op)) if reply.verdict == Verdict::Applied => {
+                        self.tasks.committed(&session, &op, reply.as_of, context)
+                    }
+                    _ => {}
+                },
+                _ => {}
+            }
+        }
+        match input {
+            Input::Packet(from, Packet::Disk(message)) => self.receive(from, message, context),
+            Input::Packet(_, Packet::Directory(directory::Message::Notice(notice))) => {
+                let left = if let Change::Away { blocks, .. } = notice.change { blocks } else { 0 };
+                self.tasks.cut(&notice.session, notice.as_of, left, context);
+            }
+            Input::Gone(node) => self.tasks.gone(node),
+            Input::ReadBack(chunks) => self.tasks.read(chunks, context),
+            Input::Stop => {
+                self.tasks.is_hurried = true;
+                self.holder.write_notes(context.drive);
+            }
+            Input::Tick => self.tick(context),
+            _ => {}
+        }
+        self.tasks.advance(context);
+    }
+
+    /// The process is about to exit in good order.
+    pub(crate) fn close(&mut self, drive: &mut Drive) {
+        self.holder.write_notes(drive);
+    }
+
+    fn tick(&mut self, context: &mut Context) {
+        self.tasks.tick(context);
+        if context.now >= self.next_upkeep {
+            self.next_upkeep = context.now + UPKEEP;
+            self.holder.write_notes(context.drive);
+            self.holder.sweep(context);
+            self.tasks.repair(&self.holder.references, context);
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
+        let answer = match message {
+            Message::Locate(search, chunks, references) => {
+                let Holdings { fragments, may_grow } = self.holder.locate(&chunks, &references, context);
+                Message::Located(search, fragments, may_grow)
+            }
+            Message::Write(number, puts) => {
+                self.holder.write(puts, context);
+                Message::Written(number)
+            }
+            Message::Read(reader, fragments) => Message::Fragments(
+                reader,
+                fragments.into_iter().map(|id| self.holder.read(id, context)).collect(),
+            ),
+            Message::Peek(session, mut chunks) => {
+                let Some(state) = context.host.directory.state_at(session.slot()) else { return };
+                let unlisted = state.session(&session).map(|listed| {
+                    chunks.retain(|id| listed.chunks.iter().all(|chunk| chunk.id != *id));
+                    chunks
+                });
+                Message::Standing(session, state.stamp(), unlisted)
+            }
+            Message::Standing(session, as_of, unlisted) => {
+                return self.holder.judge(&session, as_of, unlisted, context);
+            }
+            Message::Located(search, fragments, may_grow) => {
+                return self.tasks.located(search, from, Holdings { fragments, may_grow });
+            }
+            Message::Written(number) => return self.tasks.written(number),
+            Message::Fragments(reader, found) => return self.tasks.pulled(reader, &found, context),
+        };
+        context.send(from, answer);
+    }
+}
+
+impl<'a> Context<'a> {
+    fn topology(&self) -> &'a Topology {
+        self.host.directory.topology()
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.out.effects.push(Effect::Send(to, Packet::Disk(message)));
+    }
+
+    fn reach(&mut self, has_occurred: bool, interleaving: Interleaving) {
+        self.out.reports.extend(has_occurred.then_some(Report::Reached(interleaving)));
+    }
+}
+
+/// Each of `chunks` with its reference. The first is at position `at`.
+fn referred(
+    session: &SessionId,
+    stamp: Stamp,
+    mut at: u32,
+    chunks: &[ChunkRef],
+) -> Vec<(ChunkRef, Reference)> {
+    let refer = |chunk: &ChunkRef| {
+        at += chunk.blocks;
+        (*chunk, Reference { session: session.clone(), stamp, position: at - chunk.blocks })
+    };
+    chunks.iter().map(refer).collect()
+}

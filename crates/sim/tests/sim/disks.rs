@@ -1,0 +1,63 @@
+//! Stories about the disk tier.
+
+use std::time::Duration;
+
+use tensorkeel_protocol::disk::Layout;
+use tensorkeel_sim::{Call, Crash, Disk, Disks, LEASE, Outcome, Sim, session};
+
+use crate::story::{LONG, Story};
+
+/// A story whose chunk has its fragments on nodes 0 to 3.
+fn written() -> Story {
+    let mut sim = Sim::with_nodes(5, 0);
+    sim.mount(Disks { layout: Layout::default(), capacity: 100 });
+    let mut story = Story::within(sim, session(0));
+    story.sim.settle_disks().unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(|node| story.sim.fragments(node)), [1, 1, 1, 1, 0]);
+    story
+}
+
+#[test]
+fn a_chunk_outlasts_the_loss_of_every_disk_in_turn() {
+    let mut story = written();
+    for node in 0..5 {
+        story.sim.crash(node, Crash::PowerLoss);
+        assert_eq!(story.sim.read_back((node + 1) % 5, &story.chunks), [true]);
+        story.sim.change_disk(node, Disk::Empty);
+        story.sim.restart(node);
+        story.sim.run_for(LONG);
+    }
+    assert_eq!(story.sim.read_back(0, &story.chunks), [true]);
+    story.end();
+}
+
+#[test]
+fn what_was_freed_while_its_holder_was_away_is_erased_when_that_returns() {
+    let mut story = written();
+    story.sim.crash(0, Crash::PowerLoss);
+    assert!(matches!(story.call(1, Call::Free), Outcome::Done(_)));
+    story.sim.run_for(LONG);
+    assert_eq!([0, 1].map(|node| story.sim.fragments(node)), [1, 0]);
+
+    story.sim.restart(0);
+    story.sim.run_for(LONG);
+
+    assert_eq!(story.sim.fragments(0), 0);
+    story.end();
+}
+
+#[test]
+fn a_fork_outlasts_its_parent_and_a_stop_of_the_whole_cluster() {
+    let mut story = written();
+    let forked = story.sim.call(story.home, &session(1), Call::Fork(session(0), u32::MAX));
+    assert_eq!(forked, Outcome::Done(story.chunks.clone()));
+    assert!(matches!(story.call(story.home, Call::Free), Outcome::Done(_)));
+
+    (0..5).for_each(|node| story.sim.stop(node, Duration::ZERO));
+    story.sim.run_for(LEASE * 4);
+    (0..5).for_each(|node| story.sim.restart(node));
+    story.sim.run_for(LONG);
+
+    assert_eq!(story.sim.read_back(4, &story.chunks), [true]);
+    story.sim.wind_up(&[session(1)]).unwrap();
+}
