@@ -197,12 +197,14 @@ pub struct Demand {
 }
 
 /// A hit that a client was owed, unless a fault excuses its absence.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Expectation {
     /// What was expected.
     pub what: String,
     /// The hosts on which it rests. If that is empty, it may rest on any.
     pub holders: Vec<Host>,
+    /// It is for keys without their prefix, which are found through hints.
+    pub needs_hints: bool,
     /// When they were last known to have the blocks.
     pub since: Micros,
     /// When it was settled.

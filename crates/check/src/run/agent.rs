@@ -15,7 +15,7 @@ use super::caller::{Change, Handle, View};
 use super::contents::Size;
 use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use crate::record::{Host, Micros, SessionNo};
+use crate::record::{Expectation, Host, Micros, SessionNo};
 
 /// Replacing a session keeps its history short enough to search.
 const TURNS: u32 = 300;
@@ -128,7 +128,8 @@ impl Agent<'_> {
     fn expect(&self, through: &str, view: &View) {
         let what = format!("host-{} to find all of {} through {through}", self.host, self.session.name());
         let failure = (view.pinned.missed() > 0).then(|| format!("it gave {:?}", view.pinned));
-        self.stage.expect(what, self.holders.iter().copied().collect(), self.whole_since, failure);
+        let (holders, since) = (self.holders.iter().copied().collect(), self.whole_since);
+        self.stage.expect(Expectation { what, holders, since, failure, ..Expectation::default() });
     }
 
     fn hold(&mut self, view: View) {

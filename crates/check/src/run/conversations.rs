@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::contents::{self, Size};
 use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use crate::record::{BlockNo, Host, Micros};
+use crate::record::{BlockNo, Expectation, Host, Micros};
 
 pub(super) const ENGINES: usize = 4;
 const CONVERSATIONS: usize = 6;
@@ -22,6 +22,7 @@ const LONGEST_GAP_MS: u64 = 100;
 const KEYS: u32 = 200;
 /// How long after its put a key may be missed, if it is asked for without the keys before it.
 const INDEXED_AFTER: Micros = 1_000_000;
+const FROM_THE_MIDDLE: &str = "find, without their prefix,";
 
 struct Conversation<'a> {
     stage: &'a Stage,
@@ -114,7 +115,7 @@ impl<'a> Conversation<'a> {
             tokio::join!(here.put(self.last(), &keys, ours), there.put(self.last(), &keys, theirs));
         let (versions, what) = (one?, format!("host-{} and host-{rival} to agree on {keys:?}", self.host));
         let failure = (versions != other?).then(|| "each was told other versions".into());
-        self.stage.expect(what, Vec::new(), began, failure);
+        self.stage.expect(Expectation { what, since: began, failure, ..Expectation::default() });
         self.note(keys.clone(), began);
 
         let third = rng.random_range(0..HOSTS);
@@ -150,7 +151,7 @@ impl<'a> Conversation<'a> {
         let end = if rng.random() { first + 1 } else { rng.random_range(first + 1..=indexed) };
         let (keys, host) = (&self.numbers()[first..end], rng.random_range(0..HOSTS));
         let found = self.stage.on(host).find(keys, None).await?.blocks.len();
-        self.expect("find without their prefix", host, keys, found, self.keys[first].1);
+        self.expect(FROM_THE_MIDDLE, host, keys, found, self.keys[first].1);
         Ok(())
     }
 
@@ -180,7 +181,8 @@ impl<'a> Conversation<'a> {
         if let Some(first) = keys.first().filter(|_| !self.has_lied) {
             let failure = keys.get(found).map(|key| format!("it ended after {found}, at {key}"));
             let what = format!("host-{host} to {verb} {} keys from {first}", keys.len());
-            self.stage.expect(what, Vec::new(), since, failure);
+            let needs_hints = verb == FROM_THE_MIDDLE;
+            self.stage.expect(Expectation { what, needs_hints, since, failure, ..Expectation::default() });
         }
     }
 

@@ -115,16 +115,10 @@ impl Stage {
         self.favourite.lock().unwrap_or(usual)
     }
 
-    /// Records a hit that `holders` have owed from `since` on. Tight memory owes none.
-    pub(super) fn expect(&self, what: String, holders: Vec<Host>, since: Micros, failure: Option<String>) {
+    /// Records a hit that was owed, and is settled now. Tight memory owes none.
+    pub(super) fn expect(&self, expected: Expectation) {
         if self.memory != Memory::Tight {
-            self.record.lock().expectations.push(Expectation {
-                what,
-                holders,
-                since,
-                at: self.now(),
-                failure,
-            });
+            self.record.lock().expectations.push(Expectation { at: self.now(), ..expected });
         }
     }
 
