@@ -134,22 +134,28 @@ impl Migration {
         let most = peers.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
         let is_needed = wanted_bytes > 0 && self.moving.is_empty();
-        let (mut moves, mut idle) =
-            (Vec::new(), if most > margin { idle_sessions(table) } else { Vec::new() });
-        // A small session takes about as long to move as a large one, so those that fall short of their share go last.
-        idle.sort_by_key(|it| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(it.bytes)));
+        let (mut idle, mut busy) = if most > margin { candidates(table) } else { Default::default() };
+        // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
+        busy.retain(|_| is_awaited && self.moving.is_empty() && self.peers_have_capacity);
         // One that has been used here since it was tried has come back.
         let was_tried =
             |it: &Candidate| self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
-        for Candidate { session, bytes, .. } in
-            idle.into_iter().filter(|it| !was_tried(it) && !is_growing(&it.session))
-        {
-            let Some((to, available)) = peers.iter_mut().max_by_key(|(_, bytes)| *bytes) else { break };
-            let is_moving = self.moving.iter().any(|(moving, ..)| *moving == session);
-            if wanted_bytes > 0 && !is_moving && moves.len() < MAX_MOVES && *available >= bytes + margin {
-                (*available, wanted_bytes) = (*available - bytes, wanted_bytes.saturating_sub(bytes));
-                self.moving.push((session.clone(), *to, began));
-                moves.push(Action::Migrate { session, to: *to });
+        let mut moves = Vec::new();
+        for group in [&mut idle, &mut busy] {
+            if !moves.is_empty() {
+                break;
+            }
+            group.retain(|it| !it.is_pinned && !was_tried(it) && !is_growing(&it.session));
+            // A small session takes about as long to move as a large one, so those that fall short of their share go last.
+            group.sort_by_key(|it| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(it.bytes)));
+            for Candidate { session, bytes, .. } in group.drain(..) {
+                let Some((to, available)) = peers.iter_mut().max_by_key(|(_, bytes)| *bytes) else { break };
+                let is_moving = self.moving.iter().any(|(moving, ..)| *moving == session);
+                if wanted_bytes > 0 && !is_moving && moves.len() < MAX_MOVES && *available >= bytes + margin {
+                    (*available, wanted_bytes) = (*available - bytes, wanted_bytes.saturating_sub(bytes));
+                    self.moving.push((session.clone(), *to, began));
+                    moves.push(Action::Migrate { session, to: *to });
+                }
             }
         }
         self.planned = Some((began, is_needed && moves.is_empty()));
@@ -177,9 +183,8 @@ impl Migration {
     }
 }
 
-/// The sessions whose only copies would be evicted next, each with how much of it there is. None is being read,
-/// and none is of the busiest quarter, which a turn would soon take back.
-fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<Candidate> {
+/// The sessions whose only copies would be evicted next, and apart from them those of the busiest quarter.
+fn candidates<P: Payload, T>(table: &mut Table<P, T>) -> (Vec<Candidate>, Vec<Candidate>) {
     let (mut cursor, mut sessions) = (Cursor::default(), Vec::<Candidate>::new());
     for _ in 0..MAX_SCANNED_ENTRIES {
         let Some(id) = table.next(&mut cursor) else {
@@ -187,8 +192,7 @@ fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<Candidate> {
             let mut uses = Vec::from_iter(sessions.iter().map(|it| it.last_use));
             uses.sort_unstable();
             let busy = uses.get((uses.len() * 3 / 4).max(1));
-            sessions.retain(|it| busy.is_none_or(|busy| it.last_use < *busy));
-            break;
+            return sessions.into_iter().partition(|it| busy.is_none_or(|busy| it.last_use < *busy));
         };
         let entry = table.get(id);
         let Some(session) = entry.session().filter(|_| entry.is_only_copy()) else { continue };
@@ -204,6 +208,5 @@ fn idle_sessions<P: Payload, T>(table: &mut Table<P, T>) -> Vec<Candidate> {
             None => sessions.push(Candidate { session: session.clone(), bytes, last_use, is_pinned }),
         }
     }
-    sessions.retain(|it| !it.is_pinned);
-    sessions
+    (sessions, Vec::new())
 }

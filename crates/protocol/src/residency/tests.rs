@@ -243,6 +243,24 @@ fn the_idlest_session_moves_away_while_a_turn_waits() {
 }
 
 #[test]
+fn a_busy_session_moves_away_only_as_a_last_resort_and_to_ample_room() {
+    for (available, moves) in [(CAPACITY, true), (CAPACITY / 16, false)] {
+        let mut node = Node::new();
+        let read = ["0", "1", "2"].map(|name| node.write(name, 5, Origin::Named)[0]);
+        node.write_sized("busy", 1, 5, Origin::Named);
+        let _views = node.pin(&read);
+        node.residency.allow_migration(true);
+        assert!(node.reserve(10, true).is_none());
+        assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+
+        node.residency.surveyed(node.now, vec![(PEER, available)]);
+
+        let migrate = Action::Migrate { session: session("busy").into(), to: PEER };
+        assert_eq!(node.residency.poll_action() == Some(migrate), moves);
+    }
+}
+
+#[test]
 fn a_session_that_has_come_back_may_move_away_again() {
     let (mut node, sessions) = Node::full();
     node.residency.allow_migration(true);
