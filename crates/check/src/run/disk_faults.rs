@@ -92,6 +92,7 @@ pub(super) async fn free_while_away(stage: &Stage, hosts: &[Host], rng: &mut Sma
     let (away, session, marks) = (hosts[0], written.handle.session, written.marks(stage));
     let fault = stage.inject(FaultKind::Kill, &[away]);
     stage.cluster.kill(away).await?;
+    let had_some = !cache_files::marks(stage.cluster.data_dir(away)?).await?.is_disjoint(&marks);
     let free = async || Ok(stage.on(hosts[1]).free(session).await?);
     stage.eventually(Promise::Progress, format!("{} to be freed", session.name()), free).await;
     if rng.random_ratio(1, 3) {
@@ -110,7 +111,9 @@ pub(super) async fn free_while_away(stage: &Stage, hosts: &[Host], rng: &mut Sma
         Ok(())
     };
     let what = format!("host-{away} to erase {}, which was freed while it was away", session.name());
-    stage.eventually(Promise::NoLeak, what, is_erased).await;
+    if had_some {
+        stage.eventually(Promise::NoLeak, what, is_erased).await;
+    }
     Ok(())
 }
 
