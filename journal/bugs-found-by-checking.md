@@ -79,3 +79,49 @@ should have ended the other runs too. It did not recur in the second campaign, w
 
 It was later reproduced with a script that has one paused and one running child, and whose shell exits: on this kernel only the paused child died of SIGHUP.
 With that child in a process group of its own, none did. The checker's engine now has one.
+
+## The store and the disk tier
+
+Somebody who wrote neither turned the `memory` policy on in the check, and added owed hits, conversations by key and cache disks. All runs were of the development profile, with overflow checks, on a machine of 32 cores
+with a load average of 50 to 350.
+
+**A late declaration pinned a deleted version for good** (seed 17001). A rollout's order waited at a paused host and landed after a withdrawal from another. An unconfirmed call may do that, but the version was then deleted, and nobody
+withdraws what is no longer listed. Only a restart dropped such declarations. Now a node that has any watches the uploads, and drops them at once. Asking the sender whether it still waits would not have covered a sender that was itself paused.
+
+**A node aborted while it planned its spares** (seed 18001). A standby held more than its rewound session had left, and a subtraction overflowed. A release build wraps there, and comes to no harm.
+
+**An overfilled host evicted sessions while the others had room** (`--memory snug`, seed 18003). There were three causes, and the last remains.
+
+| cause | now | missed hits in that run |
+|---|---|---|
+| A session that had migrated was passed over for as long as memory stayed short, even once its next turn had brought it back | It is passed over only until it is used again | 148 before, 317 after |
+| The busiest quarter never migrated. That is counted in sessions, so among many tiny idle ones it holds nearly all of the memory | It goes as a last resort, to a node with ample room | 11, in 45 s instead of 60 |
+| Turns in flight needed more than the arena. At one eviction 22 of 32 MiB were awaited, and every session of any size was pinned or waiting to grow | **Open.** The queue that once admitted whole sessions in order has gone | |
+
+The first fix alone showed no gain. Its cause was read from the code, and has a test. The other two were read from a log of each round and each eviction.
+
+**A key without its prefix is missed while its hints change hands** (seeds 18003, 18007 and 18009), also in a drain or when a policy moves a shard. The new keeper starts empty, and the old one and the homes wait 0.4 s before they tell it.
+The documents said that a lost hint costs a miss, but named only a failure. They now name this too, and the judge excuses such a miss within 1.5 s of a change of owner. That excuses all seven misses of the two roomy runs,
+and takes 2% to 4% of the owed hits out of the count. Passing the hints on before the shard would make the excuse needless.
+
+### A second reading of the tests that changed with the store
+
+| change | as strict as the documents? |
+|---|---|
+| A key from the middle is found *eventually* on another host | No: it allows a minute for a second. The tests assert no speed, so `check` judges the second |
+| A silent holder's later keys go with those that were replaced | Yes, but the documents are weaker than they were |
+| Chains are evicted by chunks, and nothing counts their records | Yes. The finale demands an empty directory |
+| A duplicate's eviction was tested only for a conversation that had moved | No. The test for a reader's duplicate is back |
+| `admission.rs` waits for a counter, with `release_wait` set to an hour | Yes, and it no longer tries again until it passes. The open's own wait has left both the test and the documents |
+| A survey is awaited instead of a sleep | Yes: the counter rises when a round has ended |
+| A move to an unknown node is `Unavailable` | Yes: nothing was written. A misspelt name now looks retryable |
+| The tests of fetches | Yes, with one more assertion and one more test |
+| `home` may miss while the session's own home is forgotten | Yes. With the `memory` policy on, any session may have migrated to that host |
+| The replayer's check of requests | No: it accepted the bytes of a put that had been refused. Mended. On several machines all writers offer the same bytes, so a loser cannot be seen there |
+| The soak's rule for etcd | Stricter for records and history, and looser for pages, as [it says](the-soak.md#pages-were-the-wrong-measure). It missed leases |
+
+The design allowed two things about keys to weaken. These have weakened too, and `docs/promises.md` says each:
+
+- Storing a key again drops the blocks that followed it in its chain. A holder loses its keys after half a second of silence instead of one.
+- A key without its prefix is missed for longer than a second if its hint is lost. Hosts say again only what they have in memory, so one that is only on disk stays missed.
+- A session's blocks may be found short for five seconds behind keys that were put too.

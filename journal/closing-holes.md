@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 2f733d7, 5 of 22 rolling restarts of [an overfilled cluster](../docs/checks.md#an-overfilled-host) evicted idle sessions, with over a tenth of the memory free. Runs with one block size lost nothing.
+At 2f733d7, 5 of 22 rolling restarts of [an overfilled cluster](earlier-checks.md#an-overfilled-host) evicted idle sessions, with over a tenth of the memory free. Runs with one block size lost nothing.
 A nearly full host had [62 of its 512 MiB in holes](waiting-for-room.md#what-was-left-the-holes) under its largest block. Blocks never moved, because engines hold addresses. But they hold them only while they hold a pin.
 
 ## Which blocks to move, and where
@@ -72,7 +72,7 @@ The same load on hosts of 448 MiB, where sessions take up to nine tenths of four
 | cd75f7d, shared runs too | 0, 0, 48, 93, 32 |
 | 2ef622d, smaller margins for heirs | 68, 16, 0, 17, 12 |
 
-The runs that count are [those of the check](../docs/checks.md#an-overfilled-host). A sweep of 512 MiB takes up to 40 ms, in slices of 1 ms on the control thread. A block of 64 MiB is copied in one piece, and so holds that thread for about 10 ms, by reckoning.
+The runs that count are [those of the check](earlier-checks.md#an-overfilled-host). A sweep of 512 MiB takes up to 40 ms, in slices of 1 ms on the control thread. A block of 64 MiB is copied in one piece, and so holds that thread for about 10 ms, by reckoning.
 
 ## A flaky test that was right
 

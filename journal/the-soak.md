@@ -138,7 +138,7 @@ It costs about 1.5% of the nodes' processor time. `harbor --hosts 64`, alternate
 The slowest 1% waited 3.1 and 2.8 ms on average, which is within the noise. Overhead fell from 158 bytes a block to 147.
 Two pairs of `turns --shrink 16` show no cost beyond their noise: 0.47 and 0.52 cores, 0.54 and 0.44, with tails of 8.2 and 7.4 ms, 9.5 and 7.5. In both comparisons the build without the change was a few commits older.
 
-At d72e437 the hour passed, and 30 minutes [failed by one page of etcd's](../docs/checks.md#the-soak). The change seems to have cured `rollout`'s stalls on the Xeon too, and may have made `harbor --load 4` worse: see [the benchmarks](../docs/benchmarks.md).
+At d72e437 the hour passed, and 30 minutes [failed by one page of etcd's](earlier-checks.md#the-soak). The change seems to have cured `rollout`'s stalls on the Xeon too, and may have made `harbor --load 4` worse: see [the benchmarks](../docs/benchmarks.md).
 
 ## Pages were the wrong measure
 
@@ -173,3 +173,5 @@ Four soaks of 30 minutes ran side by side on a very busy machine, with 32 hosts 
 
 All three stay. Without `fringe` the soak fails. The other two save 2.2 MB and 15 bytes a block, and `lists` alone a twentieth of the live heap. None has a cost in processor time that shows here.
 The last two runs also failed on descriptors, which went from 51 to 53. That was not looked into.
+
+A second reader then planted a lease every 10 s. Leases lie in no range of keys, and they moved the median of pages in use from 148 to 150 KiB, so neither the old rule nor the new one found them. They are now counted.

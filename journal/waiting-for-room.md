@@ -2,7 +2,7 @@
 
 ## The problem
 
-A nearly full host should move idle sessions away, and evict none while another has room. At c191a3f an [overfilled host](../docs/checks.md#an-overfilled-host) still lost a few, by a path that we did not know.
+A nearly full host should move idle sessions away, and evict none while another has room. At c191a3f an [overfilled host](earlier-checks.md#an-overfilled-host) still lost a few, by a path that we did not know.
 
 A throwaway patch logged each eviction of a session with the line that asked for it, and each wait that ended in vain. Four runs, on a busy machine, showed two causes:
 
@@ -52,7 +52,7 @@ An independent reading found most of these within minutes, and reproduced them o
 
 ## What was left: the holes
 
-At 2f733d7 the seeds that had failed are clean, but 5 of 22 longer runs with mixed sizes [still lost idle sessions](../docs/checks.md#an-overfilled-host), each while a host drained and no other offered room. Four runs with one size lost nothing.
+At 2f733d7 the seeds that had failed are clean, but 5 of 22 longer runs with mixed sizes [still lost idle sessions](earlier-checks.md#an-overfilled-host), each while a host drained and no other offered room. Four runs with one size lost nothing.
 So nothing takes memory unasked any more. The cluster is full sooner than it looks. A throwaway patch had each host say what it held when it offered under 16 of its 512 MiB, in means of 794 answers:
 
 | sessions at home | free, but in holes under the largest block of 3 MiB | spares in use | other spares | put blocks | the rest |
