@@ -27,4 +27,4 @@ pub use name::{Name, Namespace, SessionId};
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes its meaning.
-pub const PROTOCOL_VERSION: u16 = 6;
+pub const PROTOCOL_VERSION: u16 = 7;

@@ -2,11 +2,12 @@
 
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, MAX_CHUNK_BLOCKS, Namespace, Version, VersionHasher};
-use tensorkeel_memory::{Chunk, Draft, copy_and_hash};
+use tensorkeel_memory::{Chunk, copy_and_hash};
 
+use super::partial::Partial;
 use super::{Allowance, Memory, Need};
 
 /// Bytes are received into a buffer that stays in this core's cache, and go from there past the cache into the
@@ -18,8 +19,7 @@ pub(super) struct Buffer([u8; 256 << 10]);
 pub(super) struct Cargo {
     pub(super) id: ChunkId,
     namespace: Namespace,
-    blocks: Arc<[BlockInfo]>,
-    draft: Draft,
+    partial: Arc<Partial>,
     _allowance: Allowance,
 }
 
@@ -50,45 +50,49 @@ impl Cargo {
         let lens: Vec<_> = blocks.iter().map(|block| block.len).collect();
         let _allowance = memory.allow(&namespace, lens.iter().copied().map(u64::from).sum(), &need).ok()?;
         let draft = memory.reserve(&lens, need).await.ok()?;
-        Some(Self { id, namespace, blocks, draft, _allowance })
+        Some(Self { id, namespace, partial: Partial::new(blocks, draft), _allowance })
     }
 
     /// Takes the bytes from a reply.
-    pub(super) fn fill_from(mut self, mut bytes: &[u8]) -> Outcome {
+    pub(super) fn fill_from(self, mut bytes: &[u8]) -> Outcome {
         if bytes.len() != self.bytes() {
             return Outcome::Corrupt;
         }
         let namespace = self.namespace.digest();
-        let intact = self.draft.blocks_mut().zip(&*self.blocks).all(|(place, block)| {
-            let (data, rest) = bytes.split_at(place.len());
+        let intact = self.partial.blocks.iter().enumerate().all(|(index, block)| {
+            let (data, rest) = bytes.split_at(block.len as usize);
             bytes = rest;
-            place.copy_from_slice(data);
-            Version::under(namespace, block.key.as_bytes(), place) == block.version
+            self.partial.write(index, |place| place.copy_from_slice(data));
+            Version::under(namespace, block.key.as_bytes(), data) == block.version
         });
         self.seal_if(intact)
     }
 
     /// Takes the bytes from `read`, which fills the part of `buffer` that it is given.
     pub(super) fn fill(
-        mut self,
+        self,
         Buffer(buffer): &mut Buffer,
         mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
     ) -> io::Result<Outcome> {
         let (mut unread, mut buffered, mut intact) = (self.bytes(), 0..0, true);
-        for (mut gap, BlockInfo { key, version, .. }) in self.draft.blocks_mut().zip(&*self.blocks) {
-            let mut hasher = VersionHasher::default();
+        for (index, BlockInfo { key, version, len }) in self.partial.blocks.iter().enumerate() {
+            let (mut hasher, mut gap) = (VersionHasher::default(), 0..*len as usize);
             while !gap.is_empty() {
                 if buffered.is_empty() {
                     buffered = 0..unread.min(buffer.len());
                     read(&mut buffer[buffered.clone()])?;
                     unread -= buffered.len();
                 }
-                let len = gap.len().min(buffered.len());
-                let (place, rest) = gap.split_at_mut(len);
-                copy_and_hash(place, &buffer[buffered.start..][..len], &mut hasher);
-                (gap, buffered.start) = (rest, buffered.start + len);
+                let data = &buffer[buffered.start..][..gap.len().min(buffered.len())];
+                self.partial.write(index, |place| {
+                    copy_and_hash(&mut place[gap.start..][..data.len()], data, &mut hasher)
+                });
+                (gap.start, buffered.start) = (gap.start + data.len(), buffered.start + data.len());
             }
             intact &= hasher.finish(&self.namespace, key.as_bytes()) == *version;
+            if intact {
+                self.partial.publish(*len as usize);
+            }
         }
         Ok(self.seal_if(intact))
     }
@@ -97,11 +101,22 @@ impl Cargo {
         if !intact {
             return Outcome::Corrupt;
         }
-        self.draft.seal(&self.namespace, &self.blocks).map_or(Outcome::Full, Outcome::Arrived)
+        self.partial.seal(&self.namespace).map_or(Outcome::Full, Outcome::Arrived)
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.blocks.iter().map(|block| block.len as usize).sum()
+        self.partial.bytes()
+    }
+
+    /// A way to read its blocks while it is being filled.
+    pub(super) fn watch(&self) -> Weak<Partial> {
+        Arc::downgrade(&self.partial)
+    }
+}
+
+impl Drop for Cargo {
+    fn drop(&mut self) {
+        self.partial.abandon();
     }
 }
 

@@ -10,6 +10,7 @@ mod arrival;
 mod cargo;
 mod disk;
 mod memory;
+mod partial;
 pub mod peer;
 mod promises;
 mod remote;

@@ -10,6 +10,7 @@ mod drains;
 mod explain;
 mod failover;
 mod fixture;
+mod forwarding;
 mod local_clusters;
 mod migration;
 mod migration_faults;

@@ -8,11 +8,17 @@
 //! cost time but never give a wrong byte. A chunk is fetched once however many want it. Every want ends:
 //! with the chunk, or as missing once each source has failed it or has been silent for half a second.
 //!
-//! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, and this module joins them.
+//! When several nodes want the same chunks at once, their source refers each to the one before it, which forwards every
+//! block as soon as it has verified it. The source remains the fallback, so a forwarder too can cost only time.
+//!
+//! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, `referrals` and `forwarding`
+//! make broadcast chains, and this module joins them.
 
 mod crew;
+mod forwarding;
 mod manifests;
 mod plan;
+mod referrals;
 mod serve;
 #[cfg(test)]
 mod tests;
@@ -38,10 +44,12 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use self::crew::Crew;
+use self::forwarding::{Forwarding, Offers};
 pub(super) use self::manifests::Manifests;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
+use self::referrals::Referrals;
 use self::warmth::Warmth;
-use self::wire::{Description, Message};
+use self::wire::{Description, Message, Question};
 use super::cargo::{Cargo, Outcome};
 use super::promises::Promises;
 use super::remote::Remote;
@@ -56,6 +64,8 @@ pub struct Fetcher {
     crew: Crew,
     warmth: Warmth,
     plan: RefCell<Plan>,
+    referrals: RefCell<Referrals>,
+    forwarding: Forwarding,
     promises: Rc<Promises>,
     transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
     is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
@@ -76,13 +86,18 @@ impl Fetcher {
     /// Starts to serve `memory`'s chunks to peers. Call it on the control thread.
     pub fn new(transport: &Transport, memory: Rc<Memory>) -> Rc<Self> {
         let Transport { links, streams } = transport.clone();
-        let arena = memory.arena().clone();
-        streams.serve(Service::Chunks, move |_, stream| serve::send_chunks(&arena, stream));
+        let (arena, offers) = (memory.arena().clone(), Offers::default());
+        let forwarding = Forwarding::new(links.clone(), arena.clone(), offers.clone());
+        streams.serve(Service::Chunks, move |receiver, stream| {
+            serve::send_chunks(&arena, &offers, receiver, stream)
+        });
         let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
             warmth: Warmth::default(),
             crew: Crew::new(limits.lanes, links.id().key.0 as usize),
+            referrals: RefCell::default(),
+            forwarding,
             links,
             streams,
             promises: Promises::new(memory.clone()),
@@ -164,12 +179,16 @@ impl Fetcher {
 
     fn receive(&self, from: NodeId, message: Message) {
         match message {
-            Message::Describe { chunks, with_bytes } => {
-                let parts = serve::describe(self.memory.arena(), &chunks, with_bytes).map(Message::Described);
-                return parts.for_each(|part| self.links.send(from, Channel::Fetch, &part));
-            }
+            Message::Describe { chunks, question } => return self.answer(from, chunks, question),
             Message::Ping => return self.links.send(from, Channel::Fetch, &Message::Pong),
-            Message::Described(chunks) => {
+            Message::Described(mut chunks) => {
+                // It was asked as a source before it became a forwarder, and is asked again as one.
+                chunks.retain(|it| {
+                    !it.blocks.is_empty() || !self.plan.borrow().is_forwarded_by(from, it.chunk)
+                });
+                chunks.into_iter().for_each(|chunk| self.take_description(from, chunk))
+            }
+            Message::Forwarding(chunks) => {
                 chunks.into_iter().for_each(|chunk| self.take_description(from, chunk))
             }
             Message::Pong => {}
@@ -178,7 +197,23 @@ impl Fetcher {
         self.act();
     }
 
-    fn take_description(&self, from: NodeId, Description { chunk, blocks, bytes }: Description) {
+    fn answer(&self, asker: NodeId, chunks: Vec<ChunkId>, question: Question) {
+        if question == Question::Forward {
+            return self.forwarding.ask(asker, chunks, |chunk| self.plan.borrow().wants(chunk));
+        }
+        for mut part in serve::describe(self.memory.arena(), &chunks, question == Question::Inline) {
+            if question == Question::Join {
+                let limits = self.plan.borrow().limits();
+                self.referrals.borrow_mut().refer(Instant::now(), asker, &mut part, limits);
+            }
+            self.links.send(asker, Channel::Fetch, &Message::Described(part));
+        }
+    }
+
+    fn take_description(&self, from: NodeId, Description { chunk, blocks, bytes, referral }: Description) {
+        if let Some(referral) = referral.filter(|it| it.to != self.links.id()) {
+            self.plan.borrow_mut().referred(Instant::now(), from, chunk, referral);
+        }
         if bytes.is_empty() {
             return self.plan.borrow_mut().described(from, chunk, blocks);
         }
@@ -224,6 +259,7 @@ impl Fetcher {
     fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
         self.plan.borrow_mut().forget(chunk);
         self.promises.settle(chunk, result);
+        self.forwarding.ended(chunk);
     }
 
     /// Does all that the plan calls for.
@@ -231,14 +267,17 @@ impl Fetcher {
         let next = || self.plan.borrow_mut().poll_action();
         while let Some(action) = next() {
             match action {
-                Action::Ask { source, chunks, with_bytes } => {
-                    self.links.send(source, Channel::Fetch, &Message::Describe { chunks, with_bytes });
+                Action::Ask { source, chunks, question } => {
+                    self.links.send(source, Channel::Fetch, &Message::Describe { chunks, question });
                 }
                 Action::Ping(source) => self.links.send(source, Channel::Fetch, &Message::Ping),
                 Action::Start(order) => self.drive(self.rc().start(order)),
                 Action::Cancel(id) => self.transfers.borrow().get(&id).into_iter().for_each(|it| it.cancel()),
                 Action::Late(chunk) => self.promises.peers_are_late(chunk),
-                Action::Miss(chunk) => self.promises.peers_lack(chunk),
+                Action::Miss(chunk) => {
+                    self.promises.peers_lack(chunk);
+                    self.forwarding.ended(chunk);
+                }
             }
         }
         if !self.plan.borrow().is_idle() && !self.ticking.replace(true) {
@@ -264,6 +303,7 @@ impl Fetcher {
             self.transfers.borrow_mut().remove(&id);
             return self.plan.borrow_mut().ended(Instant::now(), id, None);
         }
+        self.forwarding.begun(&load);
         let (streams, this) = (self.streams.clone(), self.clone());
         let guard = remote.cancel_on_drop();
         let (done, moving) = oneshot::channel();
@@ -300,6 +340,7 @@ impl Fetcher {
         let mut plan = self.plan.borrow_mut();
         for chunk in plan.wanted().into_iter().filter(|&chunk| !self.promises.is_wanted(chunk)) {
             plan.forget(chunk);
+            self.forwarding.ended(chunk);
         }
         for (&id, _) in self.transfers.borrow().iter().filter(|(_, remote)| remote.has_moved()) {
             plan.progressed(id);

@@ -4,16 +4,19 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tensorkeel_core::ChunkId;
+use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_memory::{Arena, Chunk};
-use tensorkeel_transport::{Stream, Urgency};
+use tensorkeel_transport::{PACKED_PIECE_BYTES, Stream, Urgency};
 
+use super::forwarding::Offers;
 use super::wire::{Description, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
+use crate::store::partial::Partial;
 
 /// Shorter stretches of the arena are gathered and copied, which saves a system call for each.
 const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
 /// A reply with bytes goes in parts of this many chunks, so that neither end holds all of it both encoded and decoded.
 const PART_CHUNKS: usize = 16;
+const SAMPLE_BYTES: usize = 64 << 10;
 
 /// Describes `chunks`, `with_bytes` for as many of them as fit in a reply. Each part is a message.
 pub(super) fn describe(
@@ -36,6 +39,7 @@ pub(super) fn describe(
             chunk: id,
             blocks: chunk.as_ref().map(Chunk::infos).unwrap_or_default(),
             bytes: bytes.into(),
+            referral: None,
         }
     };
     // A description can be a thousand times the size of its question.
@@ -45,32 +49,75 @@ pub(super) fn describe(
     chunks.chunks(part_chunks).map(move |part| part.iter().map(&mut describe).collect())
 }
 
-/// Answers one pull.
-pub(super) fn send_chunks(arena: &Arena, stream: &mut Stream) -> io::Result<()> {
+/// Answers one pull of `receiver`.
+pub(super) fn send_chunks(
+    arena: &Arena,
+    offers: &Offers,
+    receiver: NodeId,
+    stream: &mut Stream,
+) -> io::Result<()> {
     let Pull { chunks, urgency } = stream.receive(Urgency::Turn)?;
     if chunks.len() > MAX_CHUNKS {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    // In this order, a chunk that is sealed meanwhile is found one way or the other.
+    let arriving = Vec::from_iter(chunks.iter().map(|&id| offers.made_to(receiver, id)));
     let chunks = Arc::new(Vec::from_iter(chunks.into_iter().map(|id| arena.get(id))));
-    let length =
-        |chunk: &Chunk| Length { bytes: chunk.bytes(), is_packed: stream.should_pack(chunk.blocks()) };
-    let lengths: Lengths =
-        chunks.iter().map(|chunk| chunk.as_ref().map(length).unwrap_or_default()).collect();
+    let length = |both: (&Option<Chunk>, &Option<Arc<Partial>>)| match both {
+        (Some(chunk), _) => {
+            Ok(Length { bytes: chunk.bytes(), is_packed: stream.should_pack(chunk.blocks()) })
+        }
+        (None, Some(partial)) => length_of_arriving(stream, partial),
+        (None, None) => Ok(Length::default()),
+    };
+    let lengths: Lengths = chunks.iter().zip(&arriving).map(length).collect::<io::Result<_>>()?;
     stream.send(&lengths, urgency)?;
 
     let mut raw = Vec::new();
-    for (chunk, length) in chunks.iter().zip(lengths) {
-        let Some(chunk) = chunk else { continue };
-        if length.is_packed {
-            send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
-            stream.write_packed(&[], chunk.blocks(), urgency)?;
-        } else {
-            raw.extend(placed_blocks(chunk));
+    for ((chunk, partial), length) in chunks.iter().zip(arriving).zip(lengths) {
+        match (chunk, partial) {
+            (Some(chunk), _) if !length.is_packed => raw.extend(placed_blocks(chunk)),
+            (Some(chunk), _) => {
+                send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
+                stream.write_packed(&[], chunk.blocks(), urgency)?;
+            }
+            (None, Some(partial)) => {
+                send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
+                send_arriving(stream, &partial, length.is_packed, urgency)?;
+            }
+            (None, None) => {}
         }
     }
     send_raw(arena, stream, &raw, &chunks, urgency)?;
     // The socket reads the arena itself, so the stream holds the chunks until this arrives or the peer is gone.
     stream.receive(Urgency::Turn).map(|Receipt| ())
+}
+
+/// Waits for the chunk's first bytes, which decide whether it is packed.
+fn length_of_arriving(stream: &Stream, partial: &Partial) -> io::Result<Length> {
+    let mut sample = vec![0; partial.bytes().min(SAMPLE_BYTES)];
+    partial.read(0, &mut sample)?;
+    Ok(Length { bytes: partial.bytes() as u32, is_packed: stream.should_pack([&sample[..]]) })
+}
+
+/// Sends a chunk piece by piece as it arrives here. The pieces are copied, since its draft may be freed at any time.
+fn send_arriving(
+    stream: &mut Stream,
+    partial: &Partial,
+    is_packed: bool,
+    urgency: Urgency,
+) -> io::Result<()> {
+    let (bytes, mut piece) = (partial.bytes(), vec![0; PACKED_PIECE_BYTES]);
+    for offset in (0..bytes).step_by(PACKED_PIECE_BYTES) {
+        piece.truncate(bytes - offset);
+        partial.read(offset, &mut piece)?;
+        if is_packed {
+            stream.write_packed(&[], [&piece[..]], urgency)?;
+        } else {
+            stream.write_all(&piece, urgency)?;
+        }
+    }
+    Ok(())
 }
 
 /// Sends blocks of `chunks` as they are.

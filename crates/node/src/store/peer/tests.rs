@@ -1,5 +1,7 @@
 //! Fetches between nodes that share a process, over real sockets.
 
+mod chains;
+
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -295,9 +297,9 @@ fn a_source_that_answers_pings_may_take_its_time() {
         });
         // Each ping takes two ticks, so this stays without a byte for longer than a silent source may.
         let (store, pings) = (slow.store.clone(), std::sync::Mutex::new(pings));
-        slow.transport.streams.serve(Service::Chunks, move |_, stream| {
+        slow.transport.streams.serve(Service::Chunks, move |from, stream| {
             pings.lock().unwrap().iter().nth(30);
-            serve::send_chunks(&store, stream)
+            serve::send_chunks(&store, &Offers::default(), from, stream)
         });
         assert_eq!(fetch(&here.fetcher(&[&slow]), &chunks, &[&slow]).await, Ok(()));
     });
@@ -314,9 +316,10 @@ fn a_reader_that_outlasts_its_source_s_timeout_still_reads_what_was_sent() {
             here.transport.links.set_member(&source.member);
             let (store, (ended, mut endings)) =
                 (source.store.clone(), tokio::sync::mpsc::unbounded_channel());
-            source.transport.streams.serve(Service::Chunks, move |_, stream| {
+            source.transport.streams.serve(Service::Chunks, move |from, stream| {
                 stream.set_timeout(Duration::from_millis(50))?;
-                serve::send_chunks(&store, stream).inspect_err(|error| ended.send(error.kind()).unwrap())
+                serve::send_chunks(&store, &Offers::default(), from, stream)
+                    .inspect_err(|error| ended.send(error.kind()).unwrap())
             });
             let (streams, to) = (here.transport.streams.clone(), source.member.id);
             let pull =

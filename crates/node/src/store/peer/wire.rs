@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{BlockInfo, ChunkId};
+use tensorkeel_core::{BlockInfo, ChunkId, NodeId};
 use tensorkeel_transport::Urgency;
 
 /// The most payload in one reply on a control link. The control thread copies and hashes it.
@@ -16,12 +16,35 @@ pub(super) enum Message {
     /// Asks for a description of each chunk.
     Describe {
         chunks: Vec<ChunkId>,
-        with_bytes: bool,
+        question: Question,
     },
     Described(Vec<Description>),
     /// Asks a source that is being waited for to show that it is running.
     Ping,
     Pong,
+    /// Answers [`Question::Forward`].
+    Forwarding(Vec<Description>),
+}
+
+/// What a receiver wants besides a description.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Question {
+    /// Nothing: it will pull the chunk from this source.
+    Pull,
+    /// The bytes, in the reply.
+    Inline,
+    /// A place in the chunk's broadcast chain. It accepts a referral, and will forward the chunk in its turn.
+    Join,
+    /// It was referred here. If the chunk is wanted here too, the answer waits until it begins to arrive, or has failed.
+    Forward,
+}
+
+/// A receiver that asked for a chunk just before, and that can forward it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Referral {
+    pub(super) to: NodeId,
+    /// How many links the chunk crosses to get there.
+    pub(super) hops: u16,
 }
 
 /// What a source has of one chunk.
@@ -32,6 +55,8 @@ pub(super) struct Description {
     pub(super) blocks: Vec<BlockInfo>,
     /// All the blocks' bytes, or none.
     pub(super) bytes: Bytes,
+    /// The source has the chunk, but should be asked for it only if this node fails.
+    pub(super) referral: Option<Referral>,
 }
 
 /// Begins an exchange on a stream. The reply is [`Lengths`], then the chunks' bytes. A [`Receipt`] ends it.

@@ -1,5 +1,6 @@
 //! Decides whom to ask for which chunk, what to move next, and when to give up. It does no I/O.
 
+mod forwarders;
 mod schedule;
 mod sources;
 #[cfg(test)]
@@ -13,8 +14,9 @@ use std::time::Instant;
 use foldhash::HashMap;
 use tensorkeel_core::{BlockInfo, ChunkId, Namespace, NodeId};
 use tensorkeel_transport::{Down, Urgency};
-use tracing::warn;
+use tracing::{debug, warn};
 
+use self::forwarders::Forwarders;
 pub(super) use self::schedule::Limits;
 use self::schedule::Schedule;
 pub(super) use self::sources::TICK;
@@ -22,16 +24,17 @@ use self::sources::{Sources, Verdict};
 pub(super) use self::wanted::TransferId;
 use self::wanted::Wanted;
 use super::Want;
-use super::wire::MAX_CHUNKS;
+use super::wire::{MAX_CHUNKS, Question, Referral};
 use crate::store::cargo::describes;
 
 /// The state of all of a node's fetches. Call [`Self::poll_action`] until it is empty after each change.
 pub(super) struct Plan {
     chunks: HashMap<ChunkId, Wanted>,
     sources: Sources,
+    forwarders: Forwarders,
     schedule: Schedule,
-    /// Questions not yet sent, by source and by whether they ask for bytes.
-    questions: BTreeMap<(NodeId, bool), Vec<ChunkId>>,
+    /// Questions not yet sent.
+    questions: BTreeMap<(NodeId, Question), Vec<ChunkId>>,
     actions: VecDeque<Action>,
 }
 
@@ -41,7 +44,7 @@ pub(super) enum Action {
     Ask {
         source: NodeId,
         chunks: Vec<ChunkId>,
-        with_bytes: bool,
+        question: Question,
     },
     Ping(NodeId),
     /// Pull some chunks, then report that the transfer has [`Plan::ended`].
@@ -76,6 +79,7 @@ impl Plan {
         Self {
             chunks: HashMap::default(),
             sources: Sources::default(),
+            forwarders: Forwarders::default(),
             schedule: Schedule::new(limits),
             questions: BTreeMap::new(),
             actions: VecDeque::new(),
@@ -89,10 +93,13 @@ impl Plan {
     /// Begins a fetch. Chunks that are wanted already gain its sources and its urgency.
     pub(super) fn want(&mut self, now: Instant, namespace: &Namespace, wants: Vec<Want>, urgency: Urgency) {
         let bytes = wants.iter().map(|want| u64::from(want.chunk.bytes)).sum();
-        let inline = bytes <= self.limits().inline_bytes;
+        let question = self.limits().question(bytes, urgency);
+        if self.chunks.is_empty() {
+            self.forwarders.clear();
+        }
         self.schedule.add(wants.iter().map(|want| want.chunk.id).collect(), bytes, urgency);
         for Want { chunk, sources } in wants {
-            let new = || Wanted::new(chunk, namespace.clone(), urgency, inline);
+            let new = || Wanted::new(chunk, namespace.clone(), urgency, question);
             let wanted = self.chunks.entry(chunk.id).or_insert_with(new);
             wanted.chunk.stripe = wanted.chunk.stripe.or(chunk.stripe);
             sources.into_iter().filter(|&id| !self.sources.is_shunned(now, id)).for_each(|id| wanted.add(id));
@@ -120,6 +127,19 @@ impl Plan {
         if self.check(source, chunk, &blocks).is_some() {
             self.change(chunk, |wanted| wanted.described(source, blocks));
         }
+    }
+
+    /// `source` is about to describe `chunk`, and would rather that another node sent it.
+    pub(super) fn referred(&mut self, now: Instant, source: NodeId, chunk: ChunkId, referral: Referral) {
+        if !self.sources.is_shunned(now, referral.to) {
+            self.forwarders.expect(referral.to, referral.hops, self.limits().hop_time());
+            self.change(chunk, |wanted| wanted.refer(source, referral.to));
+        }
+    }
+
+    /// Whether `chunk` is to come from `node` once that has it.
+    pub(super) fn is_forwarded_by(&self, node: NodeId, chunk: ChunkId) -> bool {
+        self.chunks.get(&chunk).is_some_and(|wanted| wanted.is_forwarded_by(node))
     }
 
     /// The namespace and urgency of a chunk that is wanted and that `blocks` describe. A source that
@@ -151,6 +171,9 @@ impl Plan {
     /// A transfer is over. Those of its chunks that are still wanted are tried again.
     pub(super) fn ended(&mut self, now: Instant, id: TransferId, failure: Option<Failure>) {
         let Some((source, chunks)) = self.schedule.remove(id) else { return };
+        if failure.is_none() {
+            self.forwarders.delivered(source);
+        }
         for chunk in chunks {
             self.change(chunk, |wanted| {
                 if wanted.transfer.take_if(|transfer| *transfer == id).is_some() && failure.is_some() {
@@ -191,6 +214,9 @@ impl Plan {
                 }
             }
         }
+        for forwarder in self.forwarders.tick(&self.chunks.values().flat_map(Wanted::forwarders).collect()) {
+            self.pass_over(forwarder);
+        }
         let has_other_holder =
             |chunk: &ChunkId| self.chunks.get(chunk).is_some_and(|it| it.is_available(&self.sources));
         let stuck = |source, chunks: &[ChunkId]| {
@@ -217,6 +243,10 @@ impl Plan {
         self.sources.is_shunned(now, source)
     }
 
+    pub(super) fn wants(&self, chunk: ChunkId) -> bool {
+        self.chunks.contains_key(&chunk)
+    }
+
     pub(super) fn wanted(&self) -> Vec<ChunkId> {
         self.chunks.keys().copied().collect()
     }
@@ -229,11 +259,11 @@ impl Plan {
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
         }
-        if let Some(((source, with_bytes), mut chunks)) = self.questions.pop_first() {
+        if let Some(((source, question), mut chunks)) = self.questions.pop_first() {
             if chunks.len() > MAX_CHUNKS {
-                self.questions.insert((source, with_bytes), chunks.split_off(MAX_CHUNKS));
+                self.questions.insert((source, question), chunks.split_off(MAX_CHUNKS));
             }
-            return Some(Action::Ask { source, chunks, with_bytes });
+            return Some(Action::Ask { source, chunks, question });
         }
         self.schedule.next(&mut self.chunks, &self.sources).map(Action::Start)
     }
@@ -242,6 +272,17 @@ impl Plan {
         self.sources.shun(now, source);
         self.schedule.transfers_where(|from, _| from == source).into_iter().for_each(|id| self.recall(id));
         self.change_all(|wanted| wanted.remove(source));
+    }
+
+    /// Goes back to the sources for what a slow forwarder was to pass on.
+    fn pass_over(&mut self, forwarder: NodeId) {
+        debug!(?forwarder, "a forwarder is too slow, so its chunks come from their source");
+        let is_forwarded = |chunk: &ChunkId| self.is_forwarded_by(forwarder, *chunk);
+        let slow = self
+            .schedule
+            .transfers_where(|from, chunks| from == forwarder && chunks.iter().any(is_forwarded));
+        slow.into_iter().for_each(|id| self.recall(id));
+        self.change_all(|wanted| wanted.demote(forwarder));
     }
 
     /// Frees a transfer's chunks for other sources without waiting for its thread.
@@ -264,7 +305,7 @@ impl Plan {
     /// Asks more sources about a chunk if it needs them, or misses it if none is left.
     fn review(&mut self, chunk: ChunkId) {
         let Some(wanted) = self.chunks.get_mut(&chunk) else { return };
-        let ask = |source, with_bytes| self.questions.entry((source, with_bytes)).or_default().push(chunk);
+        let ask = |source, question| self.questions.entry((source, question)).or_default().push(chunk);
         wanted.widen(&self.sources, ask);
         if wanted.is_hopeless() {
             self.chunks.remove(&chunk);

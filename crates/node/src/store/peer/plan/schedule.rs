@@ -5,15 +5,16 @@
 //! Each may also open one lane beyond the limit, so that it never waits for another's transfer to end.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use foldhash::HashMap;
-use tensorkeel_core::{ChunkId, NodeId};
+use tensorkeel_core::{ChunkId, MAX_CHUNK_BYTES, NodeId};
 use tensorkeel_transport::Urgency;
 
 use super::Order;
 use super::sources::Sources;
 use super::wanted::{TransferId, Wanted};
-use crate::store::peer::wire::{MAX_CHUNKS, MAX_INLINE_BYTES};
+use crate::store::peer::wire::{MAX_CHUNKS, MAX_INLINE_BYTES, Question};
 
 /// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
 const MAX_TRANSFERS: usize = 64;
@@ -22,6 +23,8 @@ const BACKGROUND_LANES: usize = 2;
 /// What one lane can be trusted to carry on a busy machine.
 const LANE_BYTES_PER_S: u64 = 600_000_000;
 const MIN_CAPPED_LANES: usize = 3;
+/// What a link of unknown rate is taken to carry: 10 Gbit/s.
+const ASSUMED_BYTES_PER_S: u64 = 1_250_000_000;
 /// A transfer takes chunks until it has a size in this range: large while much is left, then small.
 const MIN_TRANSFER_BYTES: u64 = 1 << 20;
 const MAX_TRANSFER_BYTES: u64 = 8 << 20;
@@ -42,8 +45,11 @@ pub(super) struct Schedule {
 #[derive(Debug, Clone, Copy)]
 pub(in crate::store::peer) struct Limits {
     pub(in crate::store::peer) lanes: usize,
+    /// How many lanes fill the link.
+    filling_lanes: usize,
+    bytes_per_s: u64,
     /// A fetch up to this size takes its bytes over the control link.
-    pub(super) inline_bytes: u64,
+    inline_bytes: u64,
     transfer_bytes: u64,
     /// A turn's fetch of at least this size is wide, and only those use the crew.
     pub(in crate::store::peer) wide_bytes: Option<u64>,
@@ -72,6 +78,8 @@ impl Limits {
         let Some(rate) = link_bytes_per_s else {
             return Self {
                 lanes,
+                filling_lanes: lanes,
+                bytes_per_s: ASSUMED_BYTES_PER_S,
                 inline_bytes: MAX_INLINE_BYTES,
                 transfer_bytes: MAX_TRANSFER_BYTES,
                 wide_bytes: Some(WIDE_BYTES),
@@ -80,11 +88,35 @@ impl Limits {
         Self {
             // Lanes beyond those that fill the link would only dilute the share of a small turn.
             lanes: lanes.min(MIN_CAPPED_LANES + (rate / LANE_BYTES_PER_S) as usize),
+            filling_lanes: lanes.min(rate.div_ceil(LANE_BYTES_PER_S) as usize),
+            bytes_per_s: rate,
             // Other control messages wait behind a reply, so it may take a millisecond of the link.
             inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
             transfer_bytes: MIN_TRANSFER_BYTES,
             // The link is the limit, and not the processors.
             wide_bytes: None,
+        }
+    }
+
+    /// How long the link takes to carry `bytes`.
+    pub(in crate::store::peer) fn wire_time(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64)
+    }
+
+    /// How long one lane takes to bring a full chunk.
+    pub(super) fn hop_time(&self) -> Duration {
+        let bytes = MAX_CHUNK_BYTES as u64;
+        self.wire_time(bytes).max(Duration::from_secs_f64(bytes as f64 / LANE_BYTES_PER_S as f64))
+    }
+
+    /// What a fetch of `bytes` asks its sources.
+    pub(super) fn question(&self, bytes: u64, urgency: Urgency) -> Question {
+        // A smaller fetch leaves its source's link idle for much of the time, so a chain would only add its hops.
+        let fills_a_chain = bytes >= (2 * self.filling_lanes * MAX_CHUNK_BYTES) as u64;
+        match urgency {
+            _ if bytes <= self.inline_bytes => Question::Inline,
+            Urgency::Turn if fills_a_chain => Question::Join,
+            _ => Question::Pull,
         }
     }
 }
@@ -138,7 +170,7 @@ impl Schedule {
             let source = || startable.find_map(|wanted| self.least_busy_holder(wanted, sources));
             Some((index, self.has_lane_for(fetch, sources).then(source)??))
         })?;
-        Some(self.start(index, source, chunks))
+        Some(self.start(index, source, chunks, sources))
     }
 
     fn has_lane_for(&self, fetch: &Fetch, sources: &Sources) -> bool {
@@ -157,10 +189,16 @@ impl Schedule {
     /// A faster source frees its lanes sooner, and so is given more.
     fn least_busy_holder(&self, wanted: &Wanted, sources: &Sources) -> Option<NodeId> {
         let lanes = |id: &NodeId| self.transfers.values().filter(|transfer| transfer.source == *id).count();
-        wanted.holders().filter(|&id| !sources.is_suspect(id)).min_by_key(lanes)
+        wanted.suppliers(sources).min_by_key(lanes)
     }
 
-    fn start(&mut self, index: usize, source: NodeId, chunks: &mut HashMap<ChunkId, Wanted>) -> Order {
+    fn start(
+        &mut self,
+        index: usize,
+        source: NodeId,
+        chunks: &mut HashMap<ChunkId, Wanted>,
+        sources: &Sources,
+    ) -> Order {
         self.last_id += 1;
         let turns = self.fetches.partition_point(|fetch| fetch.urgency == Urgency::Turn);
         let fetch = &mut self.fetches[index];
@@ -179,7 +217,7 @@ impl Schedule {
                 continue;
             };
             if let Some(blocks) = &wanted.blocks
-                && wanted.holders().any(|holder| holder == source)
+                && wanted.suppliers(sources).any(|supplier| supplier == source)
             {
                 order.chunks.push((*chunk, wanted.namespace.clone(), blocks.clone()));
                 wanted.transfer = Some(order.id);

@@ -1,3 +1,5 @@
+mod referrals;
+
 use tensorkeel_core::{ChunkRef, Incarnation, Key, NodeKey, Version};
 
 use super::sources::{DEPOSED_TICKS, SHUN_TIME, SILENT_TICKS, SUSPECT_TICKS, UNANSWERED_TICKS};

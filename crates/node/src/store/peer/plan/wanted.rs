@@ -7,6 +7,7 @@ use tensorkeel_core::{BlockInfo, ChunkRef, Namespace, NodeId};
 use tensorkeel_transport::Urgency;
 
 use super::sources::Sources;
+use crate::store::peer::wire::Question;
 
 /// How many sources a fetch that needs streams is striped over.
 const MAX_STRIPES: usize = 4;
@@ -21,8 +22,8 @@ pub(super) struct Wanted {
     pub(super) transfer: Option<TransferId>,
     /// The description that the holders agree on.
     pub(super) blocks: Option<Arc<[BlockInfo]>>,
-    /// Its bytes are asked for with its description, and so from one source at a time.
-    inline: bool,
+    /// What its sources are asked. Bytes that come inline are asked of one source at a time.
+    question: Question,
     /// Best first. One that is ruled out is removed.
     candidates: SmallVec<[Candidate; 2]>,
 }
@@ -30,7 +31,19 @@ pub(super) struct Wanted {
 struct Candidate {
     id: NodeId,
     standing: Standing,
+    role: Role,
     breaks: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Source,
+    /// A source that is spared for as long as this forwarder answers.
+    Referrer(NodeId),
+    /// It passes the chunk on as that arrives.
+    Forwarder,
+    /// A forwarder that was too slow, and is now the last resort.
+    Straggler,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,13 +60,26 @@ enum Standing {
 pub(in crate::store::peer) struct TransferId(pub(super) u64);
 
 impl Wanted {
-    pub(super) fn new(chunk: ChunkRef, namespace: Namespace, urgency: Urgency, inline: bool) -> Self {
-        Self { chunk, namespace, urgency, transfer: None, blocks: None, inline, candidates: SmallVec::new() }
+    pub(super) fn new(chunk: ChunkRef, namespace: Namespace, urgency: Urgency, question: Question) -> Self {
+        Self {
+            chunk,
+            namespace,
+            urgency,
+            transfer: None,
+            blocks: None,
+            question,
+            candidates: SmallVec::new(),
+        }
     }
 
     pub(super) fn add(&mut self, id: NodeId) {
         if self.candidate(id).is_none() {
-            self.candidates.push(Candidate { id, standing: Standing::Unasked, breaks: 0 });
+            self.candidates.push(Candidate {
+                id,
+                standing: Standing::Unasked,
+                role: Role::Source,
+                breaks: 0,
+            });
         }
     }
 
@@ -70,6 +96,29 @@ impl Wanted {
         }
     }
 
+    /// `source` would rather that `forwarder` sent it.
+    pub(super) fn refer(&mut self, source: NodeId, forwarder: NodeId) {
+        // A forwarder is never spared, so that two cannot each be spared for the other.
+        let Some(referrer) = self.candidate(source).filter(|it| it.role == Role::Source) else { return };
+        referrer.role = Role::Referrer(forwarder);
+        self.add(forwarder);
+        if let Some(it) = self.candidate(forwarder).filter(|it| it.role != Role::Forwarder) {
+            it.role = Role::Forwarder;
+            if it.standing == Standing::Asked {
+                it.standing = Standing::Unasked;
+            }
+        }
+    }
+
+    /// Stops relying on a forwarder.
+    pub(super) fn demote(&mut self, id: NodeId) {
+        match self.candidate(id).filter(|it| it.role == Role::Forwarder) {
+            Some(it) if it.standing == Standing::Holds => it.role = Role::Straggler,
+            Some(_) => self.remove(id),
+            None => {}
+        }
+    }
+
     /// The question to `source`, or its answer, may have been lost.
     pub(super) fn ask_again(&mut self, source: NodeId) {
         if let Some(candidate) = self.candidate(source).filter(|it| it.standing == Standing::Asked) {
@@ -78,23 +127,30 @@ impl Wanted {
     }
 
     pub(super) fn broke(&mut self, source: NodeId) {
-        self.candidate(source).into_iter().for_each(|candidate| candidate.breaks += 1);
+        if let Some(candidate) = self.candidate(source) {
+            candidate.breaks += 1;
+            // Its own transfer may have failed. It will offer the next one.
+            if candidate.role == Role::Forwarder {
+                candidate.standing = Standing::Unasked;
+            }
+        }
         self.candidates.retain(|candidate| candidate.breaks < MAX_BREAKS);
     }
 
     /// Calls `ask` with further sources until enough responsive ones are in play.
-    pub(super) fn widen(&mut self, sources: &Sources, mut ask: impl FnMut(NodeId, bool)) {
+    pub(super) fn widen(&mut self, sources: &Sources, mut ask: impl FnMut(NodeId, Question)) {
         let start_over = self.holders().next().is_none() && self.blocks.take().is_some();
-        let needed = if self.inline { 1 } else { MAX_STRIPES };
+        let needed = if self.question == Question::Inline { 1 } else { MAX_STRIPES };
         let mut in_play = self.awaited().filter(|&id| !sources.is_suspect(id)).count();
         for candidate in &mut self.candidates {
             if start_over && candidate.standing == Standing::Differs {
                 candidate.standing = Standing::Unasked;
             }
-            if in_play < needed && candidate.standing == Standing::Unasked {
+            let forwards = candidate.role == Role::Forwarder;
+            if (forwards || in_play < needed) && candidate.standing == Standing::Unasked {
                 candidate.standing = Standing::Asked;
                 in_play += usize::from(!sources.is_suspect(candidate.id));
-                ask(candidate.id, self.inline);
+                ask(candidate.id, if forwards { Question::Forward } else { self.question });
             }
         }
     }
@@ -106,6 +162,27 @@ impl Wanted {
     /// Whether a source that answers has it.
     pub(super) fn is_available(&self, sources: &Sources) -> bool {
         self.holders().any(|id| !sources.is_suspect(id))
+    }
+
+    /// The holders from which it may be pulled now.
+    pub(super) fn suppliers(&self, sources: &Sources) -> impl Iterator<Item = NodeId> {
+        let answering = || self.candidates.iter().filter(|it| !sources.is_suspect(it.id));
+        let holding = move || answering().filter(|it| it.standing == Standing::Holds);
+        let is_chosen = move |candidate: &&Candidate| match candidate.role {
+            Role::Source | Role::Forwarder => true,
+            Role::Referrer(to) => sources.is_suspect(to) || !self.is_forwarded_by(to),
+            Role::Straggler => holding().all(|it| it.role == Role::Straggler),
+        };
+        holding().filter(is_chosen).map(|it| it.id)
+    }
+
+    pub(super) fn forwarders(&self) -> impl Iterator<Item = NodeId> {
+        let forwards = |it: &&Candidate| it.role == Role::Forwarder && it.standing != Standing::Differs;
+        self.candidates.iter().filter(forwards).map(|it| it.id)
+    }
+
+    pub(super) fn is_forwarded_by(&self, id: NodeId) -> bool {
+        self.forwarders().any(|forwarder| forwarder == id)
     }
 
     pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
