@@ -123,7 +123,11 @@ fn start_node(name: &str, store: Arena, options: &Options) -> Result<(Member, Tr
     let credentials = options.certs.as_deref().map(Credentials::load).transpose()?;
     let security = credentials.map(|credentials| Security::new(&credentials, payloads)).transpose()?;
     let transport = listener.secured(security).start(&member, ClusterId(1), options.link_bytes_per_s)?;
-    let fetcher = Fetcher::new(&transport, Memory::new(store, Memory::RELEASE_WAIT));
+    let fetcher = Fetcher::new(
+        &transport,
+        Memory::new(store, Memory::RELEASE_WAIT),
+        tensorkeel_node::Config::default_processors(),
+    );
     Ok((member, transport, fetcher))
 }
 

@@ -60,6 +60,8 @@ pub struct Config {
     pub lease: Duration,
     /// The limit on traffic with peers, each way.
     pub link_bytes_per_s: Option<u64>,
+    /// How many processors fetches may keep busy, and how many one feed of weights may.
+    pub processors: usize,
     /// When bf16 numbers are sent packed.
     pub packing: Packing,
     /// When spare copies are fetched unasked.
@@ -72,6 +74,13 @@ pub struct Config {
     pub allow_faults: bool,
     /// How saved weights are looked after.
     pub upkeep: Upkeep,
+}
+
+impl Config {
+    /// Seven eighths of those that this process may use, and 32 at most. More made a fetch no faster.
+    pub fn default_processors() -> usize {
+        (std::thread::available_parallelism().map_or(1, usize::from) * 7 / 8).clamp(2, 32)
+    }
 }
 
 /// Where a node keeps cache blocks on disk, and how hard it may work the drives.

@@ -127,6 +127,10 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub link_rate: Option<String>,
+    /// How many processors fetches from peers may keep busy [default: seven eighths of them, and 32 at most]
+    #[arg(long, env = "TENSORKEEL_PROCESSORS", value_name = "COUNT")]
+    #[serde(deserialize_with = "text")]
+    pub processors: Option<String>,
 
     /// When to send bf16 numbers packed, which is exact and saves a quarter: never, auto or always. `auto` packs
     /// unless the link is known to be faster than 50 Gbit/s [default: auto]
@@ -252,6 +256,10 @@ impl Settings {
             })
             .unwrap_or(Duration::from_millis(300)),
             link_bytes_per_s: setting!(link_rate, "at least 1KB a second, such as 12.5GB", rate),
+            processors: setting!(processors, "a whole number of at least 1", |text| {
+                text.parse().ok().filter(|&count| count > 0)
+            })
+            .unwrap_or_else(Config::default_processors),
             packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
             spare_copies: setting!(spare_copies, "never, when-idle or always", SpareCopies::parse)
                 .unwrap_or(if has_disk { SpareCopies::Never } else { SpareCopies::WhenIdle }),

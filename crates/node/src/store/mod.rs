@@ -63,7 +63,7 @@ impl Store {
         directory: Rc<Directory>,
         memory: Rc<Memory>,
     ) -> io::Result<Rc<Self>> {
-        let fetcher = Fetcher::new(transport, memory.clone());
+        let fetcher = Fetcher::new(transport, memory.clone(), config.processors);
         let promises = fetcher.promises().clone();
         let known = directory.clone();
         fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));

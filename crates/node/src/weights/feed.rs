@@ -72,8 +72,8 @@ struct StopOnDrop(Arc<OpenStreams>);
 
 impl Transfer {
     /// Runs until all its chunks are here. Dropping the future stops it.
-    pub(super) async fn run(self, link_bytes_per_s: Option<u64>) -> Result<(), Fault> {
-        let lanes = self.lanes(link_bytes_per_s);
+    pub(super) async fn run(self, link_bytes_per_s: Option<u64>, processors: usize) -> Result<(), Fault> {
+        let lanes = self.lanes(link_bytes_per_s, processors);
         let (feed, stop) = (Arc::new(self), StopOnDrop(Arc::new(Mutex::new(Some(Vec::new())))));
         let lanes =
             (0..lanes).map(|number| Lane { feed: feed.clone(), number, lanes, streams: stop.0.clone() });
@@ -87,11 +87,12 @@ impl Transfer {
         })
     }
 
-    fn lanes(&self, link_bytes_per_s: Option<u64>) -> usize {
+    fn lanes(&self, link_bytes_per_s: Option<u64>, processors: usize) -> usize {
         let for_link = link_bytes_per_s.map_or(u64::MAX, |rate| rate.div_ceil(LANE_BYTES_PER_S));
         let for_bytes = self.shards.iter().map(|(_, shard)| shard.blob.len).sum::<u64>() / MIN_LANE_BYTES;
         let for_cores = thread::available_parallelism().map_or(1, |cores| cores.get() / 2);
-        let for_all_stripes = (for_link.min(for_bytes) as usize).min(for_cores).min(MAX_LANES);
+        let for_all_stripes =
+            (for_link.min(for_bytes) as usize).min(for_cores).min(processors).min(MAX_LANES);
         ((for_all_stripes as f64 * self.stripe.share()).round() as usize).max(1)
     }
 }

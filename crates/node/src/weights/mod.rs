@@ -49,6 +49,8 @@ pub(crate) struct Weights {
     holds: Rc<Holds>,
     saves: Rc<Saves>,
     clock: Clock,
+    /// The most lanes that a feed takes.
+    processors: usize,
     members: RefCell<HashMap<NodeKey, NodeId>>,
     cache: Arc<WeightCache>,
     tracker: RefCell<Tracker>,
@@ -94,6 +96,7 @@ impl Weights {
             holds: Holds::new(cache.clone(), memory),
             saves,
             clock,
+            processors: config.processors,
             members: RefCell::default(),
             cache,
             spreads: RefCell::default(),

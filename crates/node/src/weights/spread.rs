@@ -253,7 +253,7 @@ impl Spread {
             shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))).collect();
         let intake = Arc::<Intake>::default();
         let transfer = Transfer { topic: self.topic, source, shards, stripe, intake: intake.clone() };
-        let transfer = transfer.run(links.bytes_per_s());
+        let transfer = transfer.run(links.bytes_per_s(), self.weights.processors);
         let this = Rc::downgrade(self);
         let task = spawn_local(async move {
             let outcome = transfer.await;

@@ -11,10 +11,9 @@
 //! When several nodes want the same chunks at once, their source refers each to the one before it, which forwards every
 //! block as soon as it has verified it. The source remains the fallback, so a forwarder too can cost only time.
 //!
-//! `plan` decides, `transfer` moves bytes, the `crew` runs large transfers, `serve` is the other end, `referrals` and `forwarding`
+//! `plan` decides, `transfer` moves bytes, the `worker_pool` runs large transfers, `serve` is the other end, `referrals` and `forwarding`
 //! make broadcast chains, and this module joins them.
 
-mod crew;
 mod forwarding;
 mod manifests;
 mod plan;
@@ -25,11 +24,11 @@ mod tests;
 mod transfer;
 mod warmth;
 mod wire;
+mod worker_pool;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::thread::available_parallelism;
 use std::time::Instant;
 
 use foldhash::HashMap;
@@ -43,13 +42,13 @@ use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::sleep;
 use tracing::warn;
 
-use self::crew::Crew;
 use self::forwarding::{Forwarding, Offers};
 pub(super) use self::manifests::Manifests;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
 use self::referrals::Referrals;
 use self::warmth::Warmth;
 use self::wire::{Description, Message, Question};
+use self::worker_pool::WorkerPool;
 use super::cargo::{Cargo, Outcome};
 use super::promises::Promises;
 use super::remote::Remote;
@@ -61,7 +60,7 @@ pub struct Fetcher {
     links: Rc<Links>,
     streams: Streams,
     memory: Rc<Memory>,
-    crew: Crew,
+    workers: WorkerPool,
     warmth: Warmth,
     plan: RefCell<Plan>,
     referrals: RefCell<Referrals>,
@@ -83,19 +82,19 @@ pub struct Want {
 }
 
 impl Fetcher {
-    /// Starts to serve `memory`'s chunks to peers. Call it on the control thread.
-    pub fn new(transport: &Transport, memory: Rc<Memory>) -> Rc<Self> {
+    /// Starts to serve `memory`'s chunks to peers. Fetches keep about `processors` busy at most. Call it on the control thread.
+    pub fn new(transport: &Transport, memory: Rc<Memory>, processors: usize) -> Rc<Self> {
         let Transport { links, streams } = transport.clone();
         let (arena, offers) = (memory.arena().clone(), Offers::default());
         let forwarding = Forwarding::new(links.clone(), arena.clone(), offers.clone());
         streams.serve(Service::Chunks, move |receiver, stream| {
             serve::send_chunks(&arena, &offers, receiver, stream)
         });
-        let limits = Limits::new(available_parallelism().map_or(1, usize::from), links.bytes_per_s());
+        let limits = Limits::new(processors, links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
             warmth: Warmth::default(),
-            crew: Crew::new(limits.lanes, links.id().key.0 as usize),
+            workers: WorkerPool::new(limits.lanes, links.id().key.0 as usize),
             referrals: RefCell::default(),
             forwarding,
             links,
@@ -148,7 +147,7 @@ impl Fetcher {
         let limits = self.plan.borrow().limits();
         self.warmth.keep(&self.streams, source, limits.lanes);
         if limits.wide_bytes.is_some() {
-            self.crew.muster();
+            self.workers.ensure_started();
         }
     }
 
@@ -309,7 +308,7 @@ impl Fetcher {
         let (done, moving) = oneshot::channel();
         let job = move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote)));
         if is_wide {
-            self.crew.run(job)
+            self.workers.run(job)
         } else {
             drop(spawn_blocking(job))
         }
@@ -336,7 +335,7 @@ impl Fetcher {
     }
 
     fn tick(&self) {
-        self.crew.tick();
+        self.workers.tick();
         let mut plan = self.plan.borrow_mut();
         for chunk in plan.wanted().into_iter().filter(|&chunk| !self.promises.is_wanted(chunk)) {
             plan.forget(chunk);

@@ -56,7 +56,7 @@ impl Node {
 
     fn fetcher(&self, peers: &[&Node]) -> Rc<Fetcher> {
         peers.iter().for_each(|peer| self.transport.links.set_member(&peer.member));
-        Fetcher::new(&self.transport, Memory::new(self.store.clone(), Memory::RELEASE_WAIT))
+        Fetcher::new(&self.transport, Memory::new(self.store.clone(), Memory::RELEASE_WAIT), 8)
     }
 
     fn fall_silent_to(&self, peer: &Node) {

@@ -41,7 +41,7 @@ pub(super) struct Schedule {
     last_id: u64,
 }
 
-/// What suits a node's cores and link.
+/// What suits a node's budget of processors and its link.
 #[derive(Debug, Clone, Copy)]
 pub(in crate::store::peer) struct Limits {
     pub(in crate::store::peer) lanes: usize,
@@ -51,7 +51,7 @@ pub(in crate::store::peer) struct Limits {
     /// A fetch up to this size takes its bytes over the control link.
     inline_bytes: u64,
     transfer_bytes: u64,
-    /// A turn's fetch of at least this size is wide, and only those use the crew.
+    /// A turn's fetch of at least this size is wide, and only those use the worker pool.
     pub(in crate::store::peer) wide_bytes: Option<u64>,
 }
 
@@ -73,8 +73,8 @@ struct Transfer {
 }
 
 impl Limits {
-    pub(in crate::store::peer) fn new(cores: usize, link_bytes_per_s: Option<u64>) -> Self {
-        let lanes = (cores * 7 / 8).clamp(2, MAX_LANES);
+    pub(in crate::store::peer) fn new(processors: usize, link_bytes_per_s: Option<u64>) -> Self {
+        let lanes = processors.clamp(1, MAX_LANES);
         let Some(rate) = link_bytes_per_s else {
             return Self {
                 lanes,
@@ -176,7 +176,7 @@ impl Schedule {
     fn has_lane_for(&self, fetch: &Fetch, sources: &Sources) -> bool {
         let live = || self.transfers.values().filter(|transfer| !sources.is_suspect(transfer.source));
         let busy = |urgency| live().filter(|transfer| transfer.urgency == urgency).count();
-        // Some more wait in the crew's queue, so that its threads go on without waiting for this one.
+        // Some more wait in the worker pool's queue, so that its threads go on without waiting for this one.
         let queued = if self.fetches.iter().any(|it| it.is_wide) { self.limits.lanes / 3 } else { 0 };
         let lanes = self.limits.lanes + queued;
         match fetch.urgency {

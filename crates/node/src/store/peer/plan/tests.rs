@@ -7,9 +7,8 @@ use super::*;
 
 const A: NodeId = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
 const B: NodeId = NodeId { key: NodeKey(2), incarnation: Incarnation(1) };
-const CORES: usize = 5;
 const LANES: usize = 4;
-/// Those of a wide fetch, with what waits for the crew.
+/// Those of a wide fetch, with what waits for the worker pool.
 const WIDE_LANES: usize = 5;
 
 /// A plan, and the descriptions that an honest source would give.
@@ -21,7 +20,7 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        Self { plan: Plan::new(Limits::new(CORES, None)), now: Instant::now(), blocks: HashMap::default() }
+        Self { plan: Plan::new(Limits::new(LANES, None)), now: Instant::now(), blocks: HashMap::default() }
     }
 
     /// Wants chunks of 4 MiB, named by numbers.
@@ -217,4 +216,13 @@ fn a_silent_source_that_has_lost_its_shards_is_given_up_sooner() {
     story.wait(DEPOSED_TICKS, &[]);
     story.plan.give_up_deposed(story.now, |source| source == B);
     assert_eq!(story.act(&[]), [Action::Miss(chunks[1][0])]);
+}
+
+#[test]
+fn a_fetch_keeps_to_the_budget_of_processors_on_any_link() {
+    for link in [None, Some(300_000_000), Some(12_500_000_000)] {
+        let mut story = Story { plan: Plan::new(Limits::new(2, link)), ..Story::new() };
+        story.want(0..100, &[A], Urgency::Turn);
+        assert_eq!(story.starts(&[A]).len(), 2);
+    }
 }

@@ -5,7 +5,7 @@ use super::*;
 const RATE: u64 = 300_000_000;
 
 fn referred(sources: &[NodeId]) -> (Story, Vec<ChunkId>) {
-    let mut story = Story { plan: Plan::new(Limits::new(CORES, Some(RATE))), ..Story::new() };
+    let mut story = Story { plan: Plan::new(Limits::new(LANES, Some(RATE))), ..Story::new() };
     let chunks = story.want(0..4, sources, Urgency::Turn);
     story.act(&[]);
     for &chunk in &chunks {
@@ -30,7 +30,7 @@ fn sources_of(actions: &[Action]) -> Vec<NodeId> {
 
 #[test]
 fn only_a_large_fetch_of_a_turn_joins_a_chain() {
-    let limits = Limits::new(CORES, Some(RATE));
+    let limits = Limits::new(LANES, Some(RATE));
     let asked = [1000, 4 << 20, 8 << 20].map(|bytes| limits.question(bytes, Urgency::Turn));
     assert_eq!(asked, [Question::Inline, Question::Pull, Question::Join]);
     assert_eq!(limits.question(1 << 30, Urgency::Background), Question::Pull);

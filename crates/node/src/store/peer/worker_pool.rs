@@ -1,7 +1,7 @@
 //! Threads that each stay on one processor, and take the transfers of large fetches from one queue.
 //!
 //! A transfer sleeps and wakes many times. Left to itself the kernel then puts several on one processor while
-//! others idle, and a fetch is over before it has balanced them. Only large fetches use the crew, because a
+//! others idle, and a fetch is over before it has balanced them. Only large fetches use the worker pool, because a
 //! thread that cannot leave a busy processor is slower than one that can.
 //!
 //! A silent source can block every one of its threads, so a job that they do not take soon gets another.
@@ -15,8 +15,8 @@ use tokio::task::spawn_blocking;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Its threads start when they are first needed, and end with the crew.
-pub(super) struct Crew {
+/// Its threads start when they are first needed, and end with the worker pool.
+pub(super) struct WorkerPool {
     processors: Vec<usize>,
     /// The plan bounds the jobs, since each is a transfer.
     queue: OnceCell<(Sender<Job>, Receiver<Job>)>,
@@ -24,7 +24,7 @@ pub(super) struct Crew {
     recent: Cell<usize>,
 }
 
-impl Crew {
+impl WorkerPool {
     /// Spreads up to `size` threads evenly over the processors that this one may use, from the `first` on.
     pub(super) fn new(size: usize, first: usize) -> Self {
         let allowed = sched_getaffinity(None).unwrap_or_default();
@@ -35,12 +35,12 @@ impl Crew {
     }
 
     pub(super) fn run(&self, job: impl FnOnce() + Send + 'static) {
-        self.muster().send(Box::new(job)).expect("the crew keeps a receiver");
+        self.ensure_started().send(Box::new(job)).expect("the worker pool keeps a receiver");
         self.recent.update(|count| count + 1);
     }
 
     /// Starts the threads, if that has not been done.
-    pub(super) fn muster(&self) -> &Sender<Job> {
+    pub(super) fn ensure_started(&self) -> &Sender<Job> {
         &self.queue.get_or_init(|| self.start()).0
     }
 
@@ -77,20 +77,20 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_job_behind_a_blocked_crew_runs_after_two_ticks() {
-        let crew = Crew::new(1, 0);
+    async fn a_job_behind_a_blocked_pool_runs_after_two_ticks() {
+        let workers = WorkerPool::new(1, 0);
         let ((started, has_started), (_release, released)) = (oneshot::channel(), oneshot::channel::<()>());
-        crew.run(move || {
+        workers.run(move || {
             started.send(sched_getaffinity(None).unwrap().count()).unwrap();
             drop(released.blocking_recv());
         });
         assert_eq!(has_started.await, Ok(1));
 
         let (done, mut is_done) = oneshot::channel();
-        crew.run(move || done.send(()).unwrap());
-        crew.tick();
+        workers.run(move || done.send(()).unwrap());
+        workers.tick();
         assert!(is_done.try_recv().is_err());
-        crew.tick();
+        workers.tick();
         assert_eq!(is_done.await, Ok(()));
     }
 }
