@@ -8,15 +8,17 @@ use tensorkeel_catalog::Watermark;
 use tensorkeel_client::{Client, Source};
 use tensorkeel_core::weights::{Blob, Manifest, Shard};
 use tensorkeel_core::{
-    BlockInfo, ChunkId, ChunkRef, ClusterId, Digest, Incarnation, Key, KeyId, Member, Namespace, NodeId,
-    NodeKey, Result, SessionId, Version,
+    BlockInfo, ChunkId, ChunkRef, ClusterId, Digest, Incarnation, Key, KeyId, Member, Name, Namespace,
+    NodeId, NodeKey, Result, SessionId, Version,
 };
 use tensorkeel_node::Settings;
-use tensorkeel_protocol::directory::ReplicaId;
+use tensorkeel_protocol::directory::{Message, ReplicaId};
+use tensorkeel_protocol::disk::{FragmentId, Layout, Reference, Stored, stripe_of};
+use tensorkeel_protocol::state::{Command, Link, LinkOp, RequestId, SessionOp};
 use tensorkeel_transport::Channel;
 use tokio::runtime::Runtime;
 
-use crate::script::Words;
+use crate::script::{Words, encode};
 
 /// The peer that inputs come from.
 pub(crate) const STRANGER: NodeId = NodeId { key: NodeKey(7), incarnation: Incarnation(1) };
@@ -29,22 +31,27 @@ pub(crate) struct Cluster {
     pub(crate) id: ClusterId,
     pub(crate) socket: PathBuf,
     pub(crate) words: Words,
+    pub(crate) lure: Lure,
     runtime: Runtime,
     client: Client,
 }
+
+/// The messages with which the stranger has the victim fetch from it: a session of its own, an errand to prefetch
+/// that, and the description of its chunk, after which the victim opens a stream for the bytes.
+pub(crate) type Lure = [Vec<u8>; 3];
 
 impl Cluster {
     pub(crate) fn start() -> Self {
         let (socket, _) = (start_node("a"), start_node("b"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (client, victim, words) = loop {
+        let (client, victim, words, lure) = loop {
             thread::sleep(Duration::from_millis(200));
             if let Ok(furnished) = runtime.block_on(furnish(&socket)) {
                 break furnished;
             }
         };
         let id = Watermark::load(&scratch().join("a")).unwrap().expect("the node has joined").cluster;
-        Self { victim, id, socket, words, runtime, client }
+        Self { victim, id, socket, words, lure, runtime, client }
     }
 
     /// Returns once the victim's control thread has had a turn.
@@ -67,6 +74,7 @@ fn start_node(name: &str) -> PathBuf {
         socket: Some(socket.clone()),
         data_dir: Some(scratch().join(name)),
         memory: text("32MiB"),
+        cache_disk: text("16MiB"),
         etcd_endpoints: Some(vec!["127.0.0.1:2379".into()]),
         etcd_prefix: Some(format!("/{}", process::id())),
         initial_hosts: text("2"),
@@ -76,7 +84,7 @@ fn start_node(name: &str) -> PathBuf {
     socket
 }
 
-async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
+async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
     let client = Client::connect(socket).await?.with_timeout(Duration::from_secs(50));
     let (namespace, key, cache) = (Namespace::new("n")?, Key::new(b"k")?, client.cache("n")?);
     let session = cache.open("s").await?;
@@ -98,7 +106,47 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
         [BlockInfo { key: Key::new(b"j")?, version: Version::of(&namespace, b"j", CONTENTS), ..block }];
     let (chunk, absent_key) = (ChunkRef::whole(&absent), KeyId::of(&namespace, b"j"));
     let hint = (Channel::Prefixes, [0u8, 0, 2], &namespace, vec![(absent_key, absent_key, 0u32)]);
+    let named = |number: u32| SessionId {
+        name: Name::new(&number.to_string()).unwrap(),
+        namespace: namespace.clone(),
+    };
+    let foreign = (0..).map(named).find(|id| owned.covers(id.slot())).unwrap();
+    let request = |number| (Channel::Directory, 0u8, ReplicaId::from(owned), RequestId(number), RequestId(0));
+    let ask = |channel| (channel, 0u8, 0u64, Duration::from_secs(1));
+    let command = Command::Session(foreign.clone(), SessionOp::Create(vec![chunk]));
+    let create =
+        Message::Request { replica: owned.into(), id: RequestId(1), oldest_open: RequestId(0), command };
+    let prefetch = (ask(Channel::Moves), 1u8, &foreign);
+    let described = (Channel::Fetch, 1u8, vec![(chunk.id, &absent[..], 0u8)]);
+    let lure = [encode((Channel::Directory, &create)), encode(prefetch), encode(&described)];
+
+    let (head, epoch) = (KeyId::of(&namespace, b"k"), session.handle().epoch);
+    let link = Link { chain: head, epoch };
+    let fragment = Layout::default().on_hosts(2).fragments().next().unwrap();
+    let fragment = FragmentId { chunk: ChunkId::of([block.version]), fragment };
+    let stored = Stored { id: fragment, stripe: stripe_of(member("a").id.key), bytes: CONTENTS.len() as u32 };
+    let reference = Reference { session: id.clone(), stamp: epoch, position: 0 };
     let words = Words::new()
+        .with((Channel::Directory, create))
+        .with(prefetch)
+        .with(described)
+        .with(&foreign)
+        .with(request(2))
+        .with(request(3))
+        .with(SessionId::chain(&namespace, head))
+        .with(Command::Link(namespace.clone(), LinkOp::Claim(absent_key, link)))
+        .with(link)
+        .with((Channel::Prefixes, 0u8, Some(0u64)))
+        .with(ask(Channel::Manifests))
+        .with(ask(Channel::Chains))
+        .with(ask(Channel::Sweeps))
+        .with(ask(Channel::Orders))
+        .with(ask(Channel::Moves))
+        .with((Channel::Fragments, [0u8, 0, 1], fragment.chunk))
+        .with(ChunkRef { stripe: Some(stored.stripe), ..chunk })
+        .with(fragment)
+        .with(&reference)
+        .with((stored, &reference))
         .with(hint)
         .with((Channel::Fetch, [1u8, 1], chunk.id))
         .with(chunk)
@@ -114,13 +162,13 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
         .with("a")
         .with("b")
         .with(session.handle())
-        .with(session.handle().epoch)
+        .with(epoch)
         .with(&block)
         .with((vec![&block], 0u8, CONTENTS))
         .with(block.version)
         .with(ChunkId::of([block.version]))
         .with(ChunkRef::whole(std::slice::from_ref(&block)))
-        .with(KeyId::of(&namespace, b"k"))
+        .with(head)
         .with(shard)
         .with(ReplicaId::from(shard))
         .with(ReplicaId::from(owned))
@@ -132,5 +180,5 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words)> {
         .with(Blob::of(CONTENTS).hash)
         .with(unsaved.encode())
         .with(Duration::from_millis(20));
-    Ok((client, member("a").clone(), words))
+    Ok((client, member("a").clone(), words, lure))
 }

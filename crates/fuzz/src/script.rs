@@ -3,7 +3,8 @@
 use serde::Serialize;
 
 /// Bytes from here on stand for words. Those below it still make varints of any length.
-const FIRST_WORD: u8 = 0xd8;
+const FIRST_WORD: u8 = SEPARATOR + 1;
+const SEPARATOR: u8 = 0xbf;
 
 /// The encodings of real identities, digests and tokens, and of extreme numbers.
 pub(crate) struct Words(Vec<Vec<u8>>);
@@ -14,6 +15,7 @@ impl Words {
     }
 
     pub(crate) fn with(mut self, value: impl Serialize) -> Self {
+        assert!(self.0.len() <= usize::from(u8::MAX - FIRST_WORD), "no byte is left for another word");
         self.0.push(encode(value));
         self
     }
@@ -30,7 +32,7 @@ impl Words {
 /// Each step is a byte that picks an action, and that action's text. A separator, unlike a length, survives insertions.
 pub(crate) fn steps(input: &[u8]) -> impl Iterator<Item = (usize, &[u8])> + Clone {
     input
-        .split(|byte| *byte == 0xd7)
+        .split(|byte| *byte == SEPARATOR)
         .filter_map(<[u8]>::split_first)
         .map(|(pick, text)| (usize::from(*pick), text))
 }

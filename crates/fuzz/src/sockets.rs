@@ -3,19 +3,21 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::net::UnixStream;
-use std::sync::{LazyLock, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{LazyLock, Mutex, Once};
 use std::time::Duration;
 
 use tensorkeel_core::PROTOCOL_VERSION;
 use tensorkeel_core::engine::Hello;
 use tensorkeel_core::weights::publish::socket_beside;
+use tensorkeel_transport::Service;
 
 use crate::live::{Cluster, STRANGER};
 use crate::script::{encode, steps};
 
 const STRANGER_ADDRESS: &str = "127.0.0.1:7000";
 const PEER_MAGIC: [u8; 4] = *b"keel";
-const SERVICES: usize = 3;
+const SERVICES: usize = 4;
 /// The node may rightly take long over a request, and the next input need not wait for that.
 const TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -26,6 +28,8 @@ static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {
 });
 /// What the stranger says when the node calls it: the last step of the latest input.
 static ANSWER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+/// The node has opened a stream to the stranger, for chunks.
+static HAS_PULLED: AtomicBool = AtomicBool::new(false);
 static SERIAL: Mutex<u64> = Mutex::new(0);
 
 /// Where a step goes.
@@ -48,6 +52,8 @@ pub(crate) enum Door {
 }
 
 pub(crate) fn run(input: &[u8], doors: &[Door]) {
+    static LURE_IS_CHECKED: Once = Once::new();
+    LURE_IS_CHECKED.call_once(check_lure);
     let cluster = &*CLUSTER;
     let mut steps = steps(input).map(|(pick, text)| (pick, cluster.words.expand(text))).take(8);
     *ANSWER.lock().unwrap() = steps.clone().last().map(|(_, text)| text).unwrap_or_default();
@@ -73,15 +79,31 @@ pub(crate) fn run(input: &[u8], doors: &[Door]) {
         };
     }
     if !link.is_empty() {
-        let mut serial = SERIAL.lock().unwrap();
-        *serial += 1;
-        let _ = to_peer_port(&[hello((0, *serial)), link].concat());
+        let _ = to_link(&link);
     }
     if !engine.is_empty() {
         let hello = framed(&encode(Hello { magic: Hello::MAGIC, protocol: PROTOCOL_VERSION }));
         let _ = to_socket(&cluster.socket, &[hello, engine].concat(), true);
     }
     cluster.check_alive();
+}
+
+/// Fails if the messages have changed so that no input would reach descriptions and streams.
+fn check_lure() {
+    let [create, prefetch, described] = &CLUSTER.lure;
+    ANSWER.lock().unwrap().clone_from(described);
+    let has_pulled = (0..100).any(|_| {
+        let _ = to_link(&[framed(create), framed(prefetch)].concat());
+        std::thread::sleep(2 * TIMEOUT);
+        HAS_PULLED.load(Ordering::Relaxed)
+    });
+    assert!(has_pulled, "the node does not fetch from the stranger");
+}
+
+fn to_link(frames: &[u8]) -> io::Result<()> {
+    let mut serial = SERIAL.lock().unwrap();
+    *serial += 1;
+    to_peer_port(&[&hello((0, *serial)), frames].concat())
 }
 
 /// Mostly soon, so that calls do not pile up.
@@ -128,7 +150,12 @@ fn say(mut socket: TcpStream, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Accepts the node's link or stream, and says the answer once as a frame and once bare.
-fn answer(socket: TcpStream) -> io::Result<()> {
+fn answer(mut socket: TcpStream) -> io::Result<()> {
+    let (mut len, mut hello) = ([0; 4], Vec::new());
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    socket.read_exact(&mut len)?;
+    (&socket).take(u32::from_le_bytes(len).into()).read_to_end(&mut hello)?;
+    HAS_PULLED.fetch_or(hello.ends_with(&encode((1u8, Service::Chunks))), Ordering::Relaxed);
     let text = ANSWER.lock().unwrap().clone();
     say(socket, &[framed(&encode(Ok::<Option<u64>, ()>(None))), framed(&text), text].concat())
 }
