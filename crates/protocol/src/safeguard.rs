@@ -41,6 +41,8 @@ pub enum Safeguard {
     CommitBeforeReply,
     /// That goes for reads too: a lease confirms nothing.
     ConfirmReads,
+    /// What an owner has applied in order to seal is not shown to those who clean up.
+    SealedOwnersDoNotAnswer,
     /// A retry gets the first verdict.
     Receipts,
     /// A late duplicate does nothing, even when its verdict has been forgotten.

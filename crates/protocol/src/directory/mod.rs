@@ -36,8 +36,8 @@ use succession::Succession;
 use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 pub use topology::Topology;
 
-use crate::Time;
 use crate::state::{Command, Entry, RequestId, ShardState};
+use crate::{Safeguard, Time};
 
 /// The [`Settings::hedge`] of a node: many round trips in a data centre, and little for a turn to lose.
 pub const HEDGE: Duration = Duration::from_millis(2);
@@ -333,8 +333,13 @@ impl Directory {
     }
 
     /// The committed state of the shard of `slot`, if this node is in its group. It may be a moment behind.
+    ///
+    /// An owner that has sealed has none: it has applied entries that no backup had, and a rival's cut may lack them.
     pub fn state_at(&self, slot: Slot) -> Option<&ShardState> {
-        self.state_of(self.topology.shard_at(slot)?)
+        let replica = self.replicas.get(self.topology.shard_at(slot)?.into())?;
+        let is_sealed_owner =
+            replica.config.owner == self.settings.me && matches!(replica.role, Role::Sealed { .. });
+        (!is_sealed_owner || !Safeguard::SealedOwnersDoNotAnswer.is_on()).then_some(&replica.state)
     }
 
     /// How many requests this node has logged as an owner.

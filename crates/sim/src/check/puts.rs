@@ -52,9 +52,13 @@ impl Puts {
             Outcome::Restored => put.standing = Standing::Won,
             Outcome::Lost(winner) if winner != put.chunk => {
                 put.standing = Standing::Lost;
-                let first = self.0.values_mut().find(|put| put.chunk == winner);
-                if let Some(put) = first.filter(|put| put.standing == Standing::Unknown) {
-                    put.standing = Standing::Won;
+                // Any put of those bytes may have stored them, so all must be without an excuse.
+                if self.0.values().all(|put| put.chunk != winner || !put.is_excused) {
+                    let first = self
+                        .0
+                        .values_mut()
+                        .find(|put| put.chunk == winner && put.standing == Standing::Unknown);
+                    first.into_iter().for_each(|put| put.standing = Standing::Won);
                 }
             }
             _ => {}

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use tensorkeel_protocol::Safeguard;
 use tensorkeel_protocol::disk::Layout;
-use tensorkeel_sim::{Call, Crash, Disk, Disks, LEASE, Outcome, Sim, session};
+use tensorkeel_sim::{Barrier, Call, Crash, Disk, Disks, LEASE, Outcome, Sim, session};
 
-use crate::story::{LONG, Story};
+use crate::story::{LONG, MOMENT, Story};
 
 /// A story whose chunk has its fragments on nodes 0 to 3.
 fn written() -> Story {
@@ -60,4 +61,25 @@ fn a_fork_outlasts_its_parent_and_a_stop_of_the_whole_cluster() {
 
     assert_eq!(story.sim.read_back(4, &story.chunks), [true]);
     story.sim.wind_up(&[session(1)]).unwrap();
+}
+
+#[test]
+fn a_free_that_only_a_sealed_owner_has_erases_nothing() {
+    let fragments_left = || {
+        let mut story = written();
+        let (sim, owner) = (&mut story.sim, story.owner);
+        sim.call(owner, &story.session, Call::Open);
+        sim.settle_disks().unwrap();
+        sim.partition(Barrier { hides_store: false, ..Barrier::around(&[owner]) }, LONG);
+        sim.begin(owner, &story.session, Call::Free);
+        sim.adopt(owner, &story.session);
+        sim.run_for(MOMENT * 3);
+        sim.partition(Barrier::around(&[owner]), LONG);
+        sim.run_for(LONG / 2);
+
+        assert!(sim.group_of(&story.session)[0] != owner && sim.listed(&story.session).is_some());
+        sim.fragments(owner)
+    };
+    assert_eq!(fragments_left(), 1);
+    assert_eq!(Safeguard::SealedOwnersDoNotAnswer.turned_off(fragments_left), 0);
 }
