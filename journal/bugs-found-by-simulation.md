@@ -65,6 +65,42 @@ next life was known. The record then stayed until the next such change. It cost 
 **Test:** `keys::a_claim_that_commits_after_its_sender_is_known_to_be_dead_is_removed_too`, which fails without the sweep. The node's timer itself has no test.
 A first version paused the owner instead of delaying the claim, and passed without the fix, so it was replaced.
 
+## 8 to 13. Replacing a chunk that a chain has lost
+
+Five of these were seen in reading the code to write its driver, and the simulator confirmed four. It found the last by itself.
+
+| | what happened | fix | test |
+|---|---|---|---|
+| 8 | A put of bytes that had been evicted found its own new chunk in the arena, took that for the winner, and stored nothing. An engine that recomputes the same bytes could never cache them again. | Only a chunk that is kept is described, not one that is merely pinned. | `the_same_bytes_are_stored_again_once_they_have_been_evicted`, on real processes |
+| 9 | The chain was cut at the lost chunk. Putting an evicted branch again dropped the live conversation after it. | What follows and can be had is appended again. | `KeepWhatFollows`; `replacing_an_evicted_branch_leaves_the_rest_of_its_chain` |
+| 10 | One put found a chunk lost, a second brought the same bytes back and was acknowledged, and the first replaced them. | A put fetches and asks again in the epoch in which it appends. | `RecoverBeforeReplace`; the model `replacement` |
+| 11 | A replacement reused the key's old link, whose removal could be on its way. The put was then not found from its key. | A claim takes the place of a link to the same chain. | `ClaimsRenewLinks` |
+| 12 | A put gave up while its open was unconfirmed, so nothing fetched the chain. The new home then released the former one, which had the only copies. | A chain's home asks for what is absent before it settles. | `Reachable` fails if the simulator's driver does not. The node's has no test |
+| 13 | Puts that replace chunks of one chain took it from each other without end: 4,547 requests in one second (seed 570 then). | A put does not open a chain that is at home with it, and pauses for a growing, scattered time after a refusal. | `many_puts_that_replace_lost_chunks_of_one_chain_all_end` |
+
+Two lost chunks with the same first key also made a put go from one to the other until its deadline. That was seen by reading, and went with the tenth.
+
+## 14 to 19. Residency
+
+**Seen:** 72 of the first 400 seeds of `campaign --memory`. The test of each is that campaign.
+
+| | what happened | fix |
+|---|---|---|
+| 14 | One move that hung held up all migration for 10 s. Calls waited 5 s and evicted, with other nodes nearly empty. | After a second another round begins, without that target. |
+| 15 | A node that overflowed went by its last survey however old, and one that was only fragmented never made another. It evicted beside an empty peer. | A survey counts for three quarters of a second. |
+| 16 | What was evicted for one reservation made room for another that waited, and nothing woke that. | Waiters are served again after any eviction. |
+| 17 | Only copies were evicted, the reservation then waited for chunks to be written, and was refused in the end. | It waits first, if it will need those chunks. |
+| 18 | A claim left out the padding of its blocks, so only copies were evicted for one that could not be met. | It counts what the blocks occupy. |
+| 19 | "The busiest quarter" was the end of the order of eviction, where unread chains come first however new. A chain moved three times in a row, while idle sessions stayed. | It is the quarter that was used last. |
+
+## 20. A sweep erased the fragments of a session that was never freed
+
+**Seen:** 1 of the first 10,000 new seeds with disks among them (2005658), as `OnDisk`.
+**Cause:** a sweep's question is answered from a replica's state, without being logged. An owner that seals applies the entries that no backup has, to offer them as its cut.
+A free was among those, the owner answered that the session was gone, and a rival's shorter cut won. The sweep of links could be misled in the same way.
+**Fix:** an owner that has sealed gives no answer.
+**Test:** `disks::a_free_that_only_a_sealed_owner_has_erases_nothing`, with `SealedOwnersDoNotAnswer` on and off.
+
 ## A mistake of the simulator's own
 
 **Seen:** seeds 5010431 and 6008722, as `Progress`: the last append of a run was refused as `Missing`.
@@ -72,6 +108,9 @@ A first version paused the owner instead of delaying the claim, and passed witho
 lay idle for 3.1 s and 4.1 s of that wait. Their homes freed them, as promised.
 **Change:** the refusal is accepted only if the owner's record had a lifetime and that long has passed since the open. The session is then opened anew, and the
 append and the free must succeed as before. A seed that passed runs exactly as it did.
+
+Seed 2009693 failed as `FirstWins` by another. When a put lost, the checker credited the win to the put of those bytes with the lowest ticket. That was a call to a paused node, which
+had not begun when the chunk was evicted, and so had no excuse. A win is now credited only if no put of those bytes is excused, which is what crediting the earliest means.
 
 ## Noticed by reading
 

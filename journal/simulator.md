@@ -6,14 +6,15 @@ The promises are about coincidences that real processes meet once in millions of
 production `Directory` and `Copies` in virtual time, where a seed fixes everything. What it found is in `bugs-found-by-simulation.md`.
 
     cargo run --release -p tensorkeel-sim -- campaign     # 100,000 seeds; about 45 minutes of one core
+    cargo run --release -p tensorkeel-sim -- campaign --memory   # residency on real arenas
     cargo run --release -p tensorkeel-sim -- replay SEED
     cargo run --release -p tensorkeel-sim -- explore      # every model; about 4 minutes and a few GB
     cargo run --release -p tensorkeel-sim -- leases
 
 **What is real and what is not.** The state machines are real. etcd is a model: calls time out and land late, watches lag and are compacted, and it goes
-down. The node's tasks are replaced by a small driver, which carries out the steps that `protocol::sessions` and `protocol::claims` decide. A drain is a mark on
-a member and orders to random heirs; its last step, dropping a copy that the heir could not get whole, is left out. So are a put's questions to other holders,
-anchors, the delay of a settlement, eviction beyond that of spares, planned spares, weights and policies.
+down. The node's tasks are replaced by a small driver, which carries out the steps that `protocol::sessions`, `chains` and `disk` decide. A drain is a mark on
+a member and orders to random heirs; its last step, dropping a copy that the heir could not get whole, is left out. So are the index of keys,
+anchors, the delay of a settlement, planned spares, weights and policies.
 In a stop of the whole cluster a file of checkpoints is a value that is there or not, and nodes do not ask each other who stays.
 
 ## One set of decisions for the node and the simulator
@@ -45,8 +46,11 @@ The real logic for sessions broke no promise. That for put blocks, simulated for
 | `Linearizable` | a search finds an order of each session's requests that a separate, sequential reference explains; so each ran at most once and none was lost |
 | `Generation` | a shard starts afresh only if its owner and a backup, if it has any, are really dead |
 | `Kept` | some node holds each listed block as more than a spare, unless a holder died |
-| `FirstVersionWins`, `Findable` | hosts that are listed for a key, and were not ousted, have one version; after healing, the records name exactly the holders |
-| `Progress`, `NoLeak` | after healing, groups are whole and identical, calls succeed, and freeing everything leaves no copy, entry or staged replica |
+| `FirstWins` | of the puts that begin at one key, no two are told of different winners while both can be had, and no loser's chunk is listed |
+| `Reachable` | an acknowledged put's first key leads to a chain that lists its chunk, and a node keeps that as more than a spare |
+| `OnDisk` | no sweep erases a fragment that a session which referred to it still lists; what the drives have enough of is read back |
+| `Pinned`, `OnlyCopies`, `Accounted` | see [Residency](#residency) |
+| `Progress`, `NoLeak` | after healing, groups are whole and identical, calls succeed, and freeing everything leaves no copy, entry, link, fragment or staged replica |
 
 `Fenced` deliberately does not check that a quorum is sealed. That would flag every broken variant at once, and show nothing about whether its harm would be seen.
 The order is searched for and not read from the replies' log positions, because those come from the code under test.
@@ -55,7 +59,7 @@ The plain search did not end on a few seeds in 100,000, which hung two campaigns
 ## Reaching the interleavings
 
 Random timing seldom hits "after one backup and before the other", so *traps* wait for a step and strike there. `campaign` prints a count for each
-of 44 traps and 34 other coincidences, and the test of 400 seeds fails if any is zero.
+of 47 traps and 60 other coincidences, and the test of 400 seeds and 200 of residency fails if any is zero.
 
 | the design's list | here | left to tests on real processes |
 |---|---|---|
@@ -68,12 +72,55 @@ of 44 traps and 34 other coincidences, and the test of 400 seeds fails if any is
 | 8. frees | `FreeOvertakesFetch`, `MissedFree`, `FreeAfterReopen`, `AppendAfterReopen`, `DuplicateAfterTruncate` | |
 | 9. a lost reply | `RetryAcrossFailover`, `RetryAcrossMove`, `RetryAcrossSplit` | |
 | 10. moves | source, target and owner killed at each step, `TwoMovesAtOnce`, `LateReleaseAfterReturn`, `FreeDuringMove`, `EvictionDuringMove` | a full target |
-| 11, 12. shared prefixes, fan-out, saves | for keys that were put: `ClaimOutlivesBlock`, `KeysAcrossSplit`, `DeadHolderPurged` | the rest; fan-out has its own simulated fleet in `protocol` |
+| 11, 12. shared prefixes, fan-out, saves | for keys that were put: see [Chains](#chains) | the rest; fan-out has its own simulated fleet in `protocol` |
+
+## Chains
+
+In four seeds of thirteen, nine calls in ten are by key. There are two to ten keys, so puts meet. A put names the right predecessor, a wrong one or none, and brings new
+bytes or the same as last time. Chunks are evicted one by one, chains are read, moved and drained, and faults aim at the chains' shards. A trap stops a put between its link and its append.
+
+"For as long as its chunk can be had" needs a meaning that the code under test does not supply. A put is excused once a host that answered for its chunk has evicted it,
+died or been silent for half a second, or once any shard has begun again empty. Only what happens after the put has begun counts. An excuse for the chunk as such would be simpler,
+and would hide the tenth bug, in which the same bytes are put again.
+
+The end of a run evicts every chunk and has all nodes ask about their copies. At first that came after the sessions' frees, where it hid a free that was never announced.
+The test that turns off `AnnounceFree` noticed, and chains are now cleared first.
+
+## Residency
+
+It runs apart from the directory, on up to five arenas of 1 MiB. Joining the two would have made every seed pay for real memory, and an arena cannot be cloned for the model check.
+A run mixes up to four sizes of block from 65 B to 64 KiB, with views, forks, replicas, pinned sessions and writes to disk. Surveys go unanswered, and moves fail or hang.
+
+The allocator and the payloads write a log, so the checkers see each eviction and whom it was for. They keep their own list of what refers to each chunk.
+
+| checker | requires |
+|---|---|
+| `Pinned` | nothing that is being read is evicted or compacted; nothing of a pinned session is evicted or migrated |
+| `OnlyCopies` | an only copy goes only for an engine that still waits, and then enough bytes are free for it |
+| | none goes while a small session has been idle for a second, and a peer has had a tenth available for a second and has answered |
+| `Progress` | no reservation waits beyond its bound or sleeps while it would fit; no session moves three times between two calls; without calls, all comes to rest |
+| `Accounted`, `NoLeak` | the arena, the spares and the metrics agree with the checkers' list, and all is free in the end |
+
+The second row of `OnlyCopies` was too eager at first, and was narrowed four times to what the documents mean by "idle" and "would have taken".
+A peer with a move that hangs is not willing. A session is not idle within a second of its last view, or of the time when it was among the busier half.
+The question is asked at a reservation's first loss, since its own evictions change which sessions are the busiest. And a chunk counts for the session that used it last, as in residency.
+
+Two weaknesses remain, and the checkers allow both.
+Pinned blocks can split every hole, so that only copies are evicted for a reservation that still fails. That met 7 calls in 10,000, with blocks of up to a sixteenth of the arena (`PinsSplitEveryHole`).
+And a parent whose every chunk was last used by a fork that has since been freed is evicted instead of migrated, until it is used again.
+
+## Disks
+
+In three seeds of seventeen each node has a drive, and a driver for `References`, `WriteQueue`, `Search`, `ReadPlan`, `Siblings` and `to_rebuild`. Power loss undoes any of the latest writes,
+erasures and notes. A node comes back with an empty, an old or another node's drive, fragments rot, and some drives hold only six. Copies are read back while the other calls go on.
+
+Left out are the handover of fragments in a drain, the budget for writes, fragments that read well and are wrong, and more than one stripe. No checker requires that a chunk is written or rebuilt, since neither is promised; three stories do.
+It found one bug, the twentieth, which was in the directory.
 
 ## Proof that the checks can fail
 
-`protocol::Safeguard` names 25 rules, and `sim::Flaw` three mistakes of a driver or transport. A test turns off each, and requires that the right checker
-reports it; all but two are found by ordinary random seeds. The switches come with a feature that only a dev-dependency enables, which a test checks with `cargo tree`.
+`protocol::Safeguard` names 42 rules, and `sim::Flaw` four mistakes of a driver or transport. A test turns off each, and requires that the right checker
+reports it; all but four are found by ordinary random seeds. The switches come with a feature that only a dev-dependency enables, which a test checks with `cargo tree`.
 
 Two of the design's broken variants look different here. *Acknowledging a move at its commit* is what this design does, and is safe because the process that holds
 the bytes is the one that commits; what breaks it is an append during the freeze, or a target that unpins. *A restarted replica that answers* cannot be
@@ -99,13 +146,16 @@ each copy now keeps had multiplied the states, was wrong: replacing it with a co
 | a split, an append and a truncate | 1 | 28,875 |
 | a move, an append and a free (no backups) | 1 | 96,931 |
 | a move there and back (no backups) | 1 | 166,609 |
+| a put that extends a chain against one that begins another (no backups) | 0 | 716 |
+| two puts that extend one chain at one key (no backups) | 0 | 5,930 |
+| an eviction, a put of the same bytes and a put of others (no backups) | 0 | 42,117 |
 | two moves, an append and a free (no backups) | 0 | 1,150,182 |
 | two rival successors and an append | 0 | 78,908 |
 | a takeover, an append, a free and the owner's crash | 0 | 520,161 |
 | a takeover, a move and a free | 0 | 3,749,434 |
 | a takeover, a move, an append and a free | 0 | 66,857,246 |
 
-None breaks a promise. No model resolves through an old handle, so none could have found the fifth bug.
+None breaks a promise. Three puts at once did not end in 20 s. No model resolves through an old handle, so none could have found the fifth bug.
 
 ## The term of the lease
 
