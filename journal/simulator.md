@@ -113,6 +113,7 @@ And a parent whose every chunk was last used by a fork that has since been freed
 
 In three seeds of seventeen each node has a drive, and a driver for `References`, `WriteQueue`, `Search`, `ReadPlan`, `Siblings` and `to_rebuild`. Power loss undoes any of the latest writes,
 erasures and notes. A node comes back with an empty, an old or another node's drive, fragments rot, and some drives hold only six. Copies are read back while the other calls go on.
+By chance alone a free met a rebuild about once in 400 seeds, so a trap now sends one.
 
 Left out are the handover of fragments in a drain, the budget for writes, fragments that read well and are wrong, and more than one stripe. No checker requires that a chunk is written or rebuilt, since neither is promised; three stories do.
 It found one bug, the twentieth, which was in the directory.

@@ -162,6 +162,7 @@ impl Sim {
     pub fn heal(&mut self) {
         self.note(format_args!("all is healed"));
         self.traps.clear();
+        self.frees_during_rebuild = false;
         self.network.weather = Weather::default();
         self.network.barriers.clear();
         self.store_is_down = false;

@@ -44,6 +44,8 @@ pub struct Sim {
     pub(crate) lookout: Lookout,
     /// Each with the node that it waits for, if it is not for any.
     pub(crate) traps: Vec<(Trap, Option<usize>)>,
+    /// The next holder that rebuilds a fragment frees its session meanwhile.
+    pub(crate) frees_during_rebuild: bool,
     pub(crate) flaw: Option<Flaw>,
     /// Of the calls that somebody waits for.
     pub(crate) outcomes: BTreeMap<Ticket, Option<Outcome>>,
@@ -137,6 +139,7 @@ impl Sim {
             survival: Survival::default(),
             lookout: Lookout::default(),
             traps: Vec::new(),
+            frees_during_rebuild: false,
             flaw: None,
             outcomes: BTreeMap::new(),
             calls_done: 0,

@@ -99,7 +99,7 @@ impl Checks {
             Report::Cut(replica, cut) => return self.fencing.offered(*replica, *cut),
             Report::Putting(ticket, chunks) => return self.puts.begun(*ticket, chunks),
             Report::Shaken(chunks) => return self.puts.excuse(|chunk| chunks.contains(&chunk)),
-            Report::Reached(_) | Report::Erased(..) | Report::Restored(..) => return,
+            Report::Reached(_) | Report::Erased(..) | Report::Rebuilding(_) | Report::Restored(..) => return,
             Report::Finished(ticket, outcome) => self.puts.finished(*ticket, outcome),
             Report::Answered(id, reply) => self.history.answered(node, *id, reply),
             Report::Exposed(replica, index) => self.fencing.exposed(*replica, *index),

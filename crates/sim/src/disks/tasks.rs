@@ -59,6 +59,8 @@ struct Rebuild {
     until: Time,
     put: Put,
     awaited: usize,
+    /// Its reads are in the background, and so begin only at the next tick.
+    unasked: Vec<(NodeId, Fragment)>,
     have: Vec<NodeId>,
 }
 
@@ -188,6 +190,14 @@ impl Tasks {
             .for_each(|(search, _)| search.tick(|_| 0, |node| topology.is_deposed(node)));
         self.plan.tick();
         self.rebuilds.retain(|_, rebuild| now < rebuild.until);
+        for (number, Rebuild { put, unasked, .. }) in &mut self.rebuilds {
+            for (holder, fragment) in unasked.drain(..) {
+                context.send(
+                    holder,
+                    Message::Read(Reader::Rebuild(*number), vec![FragmentId { fragment, ..put.0.id }]),
+                );
+            }
+        }
         for (_, (_, puts, others)) in
             Vec::from_iter(self.writes.extract_if(.., |_, (until, ..)| *until <= now))
         {
@@ -305,16 +315,13 @@ impl Tasks {
     ) {
         let Some((lost, left)) = to_rebuild(self.me, locations) else { return };
         self.counter += 1;
-        for &(holder, fragment) in &left {
-            context.send(
-                holder,
-                Message::Read(Reader::Rebuild(self.counter), vec![FragmentId { chunk, fragment }]),
-            );
-        }
+        context.out.reports.push(Report::Rebuilding(reference.session.clone()));
         let (put, have) =
             ((stored(chunk, lost), reference), locations.0.iter().map(|(holder, _)| *holder).collect());
-        self.rebuilds
-            .insert(self.counter, Rebuild { until: context.now + TIMEOUT, put, awaited: left.len(), have });
+        self.rebuilds.insert(
+            self.counter,
+            Rebuild { until: context.now + TIMEOUT, put, awaited: left.len(), unasked: left, have },
+        );
     }
 }
 

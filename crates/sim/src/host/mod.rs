@@ -121,6 +121,8 @@ pub(crate) enum Report {
     Shaken(Vec<ChunkId>),
     /// A sweep has erased a fragment of this chunk, to which this session had referred.
     Erased(SessionId, ChunkId),
+    /// A holder has begun to make a fragment of this session again.
+    Rebuilding(SessionId),
     /// A chunk has been put together from these.
     Restored(ChunkId, BTreeSet<Fragment>),
     /// An owner has made this many entries visible.

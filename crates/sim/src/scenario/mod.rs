@@ -400,6 +400,7 @@ impl Scenario {
                 self.sim.schedule(span, Event::Mend(Mend::Restart(node)));
             }
             Fault::ChangeDisk => {
+                self.sim.frees_during_rebuild = true;
                 self.sim.crash(node, Crash::Kill);
                 self.sim
                     .change_disk(node, [Disk::Empty, Disk::Old, Disk::Foreign][self.rng.random_range(0..3)]);
