@@ -178,3 +178,31 @@ impl Search<'_> {
         fits.then_some(next)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Incarnation, Name, Namespace, NodeKey, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn a_dead_senders_write_explains_nothing_once_a_request_after_its_fence_has_not_seen_it() {
+        let from = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+        let session =
+            SessionId { namespace: Namespace::new("model").unwrap(), name: Name::new("agent").unwrap() };
+        let request =
+            |op, asked, answer, fenced| Request { from, op, asked, answer, last_token: None, fenced };
+        let probe = |asked: u32, verdict| {
+            let as_of = Stamp { generation: 1, index: asked.into() };
+            let reply = Reply { verdict, as_of, session: None, link: None };
+            request(SessionOp::BeginMove, asked, Some((asked + 1, reply)), None)
+        };
+        // The session is missing at 2 and there at 4, so the unanswered open must have come between them.
+        let check = |fenced| {
+            let open = request(SessionOp::Open, 0, None, fenced);
+            linearize(&session, [open, probe(2, Verdict::Missing), probe(4, Verdict::Applied)].iter(), 1)
+        };
+
+        assert_eq!([None, Some(3), Some(1)].map(check), [Ok(()), Ok(()), Err(5)]);
+    }
+}

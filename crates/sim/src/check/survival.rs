@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_core::{NodeId, NodeKey, Swap};
-use tensorkeel_protocol::directory::RECOVERY_TERMS;
 
 use crate::{Promise, Violation};
+
+/// As `docs/promises.md` says. It is not the protocol's constant, so that lowering that is noticed.
+const WAIT_LEASES: u32 = 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Survival {
@@ -53,7 +55,7 @@ impl Survival {
         let dead_since = |node: &NodeId| self.proved_dead.get(node).copied().unwrap_or(now);
         let lost_since =
             dead_since(&old.owner).max(old.backups.iter().map(dead_since).min().unwrap_or_default());
-        Promise::Survives.require(!was_saved || now - lost_since >= lease * RECOVERY_TERMS, || {
+        Promise::Survives.require(!was_saved || now - lost_since >= lease * WAIT_LEASES, || {
             format!("{old:?} was saved, and has begun again empty")
         })
     }
