@@ -81,6 +81,8 @@ struct Session {
     block_bytes: Option<usize>,
     final_bytes: u64,
     blocks: Vec<(Key, Bytes)>,
+    /// The blocks of its failed appends at this length, of which any one may have landed.
+    unconfirmed: Vec<Vec<(Key, Bytes)>>,
 }
 
 #[tokio::main]
@@ -196,15 +198,10 @@ impl Run {
         outcome.ok()
     }
 
-    /// Whether the view has all of the session. It fails if what it has is wrong.
-    fn is_whole(&self, session: &Session, view: &Blocks) -> Result<bool> {
-        let is_right = |(found, (key, bytes)): (tensorkeel_client::Block, &(Key, Bytes))| {
-            found.key() == key.as_bytes() && found.data() == bytes
-        };
-        if !view.iter().zip(&session.blocks).all(is_right) {
-            return Err(format!("{} has a wrong block", session.name).into());
-        }
-        let missed = session.blocks.len().saturating_sub(view.len() as usize) as u64;
+    /// Whether there is a view with all of the session. It fails if what it has is wrong.
+    fn is_whole(&self, session: &Session, view: Option<&Blocks>) -> Result<bool> {
+        view.map(|view| session.compare(view)).transpose()?;
+        let missed = session.blocks.len().saturating_sub(view.map_or(0, Blocks::len) as usize) as u64;
         if missed > 0 && self.profile.restarts {
             eprintln!("{} lacks {missed} of {} blocks", session.name, session.blocks.len());
         }
@@ -286,13 +283,22 @@ impl Worker {
         session.host = host;
         let Some(handle) = run.call("open", cache.open(&session.name)).await else { return Ok(true) };
         let Some(view) = run.call("resolve", handle.resolve()).await else { return Ok(true) };
-        if !run.is_whole(session, &view)? {
+        if !run.is_whole(session, Some(&view))? {
             return Ok(false);
         }
         // This replaces whatever an unconfirmed append has left.
         let at = session.blocks.len() as u32;
-        if !blocks.is_empty() && run.call("append", handle.replace_from(at, blocks.clone())).await.is_some() {
+        if blocks.is_empty() {
+            return Ok(true);
+        }
+        let appended = run.call("append", handle.replace_from(at, blocks.clone())).await;
+        // The node may have evicted and compacted for the append.
+        session.compare(&view)?;
+        if appended.is_some() {
             session.blocks.extend(blocks);
+            session.unconfirmed.clear();
+        } else {
+            session.unconfirmed.push(blocks);
         }
         Ok(true)
     }
@@ -300,8 +306,14 @@ impl Worker {
     /// Whether the session is whole, unless the read fails.
     async fn read(&self, session: &Session, host: usize) -> Result<Option<bool>> {
         let (_, cache) = self.run.route(host);
-        let view = self.run.call("read", cache.read(&session.name)).await;
-        view.map(|view| self.run.is_whole(session, &view)).transpose()
+        let read = async {
+            match cache.read(&session.name).await {
+                Err(tensorkeel_client::Error::Miss(_)) => Ok(None),
+                view => view.map(Some),
+            }
+        };
+        let view = self.run.call("read", read).await;
+        view.map(|view| self.run.is_whole(session, view.as_ref())).transpose()
     }
 
     async fn check_all(self) -> Result<()> {
@@ -326,6 +338,7 @@ impl Worker {
             block_bytes: BLOCK_BYTES.get(self.random.random_range(0..=BLOCK_BYTES.len())).copied(),
             final_bytes: self.random.random_range(2..self.run.profile.max_session_bytes),
             blocks: Vec::new(),
+            unconfirmed: Vec::new(),
         }
     }
 
@@ -347,6 +360,19 @@ impl Worker {
 }
 
 impl Session {
+    /// Fails unless `view` is a prefix of what the session may list.
+    fn compare(&self, view: &Blocks) -> Result<()> {
+        let is_right = |(found, (key, bytes)): (tensorkeel_client::Block, &(Key, Bytes))| {
+            found.key() == key.as_bytes() && found.data() == bytes
+        };
+        let fits = |tail: &[(Key, Bytes)]| {
+            view.len() as usize <= self.blocks.len() + tail.len()
+                && view.iter().zip(self.blocks.iter().chain(tail)).all(is_right)
+        };
+        let is_prefix = fits(&[]) || self.unconfirmed.iter().any(|tail| fits(tail));
+        if is_prefix { Ok(()) } else { Err(format!("{} has a wrong block", self.name).into()) }
+    }
+
     fn bytes(&self) -> u64 {
         bytes_of(&self.blocks)
     }
