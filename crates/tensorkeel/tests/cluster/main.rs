@@ -17,6 +17,7 @@ mod migration_faults;
 mod moves;
 mod operator;
 mod policies;
+mod recorded;
 mod retention;
 mod rollouts;
 mod runbook;
