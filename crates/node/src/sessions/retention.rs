@@ -81,7 +81,12 @@ impl Sessions {
             let here = copy.chunks().iter().take_while(|held| self.holdings.may_have(held));
             Handoff::of(self.me, copy, here.map(|held| held.chunk.blocks).sum())
         });
-        handoff.unwrap_or(Handoff { from: self.me, enough: u32::MAX, epoch: Stamp::default() })
+        handoff.unwrap_or(Handoff {
+            from: self.me,
+            enough: u32::MAX,
+            epoch: Stamp::default(),
+            was_home: true,
+        })
     }
 
     /// The new home of `session` has all that this node has. It says so itself only if that is the whole, and the

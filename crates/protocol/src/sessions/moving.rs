@@ -39,6 +39,8 @@ pub struct Handoff {
     pub enough: u32,
     /// That of the copy which is handed over.
     pub epoch: Stamp,
+    /// Whether the sender took itself for the home. If not, it knew of the new one and has asked that first.
+    pub was_home: bool,
 }
 
 /// What the target does next.
@@ -198,7 +200,7 @@ impl Moving {
                     if stays { Task::Copy(session.len) } else { Task::Round { number: 0, began: now } };
                 self.phase = Phase::Begun { id, from, task };
                 // The sender would give its copy up for a spare here, while the new home still fetches from it.
-                let is_outdated = |handoff: Handoff| handoff.is_of_whole_home() && from != self.me;
+                let is_outdated = |handoff: Handoff| handoff.was_home && from != self.me;
                 if stays && self.handoff.is_some_and(is_outdated) {
                     return MoveStep::Failed(MoveFailure::Overtaken);
                 }
@@ -223,17 +225,14 @@ impl Moving {
 impl Handoff {
     /// The terms for a copy on `from` whose first `here` blocks can be had. A whole home gives all, however it grows.
     pub fn of<B>(from: NodeId, copy: &SessionCopy<B>, here: u32) -> Self {
-        let is_whole_home = here == copy.handle().len && copy.role() == Role::Home;
-        Self { from, enough: if is_whole_home { u32::MAX } else { here }, epoch: copy.handle().epoch }
+        let was_home = copy.role() == Role::Home;
+        let enough = if was_home && here == copy.handle().len { u32::MAX } else { here };
+        Self { from, enough, epoch: copy.handle().epoch, was_home }
     }
 
     /// Whether the sender may drop `copy` once the target has agreed. One that was opened again since may have grown.
     pub fn covers<B>(&self, copy: &SessionCopy<B>) -> bool {
         copy.role() == Role::Needed && copy.handle().epoch == self.epoch
-    }
-
-    fn is_of_whole_home(&self) -> bool {
-        self.enough == u32::MAX
     }
 }
 
@@ -249,18 +248,19 @@ mod tests {
         let [sender, me, third] =
             [1, 2, 3].map(|key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) });
         let id = Stamp::default();
-        let first_step = |home, enough| {
+        let first_step = |home, enough, was_home| {
             let moving = Some(Move { id, target: me, frozen: false });
             let session = Session { moving, ..Session::new(id, home, Vec::new()) };
-            let handoff = Handoff { from: sender, enough, epoch: id };
+            let handoff = Handoff { from: sender, enough, epoch: id, was_home };
             let mut moving = Moving::new(me, Some(handoff), Time::default());
             (moving.begin(Time::default(), Applied, session.into()), moving.abort())
         };
 
         let failed = (MoveStep::Failed(MoveFailure::Overtaken), Some(SessionOp::AbortMove(id)));
-        assert_eq!(first_step(third, u32::MAX), failed);
-        for (home, enough) in [(sender, u32::MAX), (me, u32::MAX), (third, 4)] {
-            assert!(matches!(first_step(home, enough).0, MoveStep::Copy { .. }));
+        assert_eq!(first_step(third, u32::MAX, true), failed);
+        assert_eq!(first_step(third, 4, true), failed, "a home that has evicted its tail");
+        for (home, enough, was_home) in [(sender, u32::MAX, true), (me, u32::MAX, true), (third, 4, false)] {
+            assert!(matches!(first_step(home, enough, was_home).0, MoveStep::Copy { .. }));
         }
     }
 }
