@@ -125,3 +125,25 @@ The design allowed two things about keys to weaken. These have weakened too, and
 - Storing a key again drops the blocks that followed it in its chain. A holder loses its keys after half a second of silence instead of one.
 - A key without its prefix is missed for longer than a second if its hint is lost. Hosts say again only what they have in memory, so one that is only on disk stays missed.
 - A session's blocks may be found short for five seconds behind keys that were put too.
+
+## Packed blocks, and stops under load
+
+No fault test had contents that pack, and none killed a node in its stop. `tests/cluster/recorded` was written for both, by somebody who wrote none of the node.
+Its 28 runs, with 27 seeds on an overloaded machine, had no violation: 53,753 changes, of which 643 were unconfirmed, 5,816 puts and 291,866 blocks compared.
+The first 13 runs lacked the signals that come apart, and their kill may have come after the node's exit. The others killed 30 nodes in their stop.
+
+Every list came back after a stop, but not every block. After a stop or a series of faults, 172 of 12,685 listed blocks were missed, and at most 13 at a time. That is allowed, and the cause was not looked for.
+
+### A second reading of further changes
+
+| change | is it as strict, and can it fail? |
+|---|---|
+| The simulator bounds a dead sender's write by its last token | Stricter: it only takes orders away from the search. Nothing showed that the bound bites, so it now has a test |
+| The simulator's check that a saved shard survives | New, and three safeguards trip it. It took its wait from the protocol, and now has the documents' figure. It excuses any loss after that wait, even with every member up. Only the stories in `shutdowns.rs` would notice that |
+| A handoff fails if a third host has opened the session | **It did so only for a whole home.** One that had evicted its tail still gave its copy up for a spare. Mended. Found by reading, and no run has lost a block that way. A client's move has no such terms, so promise 4 was not touched |
+| `memory_pressure` for the second recorder | Only for rolling restarts and slow calls. It has no kill, partition, weights, old handle or caller in haste. It accepted extra blocks, never looked at a view twice, and took a `Miss` for a mere failed call. Those three are mended |
+| The disk's test of power loss | Yes. It had counted its own reads, and so could never end. It fails without the checksum of a record's body |
+| Packing of ascending bit patterns | Yes. It requires that they are packed, and fails if the decoder drops one bit |
+| The control of poisoning in vLLM | Yes, by reading: if it did not hide the failure, it would fail. For the hybrid model, rounding alone might make the tokens differ |
+| Hybrid models are compared with vLLM given the same earlier turns | Yes, by reading: tokens must be equal, a comparison with a cold run remains, and an altered state changes the tokens |
+| The tests of handovers in vLLM | They can fail, by reading. Under load a fault lasts for six turns of six clients, so all of those may have begun before it |
