@@ -66,6 +66,17 @@ impl Chunk {
         self.0.manifest().key(self.entry(block)).expect("a key is in its manifest")
     }
 
+    /// The keys of the blocks from `first` on. It is quicker than asking for each.
+    #[inline]
+    pub fn keys_from(&self, first: usize) -> impl Iterator<Item = &[u8]> {
+        let manifest = self.0.manifest();
+        manifest
+            .entries()
+            .iter()
+            .skip(first)
+            .map(move |entry| manifest.key(entry).expect("a key is in its manifest"))
+    }
+
     /// A block's version.
     pub fn version(&self, block: usize) -> Version {
         self.entry(block).version()

@@ -7,7 +7,7 @@ use hashbrown::HashTable;
 use tensorkeel_core::KeyId;
 
 /// How many tables there are.
-pub(crate) const TABLES: usize = 64;
+const TABLES: usize = 64;
 
 /// Any number of values for each key.
 pub(crate) struct KeyMap<V>(Box<[HashTable<(u32, V)>; TABLES]>);
@@ -30,36 +30,11 @@ impl<V: Copy + PartialEq> KeyMap<V> {
         self.0[table].insert_unique(spread(tag), (tag, value), |(tag, _)| spread(*tag));
     }
 
-    /// Gives `key` this value in place of one that it has.
-    pub(crate) fn replace(&mut self, key: KeyId, value: V) {
-        let (table, tag) = split(key);
-        self.0[table]
-            .entry(spread(tag), |(own, _)| *own == tag, |(tag, _)| spread(*tag))
-            .insert((tag, value));
-    }
-
     pub(crate) fn remove(&mut self, key: KeyId, value: V) {
         let (table, tag) = split(key);
         if let Ok(entry) = self.0[table].find_entry(spread(tag), |entry| *entry == (tag, value)) {
             entry.remove();
         }
-    }
-
-    /// What one table has. Each id has only the bits that the map keeps.
-    pub(crate) fn table(&self, table: usize) -> impl Iterator<Item = (KeyId, V)> {
-        self.0[table]
-            .iter()
-            .map(move |&(tag, value)| (KeyId((table as u64) << u32::BITS | u64::from(tag)), value))
-    }
-
-    pub(crate) fn retain_in(&mut self, table: usize, keep: impl Fn(V) -> bool) {
-        let table = &mut self.0[table];
-        table.retain(|(_, value)| keep(*value));
-        table.shrink_to(2 * table.len(), |(tag, _)| spread(*tag));
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.0.iter().map(HashTable::len).sum()
     }
 }
 

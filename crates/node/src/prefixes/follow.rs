@@ -1,10 +1,11 @@
 //! Finds the chains that continue a search, and fetches the chunks of them that it needs.
 //!
-//! The next key's shard knows the chain of a put that began there. The key index knows the chain of any key a moment
-//! later, and is also asked about some later keys. Those lead straight to the conversation's latest chain, which lists
+//! The owner of the next key's shard knows the chain of a put that began there, and a moment later that of any key. If
+//! much is absent, some later keys are looked up too. Those lead straight to the conversation's latest chain, which lists
 //! all that came before it. A chain lists each chunk's first key, so what is needed shows without asking a holder.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -12,7 +13,6 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, KeyId, SessionId};
 use tokio::time::Instant;
 
-use super::key_index::KeyIndex;
 use super::message::Place;
 use super::search::Search;
 use crate::store::Arrival;
@@ -21,6 +21,10 @@ use crate::store::Arrival;
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Where chains are short, each round looks up four times as many keys as the last, up to this many.
 const MAX_WINDOW: usize = 256;
+/// Later keys are looked up only if fewer than this many have been found for each that is absent.
+const FOUND_PER_ABSENT: usize = 4;
+/// How far before the end the last of those is. The very last keys are usually new.
+const LAST_PROBE: usize = 24;
 
 /// What a search has tried of chains.
 #[derive(Default)]
@@ -76,14 +80,11 @@ impl Search<'_> {
 
     /// The chains to try, the deepest first.
     async fn leads(&mut self) -> Leads {
-        let (next, prefixes, query) = (self.len, self.prefixes, self.query);
+        let (next, query) = (self.len, self.query);
         let window = MAX_WINDOW.min(1 << (2 * self.followed.rounds.saturating_sub(1)).min(16));
         self.followed.rounds += 1;
-        let probes = self.probes();
-        let keys = probes.iter().map(|&at| self.key_at(at)).collect();
-        let head = self.head_to_look_up();
-        let near = (next..query.keys.len().min(next + window)).chain(head);
-        let (places, ()) = tokio::join!(prefixes.key_index.find(&query.namespace, keys), self.look_up(near));
+        let near = next..query.keys.len().min(next + window);
+        self.look_up(near.chain(self.head_to_look_up()).chain(self.probes())).await;
 
         let mut leads = Leads::new();
         let mut add = |chain, middle: Option<(usize, usize)>| {
@@ -93,8 +94,8 @@ impl Search<'_> {
             });
             leads[known].1.extend(middle);
         };
-        for (position, place) in probes.into_iter().zip(places).rev() {
-            if let Some(Place { chain, index }) = place {
+        for (&position, listing) in self.listings.range(next..).rev() {
+            if let Some(Place { chain, index }) = listing.place {
                 add(chain, (position == next).then_some((index as usize, next)));
             }
         }
@@ -106,17 +107,12 @@ impl Search<'_> {
         leads
     }
 
-    /// The next position, and some later ones that the same question can ask about, most of them near the end.
-    fn probes(&self) -> Vec<usize> {
-        let (next, mut probes) = (self.key_at(self.len), Vec::new());
-        let mut later = (self.len + 1..self.query.keys.len()).rev();
-        while let Some(position) = later.find(|&at| KeyIndex::are_neighbours(next, self.key_at(at))) {
-            probes.push(position);
-            later.nth((self.query.keys.len() - position) / 2);
-        }
-        probes.push(self.len);
-        probes.reverse();
-        probes
+    /// Some later positions, most of them near the end. Each costs a question, so a turn at home has none.
+    fn probes(&self) -> impl Iterator<Item = usize> + use<> {
+        let (found, len) = (self.len, self.query.keys.len());
+        let nearest = (found < FOUND_PER_ABSENT * (len - found)).then_some(LAST_PROBE);
+        let distances = successors(nearest, |distance| Some(4 * distance));
+        distances.take_while(move |distance| found + distance < len).map(move |distance| len - distance)
     }
 
     /// The chain of the last chunk that was found, if its copy here goes on with the next key.

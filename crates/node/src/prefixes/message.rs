@@ -10,10 +10,10 @@ use tensorkeel_core::{KeyId, Name, Namespace, NodeId};
 pub(super) enum Question {
     /// To a member of these keys' shards: what do you list?
     LookUp(Namespace, Vec<KeyId>),
-    /// To the keeper of these keys' part of the key index: where are they?
-    Find(Namespace, Vec<KeyId>),
-    /// To the same: they are here.
-    Index(Namespace, Vec<(KeyId, Place)>),
+    /// To the owner of these keys: they are here.
+    Index(Namespace, Hints),
+    /// To a forwarder: tell their owners so.
+    Forward(Namespace, Hints),
     /// To the owner of these keys in this epoch: each has become an anchor here, or has ceased to be one.
     Anchors { epoch: u64, keys: Vec<(KeyId, bool)> },
     /// From an owner: a lookup of these anchors may not lead to you.
@@ -29,7 +29,6 @@ pub(super) enum Question {
 pub(super) enum Answer {
     /// `None` for a key whose shard the node does not keep.
     Listings(Vec<Option<Listing>>),
-    Places(Vec<Option<Place>>),
     Matches(Vec<Match>),
     Noted,
 }
@@ -39,15 +38,19 @@ pub(super) enum Answer {
 pub(super) struct Listing {
     /// The chain with the put that began at it.
     pub(super) chain: Option<KeyId>,
+    /// Its hint in the key index.
+    pub(super) place: Option<Place>,
     /// Some nodes with a session that is anchored at it.
     pub(super) nodes: SmallVec<[NodeId; 1]>,
     /// There are more.
     pub(super) is_crowded: bool,
 }
 
-/// A chunk of a chain. It is packed, because the key index has one for each block.
+/// Keys that were put, and where each is.
+pub(super) type Hints = Vec<(KeyId, Place)>;
+
+/// A chunk of a chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[repr(C, packed(4))]
 pub(super) struct Place {
     pub(super) chain: KeyId,
     pub(super) index: u32,

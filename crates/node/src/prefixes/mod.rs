@@ -2,14 +2,17 @@
 //!
 //! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
 //! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
-//! on, and `sweep` removes those once their chains have ended.
+//! on. The `announcer` fills that index, and `sweep` removes links and hints once their chains have ended.
 //!
 //! What named sessions wrote is found through `anchors` on the node that has them, the `anchor_table` on the owners of
 //! their keys, and `matching` on the node that looks.
 
 mod anchor_table;
 mod anchors;
+mod announcer;
 mod follow;
+mod forwarding;
+mod hint_table;
 mod key_index;
 mod matching;
 mod message;
@@ -24,6 +27,8 @@ use std::rc::Rc;
 
 use anchor_table::AnchorTable;
 use anchors::Anchors;
+use announcer::Announcer;
+use forwarding::Forwarding;
 use key_index::KeyIndex;
 use matching::QuietHeads;
 use message::{Answer, Listing, Question};
@@ -48,6 +53,8 @@ pub(crate) struct Prefixes {
     spares: Rc<Spares>,
     peers: Rc<Peers>,
     key_index: Rc<KeyIndex>,
+    announcer: Rc<Announcer>,
+    forwarding: Rc<Forwarding>,
     recent: RefCell<RecentResolves>,
     anchors: Anchors,
     anchor_table: RefCell<AnchorTable>,
@@ -64,7 +71,10 @@ impl Prefixes {
         spares: Rc<Spares>,
     ) -> Rc<Self> {
         let peers = Peers::new(links.clone());
-        let key_index = KeyIndex::new(directory.clone(), sessions.clone(), peers.clone());
+        let key_index = KeyIndex::new(directory.clone(), peers.clone());
+        let forwarding = Forwarding::new(key_index.clone(), peers.clone());
+        let announcer =
+            Announcer::new(key_index.clone(), sessions.clone(), peers.clone(), forwarding.clone());
         spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
         let anchors = Anchors::new(directory.clone(), peers.clone());
         let (recent, anchor_table, quiet_heads, lookups) = Default::default();
@@ -75,6 +85,8 @@ impl Prefixes {
             spares,
             peers,
             key_index,
+            announcer,
+            forwarding,
             recent,
             anchors,
             anchor_table,
@@ -130,7 +142,7 @@ impl Prefixes {
     fn listing(&self, namespace: &Namespace, key: KeyId) -> Option<Listing> {
         let chain = self.directory.machine().state_at(key.slot())?.chain_of(namespace, key);
         let (nodes, is_crowded) = self.anchor_table.borrow().get(key);
-        Some(Listing { chain, nodes, is_crowded })
+        Some(Listing { chain, place: self.key_index.get(namespace, key), nodes, is_crowded })
     }
 
     fn hear(&self, news: &News) {
@@ -140,7 +152,7 @@ impl Prefixes {
                     self.anchor_table.borrow_mut().forget_shard(shard);
                 }
                 self.anchors.announce_again(shard);
-                self.key_index.recheck(shard);
+                self.announcer.recheck(shard);
             }
             News::Members => {
                 let directory = self.directory.machine();
@@ -174,13 +186,8 @@ impl Prefixes {
                 self.lookups.update(|lookups| lookups + 1);
                 return Answer::Listings(keys.into_iter().map(|key| self.listing(&namespace, key)).collect());
             }
-            Question::Find(namespace, keys) => {
-                self.lookups.update(|lookups| lookups + 1);
-                return Answer::Places(
-                    keys.into_iter().map(|key| self.key_index.get(&namespace, key)).collect(),
-                );
-            }
-            Question::Index(namespace, hints) => self.key_index.insert(&namespace, hints),
+            Question::Index(namespace, hints) => self.key_index.insert(namespace, hints),
+            Question::Forward(namespace, hints) => self.forwarding.forward(namespace, hints),
             Question::Match(query) => return Answer::Matches(self.local_matches(&query)),
             Question::Anchors { epoch, keys } => self.take_anchors(from, epoch, keys),
             Question::Crowded(keys) => {

@@ -163,7 +163,7 @@ impl Prefixes {
 
     fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk], displaced: &[Chunk]) {
         if let Some(index) = self.sessions.note_put(chain, before, new) {
-            self.key_index.announce(chain, index, &[new, displaced].concat());
+            self.announcer.announce(chain, index, &[new, displaced].concat());
         }
         self.spares.appended(chain, new.iter().map(|chunk| u64::from(chunk.bytes())).sum());
     }

@@ -182,8 +182,14 @@ impl Search<'_> {
 
 /// How many of the first of these blocks of `chunk` the query accepts, from `position` on.
 pub(super) fn accepted(query: &Query, position: u32, chunk: &Chunk, blocks: Range<u32>) -> u32 {
-    let blocks = (blocks.start as usize..chunk.len().min(blocks.end as usize)).zip(position as usize..);
-    blocks
-        .take_while(|&(block, position)| query.accepts(position, chunk.key(block), chunk.version(block)))
+    let wanted = query.keys.iter().enumerate().skip(position as usize);
+    let has_version = |block: u32, position: usize| {
+        query.versions.as_ref().is_none_or(|all| all.get(position) == Some(&chunk.version(block as usize)))
+    };
+    let pairs = chunk.keys_from(blocks.start as usize).zip(blocks).zip(wanted);
+    pairs
+        .take_while(|&((key, block), (position, wanted))| {
+            key == wanted.as_bytes() && has_version(block, position)
+        })
         .count() as u32
 }

@@ -2,7 +2,6 @@
 //!
 //! Those who keep them ask, so nothing leaks when a node dies between the end of a chain and telling anybody.
 
-use std::collections::BTreeMap;
 use std::convert::identity;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,22 +12,24 @@ use tensorkeel_protocol::state::{Command, Link, LinkOp, ShardState};
 use tensorkeel_transport::Channel;
 use tokio::time::{Instant, sleep};
 
-use super::key_index::KeyIndex;
+use super::key_index::{Chains, KeyIndex};
 use crate::directory::{Directory, Peek};
 
 /// A node rests this long for each owner that it has asked, each chain and each hint, within bounds.
 const PAUSE_PER_OWNER: Duration = Duration::from_millis(100);
 const PAUSE_PER_CHAIN: Duration = Duration::from_millis(1);
-const PAUSE_PER_HINT: Duration = Duration::from_micros(10);
+const PAUSE_PER_HINT: Duration = Duration::from_micros(50);
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAUSE: Duration = Duration::from_secs(120);
+/// How many chains are asked about at once. An owner's hints name nearly every chain of the cluster.
+const MAX_QUESTIONS: usize = 2048;
 const MAX_REMOVALS: usize = 1024;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A chain's incarnation, if it exists, and when that was so.
 type Standing = (Option<Stamp>, Stamp);
 
-/// Sweeps for the shards and partitions that `me` keeps.
+/// Sweeps for the shards and hints that `me` keeps.
 pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -> impl Future<Output = ()> {
     let standing = |state: &ShardState, chain: &SessionId, ()| {
         (state.session(chain).map(|chain| chain.incarnation), state.stamp())
@@ -41,27 +42,40 @@ pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -
             sleep(pause.mul_f64(0.5 + rand::random::<f64>())).await;
             index.hand_over().await;
             let (mut chains, links) = (index.chains().await, owned_links(me, &directory));
-            chains.extend(links.iter().map(|(_, namespace, _, link)| (namespace.clone(), link.chain)));
-            let owners = chains.len().min(directory.machine().topology().members().len());
-            let work =
-                [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, chains.len()), (PAUSE_PER_HINT, index.len())];
+            let linked: HashSet<_> = links.iter().map(|(.., link)| link.chain).collect();
+            for (_, namespace, _, link) in &links {
+                chains.entry(namespace.clone()).or_default().insert(link.chain);
+            }
+            let count = chains.values().map(|chains| chains.len()).sum();
+            let owners = directory.machine().topology().members().len().min(count);
+            let work = [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, count), (PAUSE_PER_HINT, index.len())];
             pause = work
                 .map(|(each, count)| each * count as u32)
                 .into_iter()
                 .sum::<Duration>()
                 .clamp(MIN_PAUSE, MAX_PAUSE);
-            let questions = chains.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
-            let answers = peek.ask(questions.collect()).await;
-            let standings =
-                chains.into_iter().zip(answers).filter_map(|(chain, answer)| Some((chain, answer?)));
-            let standings: HashMap<_, Standing> = standings.collect();
-            remove_links(&directory, links, &standings).await;
-            let mut ended = BTreeMap::<_, HashSet<_>>::new();
-            for ((namespace, chain), _) in
-                standings.into_iter().filter(|(_, (incarnation, _))| incarnation.is_none())
+            let (mut standings, mut ended) = (HashMap::default(), Chains::new());
+            let mut chains = chains.iter().flat_map(|(namespace, all)| {
+                // In the order of their slots, each batch concerns few owners.
+                let mut all = Vec::from_iter(all.iter().copied());
+                all.sort_unstable();
+                all.into_iter().map(move |chain| (namespace, chain))
+            });
+            while let batch = Vec::from_iter(chains.by_ref().take(MAX_QUESTIONS))
+                && !batch.is_empty()
             {
-                ended.entry(namespace).or_default().insert(chain);
+                let questions =
+                    batch.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
+                let answers = peek.ask(questions.collect()).await;
+                for ((namespace, chain), standing) in batch.into_iter().zip(answers) {
+                    if let Some((None, _)) = standing {
+                        ended.entry(namespace.clone()).or_default().insert(chain);
+                    }
+                    let of_link = standing.filter(|_| linked.contains(&chain));
+                    standings.extend(of_link.map(|standing| ((namespace.clone(), chain), standing)));
+                }
             }
+            remove_links(&directory, links, &standings).await;
             index.forget(&ended).await;
         }
     }

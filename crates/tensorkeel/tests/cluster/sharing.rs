@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tensorkeel_client::{Bytes, Cache, Error, Key, NodeStatus, Version};
 use tensorkeel_cluster::{ClusterOptions, Disk};
+use tensorkeel_core::{KeyId, Slot};
 use tokio::time::sleep;
 
 use crate::fixture::{BLOCK_BYTES, Fixture, blocks, eventually, numbers, options};
@@ -70,6 +71,68 @@ async fn a_key_that_was_put_is_found_from_any_host_alone_or_in_a_prefix() -> Res
         assert_eq!(cache.resolve_exact(&keys(0..10), &wanted).await?.len(), 6);
     }
     Ok(())
+}
+
+/// The host that owns each of `slots`.
+async fn owners(cluster: &Fixture, slots: impl Iterator<Item = Slot>) -> Result<Vec<usize>> {
+    let map = cluster.clients[0].map().await?;
+    let host = |slot| {
+        (0..cluster.hosts()).find(|&host| map.owner_of(slot).unwrap().name.as_str() == cluster.name(host))
+    };
+    Ok(slots.map(|slot| host(slot).unwrap()).collect())
+}
+
+async fn owners_of_keys(cluster: &Fixture, numbers: Range<u32>) -> Result<Vec<usize>> {
+    let slot = |key: Key| KeyId::of(cluster.caches[0].namespace(), key.as_bytes()).slot();
+    owners(cluster, keys(numbers).into_iter().map(slot)).await
+}
+
+/// Waits until each of these keys is found alone. Nothing is fetched, so each needs its own hint.
+async fn each_is_found_alone(cache: &Cache, numbers: Range<u32>) -> Result<()> {
+    for (key, number) in keys(numbers.clone()).into_iter().zip(numbers) {
+        let is_found = async || Ok(cache.prefix_len(std::slice::from_ref(&key)).await? == 1);
+        eventually(&format!("key {number} is found alone"), is_found).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_owner_of_a_key_keeps_its_hint_and_its_successor_is_told_again() -> Result<()> {
+    let cluster = Fixture::without_spares(options(5)).await?;
+    cluster.caches[0].put(blocks(0..300, 64)).await?;
+    for host in 0..5 {
+        eventually(&format!("host {host} has the hints of its keys"), async || {
+            let owned = owners_of_keys(&cluster, 0..300).await?.into_iter().filter(|owner| *owner == host);
+            Ok(cluster.status(host).await?.indexed_keys == owned.count() as u64)
+        })
+        .await?;
+    }
+
+    let lost = owners_of_keys(&cluster, 0..300).await?.into_iter().find(|owner| *owner > 1).unwrap();
+    cluster.kill(lost).await?;
+    each_is_found_alone(&cluster.caches[1], 0..300).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hints_that_die_with_their_forwarder_are_sent_again() -> Result<()> {
+    // The lease outlasts the writer's delay, so the hints go to the paused forwarder.
+    let lease = Some(Duration::from_secs(10));
+    let cluster = Fixture::without_spares(ClusterOptions { lease, ..options(7) }).await?;
+    let forwarder = owners(&cluster, [Slot(0)].into_iter()).await?[0];
+    let (writer, reader) = ((forwarder + 1) % 7, (forwarder + 2) % 7);
+    let first = owners_of_keys(&cluster, 0..100).await?.iter().position(|owner| *owner != forwarder).unwrap();
+    let numbers = first as u32..first as u32 + 300;
+
+    cluster.pause(forwarder)?;
+    cluster.caches[writer].put(blocks(numbers.clone(), 64)).await?;
+    eventually("the other forwarders have passed theirs on", async || {
+        let others = (0..7).filter(|host| *host != forwarder).map(|host| cluster.status(host));
+        Ok(try_join_all(others).await?.iter().map(|status| status.indexed_keys).sum::<u64>() > 100)
+    })
+    .await?;
+    cluster.kill(forwarder).await?;
+
+    each_is_found_alone(&cluster.caches[reader], numbers).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -102,7 +102,7 @@ impl Memory {
         let found =
             entries.filter(|entry| entry.tag.keyed_in.as_ref() == Some(namespace)).filter_map(|entry| {
                 let chunk = entry.payload()?.sound_chunk()?;
-                let block = (0..chunk.len()).find(|&block| chunk.key(block) == key)? as u32;
+                let block = chunk.keys_from(0).position(|own| own == key)? as u32;
                 Some((chunk, block, score(chunk, block)))
             });
         let (chunk, block, score) = found.max_by_key(|(.., score)| *score)?;

@@ -96,7 +96,7 @@ impl Payload for Content {
 
 impl Indexed {
     fn keys(&self) -> impl Iterator<Item = KeyId> {
-        (0..self.chunk.len()).map(|block| KeyId::of(&self.namespace, self.chunk.key(block)))
+        self.chunk.keys_from(0).map(|key| KeyId::of(&self.namespace, key))
     }
 }
 

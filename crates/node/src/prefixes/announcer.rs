@@ -1,0 +1,148 @@
+//! Tells the owners of keys that were put where those are.
+//!
+//! New hints go through `forwarding`. When an owner may have lost hints, every home tells it again what it has in memory.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, ShardId, Slot, Token};
+use tensorkeel_memory::Chunk;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use super::forwarding::Forwarding;
+use super::key_index::{KeyIndex, MAX_BATCH};
+use super::message::{Place, Question};
+use super::peers::Peers;
+use crate::sessions::Sessions;
+
+/// Shards tend to change together, and links to break in series.
+const REPEAT_DELAY: Duration = Duration::from_millis(400);
+/// A node that says hints again rests this long after each batch of keys that it has looked at.
+const SCAN_PAUSE: Duration = Duration::from_millis(20);
+/// And this many times as long in all before it begins once more.
+const REST_PER_SCAN: u32 = 4;
+
+/// This node's part as the home of chains.
+pub(super) struct Announcer {
+    index: Rc<KeyIndex>,
+    sessions: Rc<Sessions>,
+    peers: Rc<Peers>,
+    forwarding: Rc<Forwarding>,
+    /// The owner, end and token of each shard, as last heard.
+    shards: RefCell<HashMap<ShardId, (NodeId, Slot, Token)>>,
+    /// The keys whose hints have to be said again.
+    outdated: RefCell<KeyRanges>,
+    is_repeating: Cell<bool>,
+}
+
+/// Ranges that do not overlap, in order.
+#[derive(Default)]
+struct KeyRanges(Vec<RangeInclusive<KeyId>>);
+
+impl Announcer {
+    pub(super) fn new(
+        index: Rc<KeyIndex>,
+        sessions: Rc<Sessions>,
+        peers: Rc<Peers>,
+        forwarding: Rc<Forwarding>,
+    ) -> Rc<Self> {
+        let (shards, outdated, is_repeating) = Default::default();
+        Rc::new(Self { index, sessions, peers, forwarding, shards, outdated, is_repeating })
+    }
+
+    /// Makes the keys of `chunks` known within a second. They stand in `chain` from `first_index` on.
+    pub(super) fn announce(&self, chain: &SessionId, first_index: usize, chunks: &[Chunk]) {
+        let chunks = || (first_index..).zip(chunks).map(|(index, chunk)| hints_of(chain, index, chunk));
+        self.forwarding.enqueue(&chain.namespace, chunks().flatten());
+        // Only the first chunk of a put has a link, and a host may have that one through another chain.
+        let mut urgent = BTreeMap::new();
+        self.index.address(chunks().skip(1).filter_map(|mut hints| hints.next()), &mut urgent);
+        for (owner, hints) in urgent {
+            self.peers.tell(owner, Question::Index(chain.namespace.clone(), hints));
+        }
+    }
+
+    /// `shard` has a new configuration, or the link to its owner has lost messages.
+    pub(super) fn recheck(self: &Rc<Self>, shard: &ShardConfig) {
+        let known = self.shards.borrow_mut().insert(shard.shard, (shard.owner, shard.last, shard.token));
+        if known
+            .is_some_and(|known| known.0 == shard.owner && known.1 >= shard.last && known.2 != shard.token)
+        {
+            return;
+        }
+        self.forwarding.send_again(shard);
+        self.outdated.borrow_mut().add(KeyId::all_in(shard));
+        if !self.is_repeating.replace(true) {
+            spawn_local(self.clone().repeat());
+        }
+    }
+
+    /// One round at a time, and slowly: every node does this at the same moment, and the cause may be overload.
+    async fn repeat(self: Rc<Self>) {
+        while !self.outdated.borrow().0.is_empty() {
+            sleep(REPEAT_DELAY).await;
+            let outdated = self.outdated.take();
+            self.index.hand_over().await;
+            let (mut again, mut blocks, mut rest) = (BTreeMap::<Namespace, _>::new(), 0, Duration::ZERO);
+            for chain in self.sessions.home_chains() {
+                let by_owner = again.entry(chain.namespace.clone()).or_default();
+                for (index, chunk) in self.sessions.resident_chunks(&chain) {
+                    let hints = hints_of(&chain, index, &chunk).filter(|(key, _)| outdated.contains(*key));
+                    self.index.address(hints, by_owner);
+                    blocks += chunk.len();
+                }
+                if blocks >= MAX_BATCH {
+                    (blocks, rest) = (0, rest + REST_PER_SCAN * SCAN_PAUSE);
+                    sleep(SCAN_PAUSE).await;
+                }
+            }
+            for (namespace, by_owner) in again {
+                self.index.deliver_slowly(&namespace, by_owner).await;
+            }
+            sleep(rest).await;
+        }
+        self.is_repeating.set(false);
+    }
+}
+
+impl KeyRanges {
+    fn add(&mut self, keys: RangeInclusive<KeyId>) {
+        let first = self.0.partition_point(|known| known.end() < keys.start());
+        let end = self.0.partition_point(|known| known.start() <= keys.end());
+        let join = |one: RangeInclusive<KeyId>, other: RangeInclusive<KeyId>| {
+            *one.start().min(other.start())..=*one.end().max(other.end())
+        };
+        let joined = self.0.drain(first..end).fold(keys, join);
+        self.0.insert(first, joined);
+    }
+
+    fn contains(&self, key: KeyId) -> bool {
+        self.0.get(self.0.partition_point(|keys| *keys.end() < key)).is_some_and(|keys| keys.contains(&key))
+    }
+}
+
+fn hints_of(chain: &SessionId, index: usize, chunk: &Chunk) -> impl Iterator<Item = (KeyId, Place)> {
+    let place = Place { chain: chain.as_chain().expect("only chains are indexed"), index: index as u32 };
+    chunk.keys_from(0).map(move |key| (KeyId::of(&chain.namespace, key), place))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_that_overlap_are_joined_and_lose_no_key() {
+        let mut ranges = KeyRanges::default();
+        for (first, last) in [(20, 22), (2, 3), (10, 12), (14, 15), (11, 14), (21, 21), (0, 2)] {
+            ranges.add(KeyId(first)..=KeyId(last));
+        }
+
+        let keys = Vec::from_iter((0..30).filter(|key| ranges.contains(KeyId(*key))));
+        assert_eq!((ranges.0.len(), keys), (3, Vec::from_iter((0..=3).chain(10..=15).chain(20..=22))));
+    }
+}
