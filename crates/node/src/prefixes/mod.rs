@@ -42,6 +42,7 @@ use tokio::time::Instant;
 
 use crate::directory::{Directory, News};
 use crate::engines::Engine;
+use crate::session_lock::SessionLocks;
 use crate::sessions::{Sessions, Spares};
 use crate::store::Store;
 
@@ -56,6 +57,8 @@ pub(crate) struct Prefixes {
     announcer: Rc<Announcer>,
     forwarding: Rc<Forwarding>,
     recent: RefCell<RecentResolves>,
+    /// The keys at which puts are under way, each under the name that its chain would have.
+    first_keys: SessionLocks,
     anchors: Anchors,
     anchor_table: RefCell<AnchorTable>,
     quiet_heads: RefCell<QuietHeads>,
@@ -77,7 +80,7 @@ impl Prefixes {
             Announcer::new(key_index.clone(), sessions.clone(), peers.clone(), forwarding.clone());
         spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
         let anchors = Anchors::new(directory.clone(), peers.clone());
-        let (recent, anchor_table, quiet_heads, lookups) = Default::default();
+        let (recent, first_keys, anchor_table, quiet_heads, lookups) = Default::default();
         let this = Rc::new(Self {
             directory,
             store,
@@ -88,6 +91,7 @@ impl Prefixes {
             announcer,
             forwarding,
             recent,
+            first_keys,
             anchors,
             anchor_table,
             quiet_heads,

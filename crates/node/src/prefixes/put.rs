@@ -13,11 +13,12 @@ use tensorkeel_core::{
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting};
 use tensorkeel_protocol::state::Command;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
 use super::recent::Found;
 use crate::engines::Engine;
+use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
 use crate::store::Need;
 
@@ -46,7 +47,13 @@ impl Prefixes {
             let range = start..end.unwrap_or(blocks.len());
             let after = start.checked_sub(1).map_or(after.as_ref(), |last| Some(&blocks[last].key));
             let piece = Piece { namespace: &namespace, after, blocks: &blocks[range.clone()], deadline };
-            let outcome = async { self.contend(&piece, &self.slice(&piece, &chunks, range).await?).await };
+            let outcome = async {
+                let (_lock, mut winners) = (self.lock_first_key(&piece).await, Vec::new());
+                if self.find_winners_here(&namespace, piece.blocks, &mut winners) {
+                    return Ok(Some(winners));
+                }
+                self.contend(&piece, &self.slice(&piece, &chunks, range).await?).await
+            };
             match outcome.await {
                 Ok(Some(winners)) => versions.extend(winners),
                 Ok(None) => {
@@ -60,6 +67,20 @@ impl Prefixes {
             }
         }
         Ok(versions)
+    }
+
+    /// Waits for the puts of this node that begin at the same key, for up to half of the time that is left.
+    ///
+    /// The directory would decide between them too, but they would poll it and fence each other. They meet when
+    /// puts are slow, so that would add the most load when there is too much already.
+    async fn lock_first_key(&self, piece: &Piece<'_>) -> Option<SessionLock> {
+        let key = KeyId::of(piece.namespace, piece.blocks[0].key.as_bytes());
+        let name = SessionId::chain(piece.namespace, key);
+        if let Some(lock) = self.first_keys.try_enter(&name) {
+            return Some(lock);
+        }
+        let left = piece.deadline.saturating_duration_since(Instant::now());
+        timeout(left / 2, self.first_keys.queue(&name)).await.ok()?.ok()
     }
 
     /// Adds the versions that the first of `blocks` have in one resident chunk. Returns whether there were any.

@@ -157,6 +157,27 @@ async fn racing_writers_agree_on_one_version_of_each_key() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rivals_on_one_host_cost_the_directory_no_more_than_one_put() -> Result<()> {
+    let cluster = Fixture::without_spares(options(3)).await?;
+    let cache = &cluster.caches[0];
+    cache.put(signed(0..10, 0)).await?;
+    let before = total(&cluster, |status| status.directory_requests).await?;
+
+    for first in (10..60).step_by(10) {
+        let after = || keys(first - 1..first).pop();
+        let answers =
+            try_join_all((0..16).map(|writer| cache.put_after(after(), signed(first..first + 10, writer))))
+                .await?;
+        assert!(answers.iter().all(|versions| *versions == answers[0]));
+    }
+
+    // Each winner needs a link and an append.
+    let requests = total(&cluster, |status| status.directory_requests).await? - before;
+    assert!(requests <= 2 * 5 * 2, "{requests} requests");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_popular_prefix_is_fetched_once_a_host_and_outlives_its_writer() -> Result<()> {
     let (cluster, prefix) = (Fixture::start(5).await?, keys(0..8));
     cluster.caches[0].put(blocks(0..8, BLOCK_BYTES)).await?;
