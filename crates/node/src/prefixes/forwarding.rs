@@ -1,8 +1,8 @@
 //! Brings hints to the owners of their keys in few messages.
 //!
 //! The keys of one put belong to as many owners. So they go in two steps, each in batches: a writer sends them to a few
-//! *forwarders*, each of which stands for a part of the keys and passes on what all writers have sent. A part's
-//! forwarder is the owner of its first key. A writer keeps each batch until the forwarder has outlived it.
+//! *forwarders*, each of which stands for a part of the owners and passes on what all writers have sent. A part's
+//! forwarder is the owner of one fixed key. A writer keeps each batch until the forwarder has outlived it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -17,8 +17,7 @@ use super::key_index::{KeyIndex, MAX_BATCH};
 use super::message::{Hints, Place, Question};
 use super::peers::Peers;
 
-const PART_BITS: u32 = 2;
-const PARTS: usize = 1 << PART_BITS;
+const PARTS: usize = 4;
 /// A hint waits this long at its writer and at its forwarder for others to share its message. It is promised in a second.
 const WRITER_DELAY: Duration = Duration::from_millis(400);
 const FORWARDER_DELAY: Duration = Duration::from_millis(200);
@@ -76,7 +75,7 @@ impl Forwarding {
         let mut unsent = self.unsent.borrow_mut();
         let parts = unsent.entry(namespace.clone()).or_default();
         for (key, place) in hints {
-            let part = (key.0 >> (u64::BITS - PART_BITS)) as usize;
+            let part = self.index.owner_of(key).map_or(0, |owner| owner.key.0 as usize % PARTS);
             parts[part].push((key, place));
             if parts[part].len() == MAX_BATCH {
                 self.send(part, namespace.clone(), std::mem::take(&mut parts[part]));
@@ -102,7 +101,7 @@ impl Forwarding {
 
     /// What was sent to the last owner of `shard` may be lost.
     pub(super) fn send_again(self: &Rc<Self>, shard: &ShardConfig) {
-        for part in (0..PARTS).filter(|part| shard.covers(first_key(*part).slot())) {
+        for part in (0..PARTS).filter(|part| shard.covers(forwarder_key(*part).slot())) {
             let batches = std::mem::take(&mut self.unconfirmed.borrow_mut()[part]);
             batches.into_iter().for_each(|sent| self.enqueue(&sent.namespace, sent.hints.into_iter()));
         }
@@ -119,7 +118,7 @@ impl Forwarding {
     }
 
     fn send(self: &Rc<Self>, part: usize, namespace: Namespace, hints: Hints) {
-        if let Some(forwarder) = self.index.owner_of(first_key(part)) {
+        if let Some(forwarder) = self.index.owner_of(forwarder_key(part)) {
             self.peers.tell(forwarder, Question::Forward(namespace.clone(), hints.clone()));
         }
         let unconfirmed = &mut self.unconfirmed.borrow_mut()[part];
@@ -137,7 +136,7 @@ impl Forwarding {
             sleep(PING_INTERVAL).await;
             for part in (0..PARTS).filter(|part| !self.unconfirmed.borrow()[*part].is_empty()) {
                 let asked = Instant::now();
-                if let Some(forwarder) = self.index.owner_of(first_key(part))
+                if let Some(forwarder) = self.index.owner_of(forwarder_key(part))
                     && self.peers.ask(forwarder, Question::Ping, PING_INTERVAL).await.is_ok()
                 {
                     self.unconfirmed.borrow_mut()[part].retain(|sent| sent.at + PASSED_ON_AFTER > asked);
@@ -162,6 +161,23 @@ impl Forwarding {
     }
 }
 
-fn first_key(part: usize) -> KeyId {
-    KeyId((part as u64) << (u64::BITS - PART_BITS))
+/// The key whose owner forwards `part`. Shards are dealt in turn, so keys at equal distances would share an owner.
+fn forwarder_key(part: usize) -> KeyId {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    KeyId((part as u64).wrapping_mul(GOLDEN_RATIO))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn each_part_has_its_own_forwarder_in_a_cluster_as_it_is_founded() {
+        for hosts in [7, 25, 100, 400, 1000] {
+            let host = |part| ((u64::from(forwarder_key(part).slot().0) * 4 * hosts) >> u32::BITS) % hosts;
+            assert_eq!(BTreeSet::from_iter((0..PARTS).map(host)).len(), PARTS, "{hosts} hosts");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! Those who keep them ask, so nothing leaks when a node dies between the end of a chain and telling anybody.
 
+use std::collections::BTreeMap;
 use std::convert::identity;
 use std::rc::Rc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardId, Stamp};
 use tensorkeel_protocol::state::{Command, Link, LinkOp, ShardState};
 use tensorkeel_transport::Channel;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::key_index::{Chains, KeyIndex};
@@ -55,12 +57,7 @@ pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -
                 .sum::<Duration>()
                 .clamp(MIN_PAUSE, MAX_PAUSE);
             let (mut standings, mut ended) = (HashMap::default(), Chains::new());
-            let mut chains = chains.iter().flat_map(|(namespace, all)| {
-                // In the order of their slots, each batch concerns few owners.
-                let mut all = Vec::from_iter(all.iter().copied());
-                all.sort_unstable();
-                all.into_iter().map(move |chain| (namespace, chain))
-            });
+            let mut chains = by_owner(&index, &chains).await;
             while let batch = Vec::from_iter(chains.by_ref().take(MAX_QUESTIONS))
                 && !batch.is_empty()
             {
@@ -79,6 +76,22 @@ pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -
             index.forget(&ended).await;
         }
     }
+}
+
+/// In this order, each batch of `chains` concerns few owners.
+async fn by_owner<'a>(
+    index: &KeyIndex,
+    chains: &'a Chains,
+) -> impl Iterator<Item = (&'a Namespace, KeyId)> + use<'a> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    let chains = chains.iter().flat_map(|(namespace, all)| all.iter().map(move |chain| (namespace, *chain)));
+    for (count, (namespace, chain)) in (1..).zip(chains) {
+        groups.entry(index.owner_of(chain)).or_default().push((namespace, chain));
+        if count % MAX_QUESTIONS == 0 {
+            yield_now().await;
+        }
+    }
+    groups.into_values().flatten()
 }
 
 fn owned_links(me: NodeId, directory: &Directory) -> Vec<(ShardId, Namespace, KeyId, Link)> {
