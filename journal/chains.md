@@ -31,11 +31,34 @@ after the first few, with no notion of a prompt.
 **Finding.** Each listed chunk carries eight bytes of its first key, so a reader sees from the list alone which chunks its keys need, wherever the bytes are. Locally, an index of eight bytes a key leads
 to resident chunks, and a resolve costs a lookup for each chunk and a comparison for each key.
 
-**Keys alone.** A hint of 16 bytes for each key names its chain. Sending hints to each key's shard would be 316 messages a second from each of Harbor's hosts, as many as all its turns need. So
-the key index has 16 partitions, and a host sends 40 batches a second at most. The question for the next key also carries a few later keys of the same partition. Their answers lead straight to the
-conversation's newest chain, without a walk through its ancestors.
+**Keys alone.** A hint of 16 bytes for each key names its chain. The owner of the key's shard keeps it: see [below](#where-hints-are-kept). When more than a fifth of a query is absent, a few later keys are
+looked up too. Their hints lead straight to the conversation's newest chain, without a walk through its ancestors.
 
 **No `after`.** A node remembers where its last 512 resolves missed. A put that begins there follows that prefix, so engines that cannot say `after` still get chains.
+
+## Where hints are kept
+
+**The problem.** `harbor --by-keys` collapsed with its 400 nodes on one quiet machine of 32 cores: the nodes took 29 cores, with 15,564 takeovers and 280,214 failed turns. With sessions they take 11 cores.
+On 25 hosts it worked, at 2.0 to 2.1 times the processor time of sessions and 269 B a block. The key index then had 16 partitions, each kept by one node. Shards are dealt to the hosts in turn, so at 400 hosts those
+were only four nodes, each with 15 million hints and 4,000 questions a second. When one lost its lease, every host said a quarter of its hints again.
+
+| | questions in a turn at home | messages with hints a second, at Harbor | hints on one node | a takeover loses |
+|---|---|---|---|---|
+| 16 partitions (built first) | two | 16,000 | 15 million, on four nodes | nothing, or a quarter |
+| straight to each key's owner (on paper) | one | 126,000 | 150,000 | a 400th |
+| **to the owner, through four forwarders** | one | 4,000 and 2,000, and 3,000 to confirm them | 150,000 | a 400th |
+
+The messages are counted from the code. A turn at home now wakes a node twelve times where it took fifteen. With a session it takes six. The other six are the lookup of the first absent key and the commit of the link,
+and each keeps a promise: that a key is found as soon as its put returns, and that the first version wins.
+
+- **A lost forwarder** first made every host say its quarter of all hints again. On a starved machine, with 37 takeovers, inserting hints was then the largest item in the profile. Now a writer keeps its last few seconds of batches.
+- **A lost owner** makes every host look through its keys. That is paced, and rounds rest four times as long as they took.
+- **Hints lie in short sorted lists**, under 20 B each at 150,000. The hash tables took 30 B at that size.
+- **Rivals on one host wait for each other.** No conversation of `harbor` has two turns within 0.1 s, but 18% of turns follow within a second. Once turns are that slow, the later one misses the earlier one's keys and puts them too.
+  It then polled the directory and fenced its rival, and so added to the overload. That was found by reading, after slow turns in starved runs had spent 10 to 12 s in `put`.
+
+On 25 hosts of a busy machine, one run each, and counting only runs without a takeover: the partitions took 1.58 cores and 268 B a block, and hints at the owners 1.47 cores and 241 B. Sessions took 0.80 cores and 158 B.
+Processor time there varies by more than that difference.
 
 ## What has weakened
 
@@ -43,5 +66,6 @@ The two things that `TIERS.md` allows, and one consequence of chunks: blocks are
 
 ## Wrong guesses
 
+- Keys at equal distances were thought to have different owners. The four forwarders were at first one node too. A test that paused it showed that, and only then was the same seen of the 16 partitions.
 - Links and hints were first swept at a pace set by the number of chains, 100 ms for each. `tensorkeel check` waited in vain for an empty directory. The cost is a message for each owner, and the pace now follows that.
 - A chain whose home had died was judged soon after members changed. A node that took its shard over a moment later did not look for two and a half minutes. `check` found that too.
