@@ -39,3 +39,23 @@ were put and never read go first while they take over an eighth of memory and re
   old tests caught it. The busiest quarter now stays, as it did before, and so does a session that is waiting to grow.
 - A session's leftovers were first judged by "is any of its chunks resident". With one entry for each chunk, a shared prompt is resident for as long as anybody uses it, so no fork
   would ever have been cleared away. Only a session's own chunks count, and inherited ones that nobody else refers to.
+
+## Memory that is always full
+
+Engines that use keys free nothing, so memory is full for good and its oldest chains are mostly finished conversations. The first version waited to spare each of them, as it would for a session.
+On a quiet machine `turns --by-keys` (seed 1, one run each) then had a tail far worse than the 592 ms of 771ca8f, and nearly all of it was waiting.
+
+| | `tail_ms` | of that, waits | `miss_ratio` | sent, GB |
+|---|---|---|---|---|
+| chains are treated like sessions | 1,467 | 1,457 | 0.0103 | 565 |
+| a chain moves only to a peer whose oldest block is twice as old (68b5bca) | 1,695 | 1,675 | 0.0083 | 513 |
+| the same, in the background only | 1,283 | 1,258 | 0.0071 | 513 |
+| the same, with a sixth of memory kept available instead of a sixteenth | 1,155 | 1,083 | 0.0087 | 681 |
+| a chain moves only to a peer that is far from full | 1,318 | 1,314 | 0.0046 | 380 |
+
+The guess was that migration by age would come near to one order of eviction for the cluster. It does the opposite: a chain that arrives counts as just used, and the memory that it takes is
+missed a moment later. The fewer chains moved, the fewer blocks were missed. And migration was not the wait at all. The slow turns came in two bursts, as hosts first filled, and took one second each:
+they waited for the release of views. Now an eviction of a chain waits for nothing but a brief compaction, or a move to a peer with a third of its memory available.
+
+The rule for scans was too simple as well. It is the "two segments, 50%" that [the model](evicting-put-blocks.md#in-a-model) had at 0.3198, and `conversation` hit 0.3172 to 0.3197 where 771ca8f has 0.332.
+Reused blocks are now protected only during a scan, which is when under one in sixteen of the bytes that are put gets read.

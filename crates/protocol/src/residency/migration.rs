@@ -2,6 +2,9 @@
 //!
 //! It works in rounds: ask a few peers how much they could take, send them the sessions that would be evicted next,
 //! and ask again. An answer reserves nothing, so a move may be refused, and then the next round tries others.
+//!
+//! Nobody frees a chain, so memory that engines fill by keys is always full, and its oldest chains are mostly finished.
+//! Moving one would only push out another, so they go only to a peer that is far from full.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -19,6 +22,8 @@ const WATERMARK_DIVISOR: u64 = 16;
 const URGENT_DIVISOR: u64 = 128;
 /// The peers are not full while one of them has this fraction available.
 const AMPLE_DIVISOR: u64 = 10;
+/// A peer takes chains while it has this fraction available.
+const CHAINS_DIVISOR: u64 = 3;
 /// How long a round that moved nothing stands, unless a turn is about to evict.
 const REST: Duration = Duration::from_millis(250);
 /// A turn waits this long for a round's moves. Then another round begins, without their targets.
@@ -45,6 +50,7 @@ pub(super) struct Migration {
     /// When the last round that has been planned began, and whether it found nothing to move.
     planned: Option<(Time, bool)>,
     peers_have_capacity: bool,
+    pub(super) peers_take_chains: bool,
     pub(super) rounds: u64,
     /// The sessions that have been tried since memory was last sufficient, each with the table's last use at the time.
     refused: Vec<(Arc<SessionId>, u64)>,
@@ -56,6 +62,7 @@ struct Candidate {
     bytes: u64,
     last_use: u64,
     is_pinned: bool,
+    is_chain: bool,
 }
 
 impl Migration {
@@ -69,6 +76,7 @@ impl Migration {
             moving: Vec::new(),
             planned: None,
             peers_have_capacity: false,
+            peers_take_chains: true,
             rounds: 0,
             refused: Vec::new(),
         }
@@ -133,10 +141,18 @@ impl Migration {
         let margin = self.capacity_bytes / if is_awaited { URGENT_DIVISOR } else { WATERMARK_DIVISOR };
         let most = peers.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
+        self.peers_take_chains = most >= self.capacity_bytes / CHAINS_DIVISOR;
         let is_needed = wanted_bytes > 0 && self.moving.is_empty();
         let (mut idle, mut busy) = if most > margin { candidates(table) } else { Default::default() };
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
         busy.retain(|_| is_awaited && self.moving.is_empty() && self.peers_have_capacity);
+        if !self.peers_take_chains {
+            // Those that come first will be evicted, and so make memory available by themselves.
+            let chains = idle.iter().take_while(|it| it.is_chain);
+            wanted_bytes = wanted_bytes.saturating_sub(chains.map(|it| it.bytes).sum());
+            idle.retain(|it| !it.is_chain);
+            busy.retain(|it| !it.is_chain);
+        }
         // One that has been used here since it was tried has come back.
         let was_tried =
             |it: &Candidate| self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
@@ -205,7 +221,13 @@ fn candidates<P: Payload, T>(table: &mut Table<P, T>) -> (Vec<Candidate>, Vec<Ca
                 known.is_pinned |= is_pinned;
             }
             None if sessions.len() == MAX_CANDIDATES => break,
-            None => sessions.push(Candidate { session: session.clone(), bytes, last_use, is_pinned }),
+            None => sessions.push(Candidate {
+                session: session.clone(),
+                bytes,
+                last_use,
+                is_pinned,
+                is_chain: entry.was_put(),
+            }),
         }
     }
     (sessions, Vec::new())

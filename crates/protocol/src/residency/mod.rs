@@ -327,7 +327,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             }
             if is_loss
                 && !std::mem::replace(&mut may_lose, true)
-                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since)
+                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since, victim)
             {
                 return Attempt::Waits(reason, until);
             }
@@ -344,8 +344,14 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
-    /// What may yet spare the only copies that `claim` would evict next.
-    fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
+    /// What may yet spare the only copies that `claim` would evict next, of which `victim` is the first.
+    fn reason_to_wait(
+        &mut self,
+        now: Time,
+        claim: &Claim,
+        since: Time,
+        victim: Option<EntryId>,
+    ) -> Option<(Wait, Time)> {
         let (overflows, could_compact) = (self.overflows(now), self.could_compact(now, claim, since));
         let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
@@ -355,8 +361,13 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if !claim.is_urgent {
             return None;
         }
-        if self.migration.may_help(since, overflows) {
+        let is_chain = victim.is_some_and(|id| self.table.get(id).was_put());
+        if self.migration.may_help(since, overflows) && (!is_chain || self.migration.peers_take_chains) {
             return within(Wait::Migration, MIGRATION_WAIT);
+        }
+        // A wait could only put off its eviction, since nothing else will ever free it.
+        if is_chain {
+            return None;
         }
         if let Some(wait) = within(Wait::Compaction, COMPACTION_WAIT).filter(|_| could_compact) {
             return Some(wait);

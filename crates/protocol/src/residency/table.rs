@@ -1,7 +1,7 @@
 //! What is cached in memory, who refers to it, and in which order it is evicted.
 //!
 //! Spares go first, then replicas. The rest goes least recently used first, except that blocks which were put and
-//! never read cannot push out much else. A use ranks a list from its last entry to its first, so a conversation is
+//! never read cannot push out sessions, nor in a *scan* other chains. A use ranks a list from its last entry to its first, so a conversation is
 //! evicted from its tail, and a shared prompt outlasts all that follow it. What has yet to be written to disk goes last.
 //!
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
@@ -13,6 +13,8 @@ use tensorkeel_core::SessionId;
 
 /// A spare that is read by key this often is kept as if no other node had it, or it would be fetched over and over.
 const POPULAR_READS: u8 = 3;
+/// It is a scan while fewer than one in so many of the bytes that are put are read.
+const SCAN_RATIO: u64 = 16;
 /// Unread blocks go first once they take more than this fraction of the memory,
 const UNREAD_DIVISOR: u64 = 8;
 /// unless blocks that were read by key take more than this fraction.
@@ -110,6 +112,8 @@ pub struct Table<P, T> {
     queues: [BTreeSet<(u64, EntryId)>; 7],
     queued_bytes: [u64; 7],
     last_use: u64,
+    /// How much has been put lately beyond what first reads account for.
+    scanned_bytes: u64,
 }
 
 /// A position in the order of eviction.
@@ -122,7 +126,7 @@ pub(super) struct Cursor {
 impl<P: Payload, T> Table<P, T> {
     pub(super) fn new(capacity_bytes: u64) -> Self {
         let (entries, vacant, queues, queued_bytes) = Default::default();
-        Self { capacity_bytes, entries, vacant, queues, queued_bytes, last_use: 0 }
+        Self { capacity_bytes, entries, vacant, queues, queued_bytes, last_use: 0, scanned_bytes: 0 }
     }
 
     /// Adds an entry with no memory and no reference. Until it is used, it is the first of its class to go.
@@ -171,7 +175,13 @@ impl<P: Payload, T> Table<P, T> {
     /// Changes an entry's tag or its memory.
     pub fn update<R>(&mut self, id: EntryId, change: impl FnOnce(&mut T, &mut Option<P>) -> R) -> R {
         self.unfile(id);
-        self.edit(id, |entry| change(&mut entry.tag, &mut entry.payload))
+        let before = self.get(id).bytes();
+        let result = self.edit(id, |entry| change(&mut entry.tag, &mut entry.payload));
+        if self.get(id).origin == Origin::Unread {
+            let arrived_bytes = self.get(id).bytes().saturating_sub(before);
+            self.scanned_bytes = self.capacity_bytes.min(self.scanned_bytes + arrived_bytes);
+        }
+        result
     }
 
     /// Notes a use of these entries, which are given from the last to the first.
@@ -192,6 +202,9 @@ impl<P: Payload, T> Table<P, T> {
                 if !entry.session.as_ref().is_some_and(|own| Arc::ptr_eq(own, shared)) {
                     entry.session = Some(shared.clone());
                 }
+            }
+            if usage == Use::Read && entry.origin == Origin::Unread {
+                self.scanned_bytes = self.scanned_bytes.saturating_sub(SCAN_RATIO * entry.bytes());
             }
             match usage {
                 Use::Session => entry.uses = entry.uses.max(1),
@@ -245,16 +258,15 @@ impl<P: Payload, T> Table<P, T> {
 
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
-        let favours_reuse = self.queued_bytes[Queue::Unread as usize] > self.capacity_bytes / UNREAD_DIVISOR
-            && self.queued_bytes[Queue::Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR;
-        let ranks: &[&[Queue]] = match (cursor.skips_only_copies, favours_reuse) {
-            (true, _) => &[&[Queue::Backed]],
-            (false, true) => {
-                &[&[Queue::Backed, Queue::Unread], &[Queue::Reused, Queue::Named], &[Queue::Unwritten]]
-            }
-            (false, false) => {
-                &[&[Queue::Backed, Queue::Unread, Queue::Reused, Queue::Named], &[Queue::Unwritten]]
-            }
+        use Queue::{Backed, Named, Reused, Unread, Unwritten};
+        let much = self.capacity_bytes / UNREAD_DIVISOR;
+        let unread_go_first = self.queued_bytes[Unread as usize] > much
+            && self.queued_bytes[Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR;
+        let ranks: &[&[Queue]] = match (unread_go_first, self.scanned_bytes > much) {
+            _ if cursor.skips_only_copies => &[&[Backed]],
+            (true, true) => &[&[Backed, Unread], &[Reused, Named], &[Unwritten]],
+            (true, false) => &[&[Backed, Unread, Reused], &[Named], &[Unwritten]],
+            (false, _) => &[&[Backed, Unread, Reused, Named], &[Unwritten]],
         };
         let (place, queue) =
             [&[Queue::Spare][..], &[Queue::Replica]].iter().chain(ranks).find_map(|rank| {
@@ -336,6 +348,11 @@ impl<P: Payload, T> Entry<P, T> {
     /// Whether evicting it may cost a recomputation.
     pub(super) fn is_only_copy(&self) -> bool {
         self.queue() > Some(Queue::Backed)
+    }
+
+    /// Whether it is part of a chain.
+    pub(super) fn was_put(&self) -> bool {
+        self.origin != Origin::Named
     }
 
     pub(super) fn is_unwritten(&self) -> bool {

@@ -407,3 +407,35 @@ fn nothing_is_compacted_for_the_last_few_bytes() {
 
     assert!(node.reserve(1, false).unwrap().is_none());
 }
+
+#[test]
+fn a_chain_waits_to_move_only_while_a_peer_is_far_from_full() {
+    let mut node = Node::new();
+    let [oldest, ..] = ["0", "1", "2", "3"].map(|name| node.write(name, 4, Origin::Reused));
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(10, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, 50)]);
+    let _first = node.outcome().unwrap().unwrap();
+    assert_eq!(node.residency.poll_action(), None);
+    assert_ne!(node.resident(&oldest), WHOLE);
+
+    node.after(Duration::from_secs(1));
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+    assert!(matches!(node.residency.poll_action(), Some(Action::Migrate { .. })));
+}
+
+#[test]
+fn a_finished_conversation_is_not_kept_before_new_ones_while_some_of_those_are_read() {
+    let mut node = Node::new();
+    let finished = node.write("finished", 4, Origin::Reused);
+
+    for number in 0..5 {
+        let new = node.write(&number.to_string(), 3, Origin::Unread);
+        node.residency.table.touch([new[0]], Use::Read, None);
+    }
+
+    assert_ne!(node.resident(&finished), WHOLE);
+}
