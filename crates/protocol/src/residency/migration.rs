@@ -148,7 +148,7 @@ impl Migration {
         busy.retain(|_| is_awaited && self.moving.is_empty() && self.peers_have_capacity);
         if !self.peers_take_chains {
             // Those that come first will be evicted, and so make memory available by themselves.
-            let chains = idle.iter().take_while(|it| it.is_chain);
+            let chains = idle.iter().take_while(|it| it.is_chain && !is_awaited);
             wanted_bytes = wanted_bytes.saturating_sub(chains.map(|it| it.bytes).sum());
             idle.retain(|it| !it.is_chain);
             busy.retain(|it| !it.is_chain);

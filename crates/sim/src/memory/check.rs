@@ -25,7 +25,7 @@ const MAX_HOPS: u32 = 2;
 impl Fleet {
     /// Judges what residency has just done on a node. Returns those for which it has evicted only copies.
     pub(super) fn check_log(&mut self, index: usize) -> Result<Vec<u64>, Violation> {
-        let (mut asker, mut askers) = (None, Vec::new());
+        let (mut asker, mut askers, mut judged) = (None, Vec::new(), BTreeSet::new());
         for logged in self.nodes[index].log.take() {
             let (chunk, bytes, was_pinned) = match logged {
                 Logged::Dropped { chunk, bytes, was_pinned } => (chunk, bytes, was_pinned),
@@ -51,8 +51,9 @@ impl Fleet {
                 Promise::OnlyCopies.require(waiter.claim.is_urgent && !waiter.has_left.get(), || {
                     format!("{index} evicted {chunk:?} for {asker}, which nobody waits for")
                 })?;
-                let is_first = !askers.contains(&asker) && known.class() != Class::Unwritten;
-                let alternative = is_first.then(|| self.alternative(index, waiter)).flatten();
+                // Its first chain and its first session are judged apart.
+                let is_first = judged.insert((asker, known.was_put)) && known.class() != Class::Unwritten;
+                let alternative = is_first.then(|| self.alternative(index, waiter, known.was_put)).flatten();
                 Promise::OnlyCopies.require(alternative.is_none(), || {
                     format!("{index} evicted {chunk:?} for {asker}, and could have moved {alternative:?}")
                 })?;
@@ -100,6 +101,8 @@ impl Fleet {
         let (node, now) = (&mut self.nodes[index], self.now);
         let is_ample = node.residency.available_bytes() >= CAPACITY_BYTES / 10;
         node.ample_since = is_ample.then(|| node.ample_since.unwrap_or(now));
+        let is_vacant = node.residency.available_bytes() >= CAPACITY_BYTES / 3;
+        node.vacant_since = is_vacant.then(|| node.vacant_since.unwrap_or(now));
         for (number, waiter) in &node.waiters {
             let bound = if waiter.claim.is_urgent { URGENT_WAIT } else { BACKGROUND_WAIT };
             let is_due_in_time = node.poll_at.is_some_and(|at| at <= waiter.since + bound + STEP);
@@ -159,14 +162,15 @@ impl Fleet {
     }
 
     /// A small, idle session and a peer that would have taken it, all the while that `waiter` has been there.
-    fn alternative(&self, index: usize, waiter: &Waiter) -> Option<(SessionId, usize)> {
+    fn alternative(&self, index: usize, waiter: &Waiter, for_chain: bool) -> Option<(SessionId, usize)> {
         let (node, is_long_ago) = (&self.nodes[index], |time| time + NOTICE < waiter.since);
         let is_willing = |peer: &usize| {
             self.nodes[*peer].ample_since.is_some_and(is_long_ago)
                 && node.unheard.get(peer).copied().is_none_or(is_long_ago)
         };
-        let peer =
-            (0..self.nodes.len()).filter(|peer| *peer != index && self.load.may_migrate).find(is_willing)?;
+        let is_vacant = |peer: usize| self.nodes[peer].vacant_since.is_some_and(is_long_ago);
+        let peers = (0..self.nodes.len()).filter(|peer| *peer != index && self.load.may_migrate);
+        let peer = peers.filter(is_willing).max_by_key(|peer| is_vacant(*peer))?;
         let mut sessions = BTreeMap::<_, Vec<_>>::new();
         for known in node
             .entries
@@ -186,6 +190,7 @@ impl Fleet {
             // Blocks that were put may go before older ones, and so do not make another session idle.
             let busier = sessions.keys().filter(|other| other.as_chain().is_none() && used(other) > used(id));
             copy.uses.last().into_iter().chain([&copy.refused]).all(|time| is_long_ago(*time))
+                && (is_vacant(peer) || !for_chain && entries.iter().all(|it| !it.was_put))
                 && busier.count() * 2 >= sessions.len()
                 && entries.iter().map(|it| it.spec.bytes()).sum::<u64>() <= SMALL_SESSION_BYTES
                 && entries.iter().all(|it| {

@@ -30,6 +30,8 @@ pub(super) struct Node {
     pub(super) evicted_bytes: u64,
     /// Since when a tenth of its memory has been available.
     pub(super) ample_since: Option<Time>,
+    /// And a third, which it takes for a chain.
+    pub(super) vacant_since: Option<Time>,
     /// Until when each other node has left a survey or a move unanswered, or has refused one.
     pub(super) unheard: BTreeMap<usize, Time>,
 }
@@ -56,6 +58,7 @@ pub(super) struct Known {
     pub(super) spec: Spec,
     pub(super) classes: Vec<Class>,
     pub(super) is_resident: bool,
+    pub(super) was_put: bool,
     pub(super) unpinned: Time,
     /// Residency counts it for this session alone, even once that has been freed.
     pub(super) last_user: SessionId,
@@ -100,6 +103,7 @@ impl Node {
             waiters,
             evicted_bytes: 0,
             ample_since,
+            vacant_since: None,
             unheard,
         }
     }
@@ -124,6 +128,7 @@ impl Node {
             let id = table.insert((), Some(session.clone().into()), origin);
             Known {
                 id,
+                was_put: origin != Origin::Named,
                 spec: spec.clone(),
                 classes: Vec::new(),
                 is_resident: false,
