@@ -55,7 +55,8 @@ On a quiet machine `turns --by-keys` (seed 1, one run each) then had a tail far 
 
 The guess was that migration by age would come near to one order of eviction for the cluster. It does the opposite: a chain that arrives counts as just used, and the memory that it takes is
 missed a moment later. The fewer chains moved, the fewer blocks were missed. And migration was not the wait at all. The slow turns came in two bursts, as hosts first filled, and took one second each:
-they waited for the release of views. Now an eviction of a chain waits for nothing but a brief compaction, or a move to a peer with a third of its memory available.
+they waited for the release of views. Now a node that has only chains to lose waits for nothing but a brief compaction, or a move to a peer with a third of its memory available.
+Deciding by the first victim instead was tried, and the simulator refused it within 200 seeds: a reservation evicted a chain, reached a session, and only then waited.
 
 The rule for scans was too simple as well. It is the "two segments, 50%" that [the model](evicting-put-blocks.md#in-a-model) had at 0.3198, and `conversation` hit 0.3172 to 0.3197 where 771ca8f has 0.332.
 Reused blocks are now protected only during a scan, which is when under one in sixteen of the bytes that are put gets read.

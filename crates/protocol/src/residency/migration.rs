@@ -50,7 +50,7 @@ pub(super) struct Migration {
     /// When the last round that has been planned began, and whether it found nothing to move.
     planned: Option<(Time, bool)>,
     peers_have_capacity: bool,
-    pub(super) peers_take_chains: bool,
+    peers_take_chains: bool,
     pub(super) rounds: u64,
     /// The sessions that have been tried since memory was last sufficient, each with the table's last use at the time.
     refused: Vec<(Arc<SessionId>, u64)>,
@@ -76,7 +76,7 @@ impl Migration {
             moving: Vec::new(),
             planned: None,
             peers_have_capacity: false,
-            peers_take_chains: true,
+            peers_take_chains: false,
             rounds: 0,
             refused: Vec::new(),
         }
@@ -88,10 +88,13 @@ impl Migration {
 
     /// Whether a reservation that came at `since` should wait, rather than evict an only copy.
     ///
-    /// It waits for a round that began after it came. Where evictions are the rule, a recent one will do.
-    pub(super) fn may_help(&self, since: Time, evictions_are_the_rule: bool) -> bool {
+    /// It waits for a round that began after it came. Where evictions are the rule, or only chains are at stake, a recent one will do.
+    pub(super) fn may_help(&self, since: Time, evictions_are_the_rule: bool, only_chains: bool) -> bool {
         match self.planned {
             _ if !self.is_enabled => false,
+            Some((began, _)) if only_chains && !self.peers_take_chains && since.since(began) <= FRESH => {
+                false
+            }
             Some((began, is_exhausted)) if evictions_are_the_rule && since.since(began) <= FRESH => {
                 !is_exhausted && self.peers_have_capacity
             }
@@ -146,13 +149,6 @@ impl Migration {
         let (mut idle, mut busy) = if most > margin { candidates(table) } else { Default::default() };
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
         busy.retain(|_| is_awaited && self.moving.is_empty() && self.peers_have_capacity);
-        if !self.peers_take_chains {
-            // Those that come first will be evicted, and so make memory available by themselves.
-            let chains = idle.iter().take_while(|it| it.is_chain && !is_awaited);
-            wanted_bytes = wanted_bytes.saturating_sub(chains.map(|it| it.bytes).sum());
-            idle.retain(|it| !it.is_chain);
-            busy.retain(|it| !it.is_chain);
-        }
         // One that has been used here since it was tried has come back.
         let was_tried =
             |it: &Candidate| self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
@@ -161,6 +157,7 @@ impl Migration {
             if !moves.is_empty() {
                 break;
             }
+            group.retain(|it| !it.is_chain || self.peers_take_chains);
             group.retain(|it| !it.is_pinned && !was_tried(it) && !is_growing(&it.session));
             // A small session takes about as long to move as a large one, so those that fall short of their share go last.
             group.sort_by_key(|it| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(it.bytes)));

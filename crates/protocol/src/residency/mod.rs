@@ -312,7 +312,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
                 *since + if will_come { self.release_wait } else { BRIEF_WAIT },
             );
         }
-        let (mut cursor, mut may_lose, mut may_lose_sessions) = (claim.cursor(), false, false);
+        let (mut cursor, mut may_lose) = (claim.cursor(), false);
         loop {
             let victim = self.next_victim(&mut cursor, claim);
             let is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
@@ -321,18 +321,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             // Only copies must not go before a wait, after which the reservation may be refused.
             if now < until
                 && !self.overflows(now)
-                && (is_unwritten || is_loss && !may_lose && self.would_evict(claim, Entry::is_unwritten))
+                && (is_unwritten || is_loss && !may_lose && self.needs_unwritten(claim))
             {
                 return Attempt::Waits(Wait::Release, until);
             }
-            let is_chain = victim.is_some_and(|id| self.table.get(id).was_put());
-            if is_loss && !may_lose_sessions && !(is_chain && may_lose) {
-                let only_chains =
-                    is_chain && !self.would_evict(claim, |it| it.is_only_copy() && !it.was_put());
-                if let Some((reason, until)) = self.reason_to_wait(now, claim, *since, only_chains) {
-                    return Attempt::Waits(reason, until);
-                }
-                (may_lose, may_lose_sessions) = (true, !only_chains);
+            if is_loss
+                && !std::mem::replace(&mut may_lose, true)
+                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since)
+            {
+                return Attempt::Waits(reason, until);
             }
             let Some(victim) = victim else { return self.wait_or_refuse(now, claim, *since + BRIEF_WAIT) };
             let bytes = self.evict(victim);
@@ -347,14 +344,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
-    /// What may yet spare the only copies that `claim` would evict next. They may be `only_chains`.
-    fn reason_to_wait(
-        &mut self,
-        now: Time,
-        claim: &Claim,
-        since: Time,
-        only_chains: bool,
-    ) -> Option<(Wait, Time)> {
+    /// What may yet spare the only copies that `claim` would evict next.
+    fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
         let (overflows, could_compact) = (self.overflows(now), self.could_compact(now, claim, since));
         let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
@@ -364,7 +355,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if !claim.is_urgent {
             return None;
         }
-        if self.migration.may_help(since, overflows) && (!only_chains || self.migration.peers_take_chains) {
+        let only_chains = self.table.only_chains_are_at_stake();
+        if self.migration.may_help(since, overflows, only_chains) {
             return within(Wait::Migration, MIGRATION_WAIT);
         }
         // A wait could only put off their eviction, since nothing else will ever free them.
@@ -408,13 +400,13 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         (lacking, leaving)
     }
 
-    /// Whether `claim` reaches an entry of some kind in the order of eviction, fragmentation aside.
-    fn would_evict(&mut self, claim: &Claim, is_of_kind: impl Fn(&Entry<P, T>) -> bool) -> bool {
+    /// Whether evicting all that has been written, or never will be, is not enough for `claim`.
+    fn needs_unwritten(&mut self, claim: &Claim) -> bool {
         let (mut cursor, mut bytes) = (claim.cursor(), self.allocator.free_bytes());
         while bytes < claim.bytes
             && let Some(id) = self.next_victim(&mut cursor, claim)
         {
-            if is_of_kind(self.table.get(id)) {
+            if self.table.get(id).is_unwritten() {
                 return true;
             }
             bytes += self.table.get(id).bytes();

@@ -256,6 +256,12 @@ impl<P: Payload, T> Table<P, T> {
         only_copy.is_some_and(|only_copy| oldest(Queue::Backed).is_none_or(|backed| only_copy < backed))
     }
 
+    /// Whether there are only copies, and none of a named session.
+    pub(super) fn only_chains_are_at_stake(&self) -> bool {
+        let has = |queue: Queue| self.queued_bytes[queue as usize] > 0;
+        (has(Queue::Unread) || has(Queue::Reused)) && !has(Queue::Named) && !has(Queue::Unwritten)
+    }
+
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
         use Queue::{Backed, Named, Reused, Unread, Unwritten};
