@@ -222,14 +222,15 @@ impl Drain {
         Ok(())
     }
 
-    /// Puts first the earliest target that has ample room for `bytes`, or else the roomiest.
+    /// Puts first the earliest target that has ample capacity for `bytes`, or else the emptiest.
     async fn prefer_capacity(&self, targets: &mut [NodeId], bytes: u64) {
-        let rooms = self.survey.ask(targets).await;
-        let Some(&(roomiest, most)) = rooms.first() else { return };
+        let answers = self.survey.ask(targets).await;
+        let Some(&(emptiest, most)) = answers.first() else { return };
         // Its sessions would soon have to leave again if it had much less left than another has.
+        let ample = bytes + most.available_bytes / 2;
         let is_ample =
-            |target: &&NodeId| rooms.iter().any(|(node, room)| node == *target && *room >= bytes + most / 2);
-        let best = *targets.iter().find(is_ample).unwrap_or(&roomiest);
+            |target: &&NodeId| answers.iter().any(|(node, it)| node == *target && it.available_bytes >= ample);
+        let best = *targets.iter().find(is_ample).unwrap_or(&emptiest);
         targets.sort_by_key(|target| *target != best);
     }
 

@@ -56,6 +56,6 @@ impl Gauges {
     }
 
     pub(crate) fn room_bytes(&self) -> u64 {
-        self.store.available_bytes().min(self.store.memory().arena().usage().capacity_bytes / ROOM_DIVISOR)
+        self.store.capacity().available_bytes.min(self.store.memory().arena().usage().capacity_bytes / ROOM_DIVISOR)
     }
 }

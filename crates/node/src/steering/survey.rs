@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tensorkeel_core::{Member, NodeId};
+use tensorkeel_protocol::residency::Capacity;
 use tensorkeel_transport::{Channel, Links};
 use tokio::time::Instant;
 
@@ -26,14 +27,14 @@ const PASSED_OVER: Duration = Duration::from_secs(1);
 pub(crate) struct Survey {
     me: NodeId,
     directory: Rc<Directory>,
-    calls: Rc<Calls<(), u64>>,
+    calls: Rc<Calls<(), Capacity>>,
     silent_since: RefCell<HashMap<NodeId, Instant>>,
 }
 
 impl Survey {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links, Channel::Survey));
-        calls.serve(move |(), _| std::future::ready(Ok(store.available_bytes())));
+        calls.serve(move |(), _| std::future::ready(Ok(store.capacity())));
         Rc::new(Self { me, directory, calls, silent_since: RefCell::default() })
     }
 
@@ -47,7 +48,7 @@ impl Survey {
     }
 
     /// Those of the first few of `nodes` that answer, each with its free capacity, the largest first.
-    pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, u64)> {
+    pub(crate) async fn ask(&self, nodes: &[NodeId]) -> Vec<(NodeId, Capacity)> {
         let deadline = Instant::now() + PATIENCE;
         self.silent_since.borrow_mut().retain(|_, since| since.elapsed() < PASSED_OVER);
         let asked =
@@ -58,8 +59,8 @@ impl Survey {
             Some((node, answer?.ok()?))
         };
         let answers = join_all(asked.map(ask)).await;
-        let mut rooms: Vec<_> = answers.into_iter().flatten().collect();
-        rooms.sort_by_key(|(_, bytes)| Reverse(*bytes));
-        rooms
+        let mut capacities: Vec<_> = answers.into_iter().flatten().collect();
+        capacities.sort_by_key(|(_, capacity)| Reverse(capacity.available_bytes));
+        capacities
     }
 }

@@ -20,6 +20,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace};
+use tensorkeel_protocol::residency::Capacity;
 use tensorkeel_transport::{Transport, Urgency};
 
 pub use self::arrival::{Arrival, FetchError};
@@ -112,10 +113,10 @@ impl Store {
     }
 
     /// How much more this node could take without evicting more than spares and replicas.
-    pub(crate) fn available_bytes(&self) -> u64 {
-        self.memory
-            .available_bytes()
-            .saturating_sub(self.fetcher.incoming_bytes() + self.disks.incoming_bytes())
+    pub(crate) fn capacity(&self) -> Capacity {
+        let capacity = self.memory.capacity();
+        let incoming_bytes = self.fetcher.incoming_bytes() + self.disks.incoming_bytes();
+        Capacity { available_bytes: capacity.available_bytes.saturating_sub(incoming_bytes), ..capacity }
     }
 }
 

@@ -8,6 +8,7 @@
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
 //! `migration` chooses the sessions that leave.
 
+mod ages;
 mod compaction;
 mod migration;
 mod table;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use compaction::Compaction;
+pub use migration::Capacity;
 use migration::Migration;
 use table::Cursor;
 pub use table::{Class, Entry, EntryId, Origin, Payload, Table, Use};
@@ -91,7 +93,7 @@ pub struct Claim {
 /// Something for the driver to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {
-    /// Ask some peers for their [`Residency::available_bytes`], and call [`Residency::surveyed`].
+    /// Ask some peers for their [`Residency::capacity`], and call [`Residency::surveyed`].
     Survey,
     /// Move a session away, and call [`Residency::migrated`] when that has ended, however it did.
     Migrate {
@@ -162,6 +164,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// Asks for memory. The outcome follows, at once or after a later [`Self::poll`].
     pub fn reserve(&mut self, now: Time, request: A::Request, claim: Claim) {
+        self.table.mark(now);
         self.serve(now, Waiter { request, claim, since: now, wait: (Wait::Release, now), compacts: false });
         self.work_ahead(now);
     }
@@ -207,11 +210,12 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     /// An [`Action::Survey`] has ended, with what each peer that answered could take.
-    pub fn surveyed(&mut self, now: Time, peers: Vec<(NodeId, u64)>) {
+    pub fn surveyed(&mut self, now: Time, peers: Vec<(NodeId, Capacity)>) {
         let (wanted_bytes, is_awaited) = (self.shortfall_bytes(), self.waits_for(Wait::Migration));
         let is_growing =
             |id: &SessionId| self.waiters.iter().any(|waiter| waiter.claim.session.as_ref() == Some(id));
         self.actions.extend(self.migration.surveyed(
+            now,
             &mut self.table,
             peers,
             wanted_bytes,
@@ -257,6 +261,14 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     pub fn available_bytes(&self) -> u64 {
         let awaited: u64 = self.waiters.iter().map(|waiter| waiter.claim.bytes).sum();
         (self.allocator.free_bytes() + self.table.spare_bytes()).saturating_sub(awaited)
+    }
+
+    /// What this node offers to sessions that would migrate here.
+    pub fn capacity(&mut self, now: Time) -> Capacity {
+        let available_bytes = self.available_bytes();
+        let is_roomy = self.recent_loss_bytes(now) == 0 && self.migration.is_roomy(available_bytes);
+        let oldest = self.table.oldest_primary().filter(|_| !is_roomy);
+        Capacity { available_bytes, retention: oldest.map_or(Duration::MAX, |id| self.table.idle_time(now, id)) }
     }
 
     /// Whether `claim` could be met now, fragmentation aside.
@@ -314,7 +326,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             }
             if is_loss
                 && !std::mem::replace(&mut may_lose, true)
-                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since)
+                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since, victim)
             {
                 return Attempt::Waits(reason, until);
             }
@@ -332,7 +344,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     /// What may yet spare the only copies that `claim` would evict next.
-    fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
+    fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time, victim: Option<EntryId>) -> Option<(Wait, Time)> {
         let (overflows, could_compact) = (self.overflows(now), self.could_compact(now, claim, since));
         let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
@@ -342,7 +354,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if !claim.is_urgent {
             return None;
         }
-        if self.migration.may_help(since, overflows) {
+        let is_worth_it = victim.is_none_or(|id| self.migration.is_worth_waiting_for(now, &self.table, id));
+        if is_worth_it && self.migration.may_help(since, overflows) {
             return within(Wait::Migration, MIGRATION_WAIT);
         }
         if let Some(wait) = within(Wait::Compaction, COMPACTION_WAIT).filter(|_| could_compact) {

@@ -8,8 +8,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tensorkeel_core::SessionId;
+
+use super::ages::Ages;
+use crate::Time;
 
 /// A spare that is read by key this often is kept as if no other node had it, or it would be fetched over and over.
 const POPULAR_READS: u8 = 3;
@@ -110,6 +114,7 @@ pub struct Table<P, T> {
     queues: [BTreeSet<(u64, EntryId)>; 7],
     queued_bytes: [u64; 7],
     last_use: u64,
+    ages: Ages,
 }
 
 /// A position in the order of eviction.
@@ -122,7 +127,7 @@ pub(super) struct Cursor {
 impl<P: Payload, T> Table<P, T> {
     pub(super) fn new(capacity_bytes: u64) -> Self {
         let (entries, vacant, queues, queued_bytes) = Default::default();
-        Self { capacity_bytes, entries, vacant, queues, queued_bytes, last_use: 0 }
+        Self { capacity_bytes, entries, vacant, queues, queued_bytes, last_use: 0, ages: Ages::default() }
     }
 
     /// Adds an entry with no memory and no reference. Until it is used, it is the first of its class to go.
@@ -238,6 +243,22 @@ impl<P: Payload, T> Table<P, T> {
         only_copy.is_some_and(|only_copy| oldest(Queue::Backed).is_none_or(|backed| only_copy < backed))
     }
 
+    /// Notes that all uses so far were by `now`.
+    pub(super) fn mark(&mut self, now: Time) {
+        self.ages.mark(now, self.last_use);
+    }
+
+    /// How long an entry has not been used, at least.
+    pub(super) fn idle_time(&self, now: Time, id: EntryId) -> Duration {
+        self.ages.since(now, self.get(id).used)
+    }
+
+    /// The least recently used of the entries for which this node answers.
+    pub(super) fn oldest_primary(&mut self) -> Option<EntryId> {
+        let queues = [Queue::Backed, Queue::Unread, Queue::Reused, Queue::Named].into_iter();
+        queues.filter_map(|queue| self.oldest(queue, &Cursor::default())).min().map(|(_, id)| id)
+    }
+
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
         let favours_reuse = self.queued_bytes[Queue::Unread as usize] > self.capacity_bytes / UNREAD_DIVISOR
@@ -327,6 +348,10 @@ impl<P: Payload, T> Entry<P, T> {
     /// Whether evicting it may cost a recomputation.
     pub(super) fn is_only_copy(&self) -> bool {
         self.queue() > Some(Queue::Backed)
+    }
+
+    pub(super) fn is_named(&self) -> bool {
+        self.origin == Origin::Named
     }
 
     pub(super) fn is_unwritten(&self) -> bool {

@@ -72,6 +72,10 @@ impl Payload for Rc<Block> {
     }
 }
 
+fn peer(available_bytes: u64, retention: Duration) -> Vec<(NodeId, Capacity)> {
+    vec![(PEER, Capacity { available_bytes, retention })]
+}
+
 struct Node {
     residency: Residency<Counter, Rc<Block>, ()>,
     now: Time,
@@ -229,7 +233,7 @@ fn the_idlest_session_moves_away_while_a_turn_waits() {
 
     assert!(node.reserve(10, true).is_none());
     assert_eq!(node.residency.poll_action(), Some(Action::Survey));
-    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+    node.residency.surveyed(node.now, peer(CAPACITY, Duration::MAX));
     assert_eq!(
         node.residency.poll_action(),
         Some(Action::Migrate { session: session("0").into(), to: PEER })
@@ -252,7 +256,7 @@ fn each_eviction_waits_for_a_fresh_survey_until_evictions_are_the_rule() {
         node.after(Duration::from_millis(1));
         assert!(node.reserve(10, true).is_none());
         assert_eq!(node.residency.poll_action(), Some(Action::Survey));
-        node.residency.surveyed(node.now, vec![(PEER, 0)]);
+        node.residency.surveyed(node.now, peer(0, Duration::MAX));
         held.push(node.outcome().unwrap().unwrap());
     }
 
@@ -312,7 +316,7 @@ fn a_round_is_not_spent_on_sessions_that_are_too_small_to_help() {
 
     assert!(node.reserve(20, true).is_none());
     assert_eq!(node.residency.poll_action(), Some(Action::Survey));
-    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+    node.residency.surveyed(node.now, peer(CAPACITY, Duration::MAX));
 
     let moves = Vec::from_iter(std::iter::from_fn(|| node.residency.poll_action()));
     assert_eq!(moves, [Action::Migrate { session: session("large").into(), to: PEER }]);

@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
 use tensorkeel_memory::{Arena, Draft, Extent, Full};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::residency::{Action, Allocator, Claim, EntryId, Figures, Residency};
+use tensorkeel_protocol::residency::{Capacity, Action, Allocator, Claim, EntryId, Figures, Residency};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, timeout_at};
@@ -136,6 +136,10 @@ impl Memory {
         self.residency.borrow().available_bytes()
     }
 
+    pub(super) fn capacity(&self) -> Capacity {
+        self.residency.borrow_mut().capacity(self.clock.now())
+    }
+
     pub(crate) fn figures(&self) -> Figures {
         self.residency.borrow().figures()
     }
@@ -155,7 +159,7 @@ impl Memory {
         }
     }
 
-    pub(crate) fn surveyed(self: &Rc<Self>, peers: Vec<(NodeId, u64)>) {
+    pub(crate) fn surveyed(self: &Rc<Self>, peers: Vec<(NodeId, Capacity)>) {
         self.drive(|residency, now| residency.surveyed(now, peers));
     }
 
