@@ -57,8 +57,18 @@ and each keeps a promise: that a key is found as soon as its put returns, and th
 - **Rivals on one host wait for each other.** No conversation of `harbor` has two turns within 0.1 s, but 18% of turns follow within a second. Once turns are that slow, the later one misses the earlier one's keys and puts them too.
   It then polled the directory and fenced its rival, and so added to the overload. That was found by reading, after slow turns in starved runs had spent 10 to 12 s in `put`.
 
-On 25 hosts of a busy machine, one run each, and counting only runs without a takeover: the partitions took 1.58 cores and 268 B a block, and hints at the owners 1.47 cores and 241 B. Sessions took 0.80 cores and 158 B.
-Processor time there varies by more than that difference.
+These are single runs of `harbor --hosts 25 --by-keys`, built without LTO, on a machine of 32 cores with a load of 65 to 150. So they say little about waits.
+
+| | cores | B a block | MB sent | `tail_ms` | missed blocks | takeovers |
+|---|---|---|---|---|---|---|
+| partitions | 1.65 | 277 | 363 | 407 | 0 | 0 |
+| partitions, starved | 1.93 | 302 | 903 | 4,302 | 28,538 | 171 |
+| at the owners | 1.53 | 239 | 276 | 134 | 0 | 0 |
+| at the owners, starved | 1.26 | 256 | 288 | 3,326 | 7,553 | 0 |
+| sessions, for comparison | 0.71 | 160 | 236 | 878 | 0 | 0 |
+
+**400 hosts have not been measured since.** A turn by keys still costs about twice a session's, so those nodes would take some 22 of the machine's 32 cores, and the replayer five.
+In a profile of the partitions, the kernel had two fifths of the difference from sessions. Decoding and comparing the 900 keys of a request had about a fifth, and nothing else stood out.
 
 ## What has weakened
 
