@@ -57,7 +57,7 @@ and each keeps a promise: that a key is found as soon as its put returns, and th
 - **Rivals on one host wait for each other.** No conversation of `harbor` has two turns within 0.1 s, but 18% of turns follow within a second. Once turns are that slow, the later one misses the earlier one's keys and puts them too.
   It then polled the directory and fenced its rival, and so added to the overload. That was found by reading, after slow turns in starved runs had spent 10 to 12 s in `put`.
 
-These are single runs of `harbor --hosts 25 --by-keys`, built without LTO, on a machine of 32 cores with a load of 65 to 150. So they say little about waits.
+These are single runs of `harbor --hosts 25 --by-keys`, built without LTO, on a machine of 32 cores with a load of 65 to 170. So they say little about waits.
 
 | | cores | B a block | MB sent | `tail_ms` | missed blocks | takeovers |
 |---|---|---|---|---|---|---|
