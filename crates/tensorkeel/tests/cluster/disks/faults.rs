@@ -149,3 +149,20 @@ async fn sessions_and_keys_outlast_a_stop_of_the_whole_cluster_and_what_was_free
     assert!(matches!(cluster.caches[0].read("freed").await, Err(Error::Miss(_))));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_host_whose_drives_cannot_be_used_is_written_around_and_reads_the_others() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    cluster.kill(1).await?;
+    let cache = cluster.data_dir(1)?.join("cache");
+    fs::remove_dir_all(&cache).and_then(|()| fs::write(&cache, "not a folder"))?;
+    cluster.restart(1, false).await?;
+    cluster.wait_ready().await?;
+
+    append(&cluster, 0, "agent", 0..3).await?;
+
+    assert_eq!(fragments(&cluster, 0..3).await?, [3, 0, 3]);
+    push_out(&cluster, 0).await?;
+    assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
+    Ok(())
+}

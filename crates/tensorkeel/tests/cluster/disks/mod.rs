@@ -226,3 +226,19 @@ async fn the_write_budget_is_charged_for_packed_bytes() -> Result<()> {
     assert_eq!(disk(&cluster, 0).await?.unwritten_bytes, 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn nothing_is_lost_when_engines_append_faster_than_the_drives_write() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(60_000_000), ..with_disks(1) }).await?;
+    let sessions =
+        Vec::from_iter((0..20).map(|number| (format!("agent-{number}"), 2 * number..2 * number + 2)));
+
+    for (name, numbers) in &sessions {
+        cluster.caches[0].open(name).await?.append(blocks(numbers.clone(), MIB)).await?;
+    }
+
+    for (name, numbers) in sessions {
+        assert_eq!(read(&cluster, 0, &name).await?, Vec::from_iter(numbers));
+    }
+    Ok(())
+}

@@ -226,3 +226,14 @@ fn a_fetch_keeps_to_the_budget_of_processors_on_any_link() {
         assert_eq!(story.starts(&[A]).len(), 2);
     }
 }
+
+#[test]
+fn a_chunk_that_is_on_disk_too_is_called_late_long_before_it_is_missed() {
+    let mut story = Story::new();
+    let chunks = story.want([1, 2], &[A], Urgency::Turn);
+    let on_disk = &mut story.plan.chunks.get_mut(&chunks[0]).unwrap().chunk;
+    on_disk.stripe = Some(tensorkeel_protocol::disk::stripe_of(B.key));
+    story.act(&[]);
+
+    assert_eq!(story.wait(SUSPECT_TICKS, &[]), [Action::Late(chunks[0])]);
+}
