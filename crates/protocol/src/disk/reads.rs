@@ -278,7 +278,8 @@ impl<B> ReadPlan<B> {
         self.actions.pop_front()
     }
 
-    /// Each turn may have one batch beyond the window, so that it never waits for another's to end.
+    /// The first turn may have one batch beyond the window, so that it never waits for another's to end. The others may
+    /// not, or in overload they would all fill memory together and none would finish.
     fn begin_batch(&mut self) {
         let is_waiting = |chunk: &ChunkId| self.chunks.get(chunk).is_some_and(|it| it.begun_by.is_none());
         self.reads.retain_mut(|read| {
@@ -286,8 +287,9 @@ impl<B> ReadPlan<B> {
             !read.chunks.is_empty()
         });
         let (weight, window) = (self.under_way.values().sum::<u64>(), self.limits.window_bytes);
+        let first = self.reads.first().map(|read| read.id).filter(|id| !self.under_way.contains_key(id));
         let may_begin = |read: &Read| match read.is_urgent {
-            true => weight < window || (weight < 4 * window && !self.under_way.contains_key(&read.id)),
+            true => weight < window || (weight < 4 * window && first == Some(read.id)),
             false => weight < window / 2,
         };
         let Some(index) = self.reads.iter().position(may_begin) else { return };

@@ -424,6 +424,8 @@ mod reads {
         let (pulls, _) = drain(&mut plan);
         assert_eq!((begun(&pulls).len(), BTreeSet::from_iter(holders(&pulls)).len()), (3, 4));
 
+        plan.want(read(200..400), true);
+        assert_eq!(drain(&mut plan).0, []);
         plan.want(read(100..102), true);
         assert_eq!(begun(&drain(&mut plan).0), [chunk(100, 0).id].into());
         (0..2).for_each(|number| plan.forget(chunk(number, 0).id));
