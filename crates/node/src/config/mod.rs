@@ -50,8 +50,6 @@ pub struct Config {
     pub cache_disk: Option<CacheDisk>,
     /// How chunks are cut for the drives.
     pub cache_stripe: Layout,
-    /// Chunks are written when they near eviction, and not when they are appended.
-    pub cache_on_eviction: bool,
     /// The members of the metadata store.
     pub etcd_endpoints: Vec<String>,
     /// The prefix of the cluster's keys there.

@@ -109,10 +109,6 @@ pub struct Settings {
     /// Over how many hosts' drives each chunk is spread: so many for data, plus 1 or 0 for parity [default: 3+1]
     #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
     pub cache_stripe: Option<String>,
-    /// Writes chunks only when they near eviction, for comparison, in clusters of up to 16 [default: false]
-    #[arg(long, env = "TENSORKEEL_CACHE_ON_EVICTION", value_name = "BOOL")]
-    #[serde(deserialize_with = "text")]
-    pub cache_on_eviction: Option<String>,
     /// The members of etcd, separated by commas [default: 127.0.0.1:2379]
     #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
     pub etcd_endpoints: Option<Vec<String>>,
@@ -242,7 +238,6 @@ impl Settings {
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir,
             memory_bytes: memory.unwrap_or(1 << 30),
-            cache_on_eviction: setting!(cache_on_eviction, "true or false", parsed).unwrap_or(false),
             cache_disk: has_disk.then_some(cache_disk),
             cache_stripe: setting!(cache_stripe, "1 to 12, and +1 or +0, such as 3+1", parsed)
                 .unwrap_or_default(),

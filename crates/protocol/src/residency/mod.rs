@@ -261,22 +261,6 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         (self.allocator.free_bytes() + self.table.spare_bytes()).saturating_sub(awaited)
     }
 
-    /// The entries that would be evicted to have `bytes` free, apart from spares and replicas.
-    pub fn next_to_go(&mut self, bytes: u64) -> Vec<EntryId> {
-        let mut lacking = bytes.saturating_sub(self.allocator.free_bytes() + self.table.spare_bytes());
-        let (mut cursor, mut entries) = (Cursor::skipping_only_copies(), Vec::new());
-        while lacking > 0
-            && let Some(id) = self.table.next(&mut cursor)
-        {
-            let entry = self.table.get(id);
-            if entry.is_primary() && !entry.is_pinned() {
-                lacking = lacking.saturating_sub(entry.bytes());
-                entries.push(id);
-            }
-        }
-        entries
-    }
-
     /// Whether `claim` could be met now, fragmentation aside.
     pub fn could_grant(&mut self, claim: &Claim) -> bool {
         self.unreachable_bytes(claim).0 == 0

@@ -361,10 +361,6 @@ impl<P: Payload, T> Entry<P, T> {
         self.origin != Origin::Named
     }
 
-    pub(super) fn is_primary(&self) -> bool {
-        self.references[Class::Primary as usize] > 0
-    }
-
     pub(super) fn is_unwritten(&self) -> bool {
         self.queue() == Some(Queue::Unwritten)
     }

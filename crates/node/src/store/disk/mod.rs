@@ -66,7 +66,6 @@ pub(crate) struct Disks {
     stripe: Option<Stripe>,
     /// A quota of memory allows this many times as much on the drives.
     quota_factor: f64,
-    writes_on_eviction: bool,
     quotas: RefCell<BTreeMap<Namespace, u64>>,
     holder: Arc<Holder>,
     exchange: Exchange,
@@ -109,14 +108,13 @@ impl Disks {
             passed_over: RefCell::default(),
         });
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
-        let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());
+        let writer = Writer::start(clock, layout, budget, memory, placer.clone());
         let forks =
             Forks { locator: locator.clone(), sweep: sweep.clone(), writer: writer.clone(), open: 0.into() };
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             quotas: RefCell::default(),
-            writes_on_eviction: config.cache_on_eviction,
             holder: holder.clone(),
             exchange,
             locator,
@@ -124,10 +122,6 @@ impl Disks {
             forks: Rc::new(forks),
             reader,
         });
-        if own.is_some() && config.cache_on_eviction {
-            let disks = this.clone();
-            memory.spill_with(Box::new(move |chunks| disks.spill(chunks)));
-        }
         if own.is_some() {
             spawn_local(sweep.clone().confirm());
             spawn_local(sweep.clone().run());
@@ -147,27 +141,13 @@ impl Disks {
     /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.
     pub(crate) fn appended(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
         self.writer.cut(session, stamp, at);
-        if !self.writes_on_eviction {
-            self.writer.push(striped(session, stamp, at, chunks));
-        }
-    }
-
-    /// Writes to this node's own stripe those of `chunks` that its drives lack.
-    fn spill(&self, chunks: Vec<(Arc<SessionId>, ChunkRef)>) -> u64 {
-        for (session, chunk) in chunks {
-            if self.holder.look(|references| references.stored(chunk.id).next().is_none()) {
-                let reference =
-                    Reference { session: (*session).clone(), stamp: Stamp::default(), position: 0 };
-                self.writer.push(vec![(ChunkRef { stripe: self.stripe, ..chunk }, reference)]);
-            }
-        }
-        self.writer.queued_bytes()
+        self.writer.push(striped(session, stamp, at, chunks));
     }
 
     /// Holds up the engine that has just appended `chunks`, if the drives are far behind. It leaves half of its time.
     pub(crate) async fn throttle(&self, chunks: &[ChunkRef], deadline: Instant) {
         let bytes = chunks.iter().filter(|it| it.stripe.is_some()).map(|it| u64::from(it.bytes)).sum();
-        if bytes > 0 && !self.writes_on_eviction {
+        if bytes > 0 {
             let now = Instant::now();
             self.writer.throttle(bytes, now + deadline.saturating_duration_since(now) / 2).await;
         }
@@ -176,7 +156,7 @@ impl Disks {
     /// A commit has created `session` from chunks that others have.
     pub(crate) fn forked(&self, session: &SessionId, stamp: Stamp, chunks: &[ChunkRef]) {
         let striped = striped(session, stamp, 0, chunks);
-        if !striped.is_empty() && !self.writes_on_eviction {
+        if !striped.is_empty() {
             spawn_local(self.forks.refer(striped));
         }
     }

@@ -32,9 +32,6 @@ thread_local! {
     static IS_DECIDING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Is told of chunks that are about to be evicted. Returns how much of such is still being written.
-type Spill = Box<dyn Fn(Vec<(Arc<SessionId>, tensorkeel_core::ChunkRef)>) -> u64>;
-
 /// A node's memory.
 pub struct Memory {
     arena: Arena,
@@ -46,7 +43,6 @@ pub struct Memory {
     is_serving_waiters: Cell<bool>,
     released: Arc<Notify>,
     acted: Notify,
-    spill: std::cell::OnceCell<Spill>,
 }
 
 /// Who needs memory, and so what may be evicted for it.
@@ -99,18 +95,7 @@ impl Memory {
         let residency = RefCell::new(Residency::new(ArenaAllocator(arena.clone()), release_wait));
         let (entries, keys, quotas, is_serving_waiters, acted) = Default::default();
         let clock = Clock::start();
-        Rc::new(Self {
-            arena,
-            clock,
-            residency,
-            entries,
-            keys,
-            quotas,
-            is_serving_waiters,
-            released,
-            spill: Default::default(),
-            acted,
-        })
+        Rc::new(Self { arena, clock, residency, entries, keys, quotas, is_serving_waiters, released, acted })
     }
 
     /// The memory itself.
@@ -179,7 +164,6 @@ impl Memory {
     }
 
     async fn request(self: &Rc<Self>, shape: Shape, bytes: u64, need: Need<'_>) -> Result<Grant> {
-        self.spill_ahead(bytes);
         let (reply, mut outcome) = oneshot::channel();
         let claim = self.claim(bytes, &need);
         let request = Request { shape, while_held: need.while_held, obstacle: Cell::new(Full::Index), reply };
@@ -190,22 +174,6 @@ impl Memory {
             (Err(_), None) => outcome.await.ok(),
         };
         Ok(outcome.ok_or_else(|| Error::Unavailable("no memory came free in time".into()))??)
-    }
-
-    pub(crate) fn spill_with(&self, spill: Spill) {
-        self.spill.get_or_init(|| spill);
-    }
-
-    /// Keeps an eighth of the memory, beyond `bytes`, free or written or being written.
-    fn spill_ahead(&self, bytes: u64) {
-        let Some(spill) = self.spill.get() else { return };
-        let ahead = (bytes + self.arena.usage().capacity_bytes / 8).saturating_sub(spill(Vec::new()));
-        let mut residency = self.residency.borrow_mut();
-        let entries = residency.next_to_go(ahead).into_iter().map(|id| residency.table.get(id));
-        let chunks = entries.filter_map(|it| Some((it.session()?.clone(), it.payload()?.chunk()?.whole())));
-        let chunks = chunks.collect();
-        drop(residency);
-        spill(chunks);
     }
 
     fn claim(&self, bytes: u64, need: &Need) -> Claim {
