@@ -35,7 +35,8 @@ prompt of 96 MiB to twelve hosts on links of 12.5 MB/s, which is 25 times slower
 | whole chunks, two lanes | 11,118 | 1.38 | 460 |
 | whole chunks, one lane | 10,046 | 1.25 | 360 |
 | **blocks as they are verified, three lanes** | **6,675** | **0.83** | 50 |
-| the same, by keys | 8,166 | 1.01 | 180 |
+| the same, by keys | 6,586 | 0.82 | 45 |
+| the same, by keys, at twice the load | 8,166 | 1.01 | 180 |
 | the same, incompressible | 9,099 | 1.13 | 80 |
 | the same, the fifth host killed after 3 s | 10,896 | 1.35 | |
 | the same, the fifth host paused | 10,856 | 1.35 | |
@@ -45,13 +46,19 @@ that wakes late leaves the link idle. The first 10 s of `samples`, with a floor 
 
 After a fault the home feeds two chains, each at half its rate. We did not splice the chain, which would need the source to know who is still alive.
 
-**`samples` itself has not been shown to reach the aim.** It follows the machine's load. The replayer put the floor at 373 ms, and 347 by keys.
+**`samples` reached the aim in the calmest run of each kind, and in no other.** Its tail follows the machine's load. These are all the runs, on seed 1. The replayer put the floor at 373 ms in nearly all of them.
 
-| `samples`, seed 1, forwarding blocks | load | the replayer's lag, ms | tail, ms |
+| `samples`, forwarding blocks | load at the end | the replayer's lag, ms | tail, ms |
 |---|---|---|---|
-| sessions | 65 to 95 | 10 | 735 |
-| sessions | 100 to 160 | 37 | 2,854 |
-| by keys | 100 to 170 | 1,699 | 7,357 |
+| **sessions** | 32 | 2 | **406** |
+| sessions | 34 | 3 | 680 |
+| sessions, four runs | 58 to 83 | 8 to 38 | 735, 1,066, 1,350, 1,574 |
+| sessions | 158 | 37 | 2,854 |
+| **by keys** | 47 | 8 | **469** |
+| by keys, two runs | 84 to 87 | 12 to 32 | 1,429, 1,607 |
+| by keys | 174 | 1,699 | 7,357 |
+
+The runs in bold sent 22 and 25 GB, where the prompts take 15. The rest is probably spare copies, which are made only on an idle machine.
 
 With eight forwarders killed or paused in mid-transfer and every byte verified, no block was wrong, no turn failed, and no bystander missed a block.
 
