@@ -206,7 +206,10 @@ impl Fleet {
             self.note(format_args!("{index} acts: {action:?}"));
             self.act(index, action)?;
         }
-        let due = self.nodes[index].residency.poll_timeout().map(|due| due.max(self.now + STEP));
+        // A poll that is overdue comes after one step, unless one is on its way already.
+        let soon = self.nodes[index].poll_at.map_or(self.now + STEP, |at| at.min(self.now + STEP));
+        let due =
+            self.nodes[index].residency.poll_timeout().map(|due| if due > self.now { due } else { soon });
         if let Some(due) = due.filter(|due| self.nodes[index].poll_at.replace(*due) != Some(*due)) {
             self.schedule(due.since(self.now), Event::Poll(index));
         }
