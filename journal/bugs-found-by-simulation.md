@@ -93,6 +93,13 @@ Two lost chunks with the same first key also made a put go from one to the other
 | 18 | A claim left out the padding of its blocks, so only copies were evicted for one that could not be met. | It counts what the blocks occupy. |
 | 19 | "The busiest quarter" was the end of the order of eviction, where unread chains come first however new. A chain moved three times in a row, while idle sessions stayed. | It is the quarter that was used last. |
 
+Three of 40,000 later seeds showed two more.
+
+| what happened | fix | test |
+|---|---|---|
+| Two full nodes sent a chain to each other three times in 0.2 s (2002804). | A session that has just arrived stays for a quarter of a second. | `a_session_that_has_just_arrived_is_not_sent_on` |
+| A round that only worked ahead moved nothing, and a node that overflowed then evicted without waiting. A waiting turn's round asks less of a peer, and would have moved a session (2016394, 2031546). | Only such a round counts as in vain while a peer has a tenth available. | those seeds |
+
 ## 20. A sweep erased the fragments of a session that was never freed
 
 **Seen:** 1 of the first 10,000 new seeds with disks among them (2005658), as `OnDisk`.
@@ -111,6 +118,9 @@ append and the free must succeed as before. A seed that passed runs exactly as i
 
 Seed 2009693 failed as `FirstWins` by another. When a put lost, the checker credited the win to the put of those bytes with the lowest ticket. That was a call to a paused node, which
 had not begun when the chunk was evicted, and so had no excuse. A win is now credited only if no put of those bytes is excused, which is what crediting the earliest means.
+
+Two seeds of `campaign --memory` failed by two more. In 1011931 the driver put off an overdue poll by a step whenever a call came, so a reservation seemed to pass its bound by under a millisecond.
+In 2008028 a former home named a session for the chunks that it shared with a fork, which moves nothing, and that was counted as a third move.
 
 ## Noticed by reading
 

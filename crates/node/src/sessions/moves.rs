@@ -153,6 +153,7 @@ impl Moves {
                     moving.copied(self.sessions.now(), blocks)
                 }
                 MoveStep::Moved(from) => {
+                    self.sessions.holdings.store.memory().arrived(id.clone());
                     self.sessions.settle_if_whole(id);
                     self.sessions.directory.history().note(Note::Received(id.clone(), from));
                     return Ok(());

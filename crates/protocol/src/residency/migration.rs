@@ -7,6 +7,7 @@
 //! Moving one would only push out another, so they go only to a peer that is far from full.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +50,10 @@ pub(super) struct Migration {
     moving: Vec<(Arc<SessionId>, NodeId, Time)>,
     /// When the last round that has been planned began, and whether it found nothing to move.
     planned: Option<(Time, bool)>,
+    /// The sessions that have just been moved here, and when.
+    arrived: VecDeque<(SessionId, Time)>,
+    /// A turn waited for that round. One that works ahead leaves the peers more room, and so may give up sooner.
+    was_awaited: bool,
     peers_have_capacity: bool,
     peers_take_chains: bool,
     pub(super) rounds: u64,
@@ -75,6 +80,8 @@ impl Migration {
             has_progressed: false,
             moving: Vec::new(),
             planned: None,
+            arrived: VecDeque::new(),
+            was_awaited: false,
             peers_have_capacity: false,
             peers_take_chains: false,
             rounds: 0,
@@ -96,7 +103,7 @@ impl Migration {
                 false
             }
             Some((began, is_exhausted)) if evictions_are_the_rule && since.since(began) <= FRESH => {
-                !is_exhausted && self.peers_have_capacity
+                (!is_exhausted || !self.was_awaited) && self.peers_have_capacity
             }
             Some((began, true)) => began < since,
             _ => true,
@@ -159,6 +166,9 @@ impl Migration {
             }
             group.retain(|it| !it.is_chain || self.peers_take_chains);
             group.retain(|it| !it.is_pinned && !was_tried(it) && !is_growing(&it.session));
+            group.retain(|it| {
+                self.arrived.iter().all(|(id, when)| *id != *it.session || began.since(*when) >= REST)
+            });
             // A small session takes about as long to move as a large one, so those that fall short of their share go last.
             group.sort_by_key(|it| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(it.bytes)));
             for Candidate { session, bytes, .. } in group.drain(..) {
@@ -171,7 +181,7 @@ impl Migration {
                 }
             }
         }
-        self.planned = Some((began, is_needed && moves.is_empty()));
+        (self.planned, self.was_awaited) = (Some((began, is_needed && moves.is_empty())), is_awaited);
         if moves.is_empty() {
             self.refused.clear();
         }
@@ -188,6 +198,12 @@ impl Migration {
         }
         self.refused.push((session, last_use));
         self.has_progressed = true;
+    }
+
+    /// Where many arrive together, the first is soon not among the busiest, and would be sent straight back.
+    pub(super) fn arrived(&mut self, now: Time, session: SessionId) {
+        while self.arrived.pop_front_if(|(_, when)| now.since(*when) >= 2 * REST).is_some() {}
+        self.arrived.push_back((session, now));
     }
 
     /// Memory is sufficient.

@@ -228,6 +228,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         self.poll(now);
     }
 
+    /// `session` has been moved here, and stays for a moment.
+    pub fn arrived(&mut self, now: Time, session: SessionId) {
+        self.migration.arrived(now, session);
+    }
+
     /// Turns migration on or off.
     pub fn allow_migration(&mut self, is_allowed: bool) {
         self.migration.is_enabled = is_allowed;

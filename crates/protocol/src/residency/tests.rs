@@ -439,3 +439,19 @@ fn a_finished_conversation_is_not_kept_before_new_ones_while_some_of_those_are_r
 
     assert_ne!(node.resident(&finished), WHOLE);
 }
+
+#[test]
+fn a_session_that_has_just_arrived_is_not_sent_on() {
+    let (mut node, _sessions) = Node::full();
+    node.residency.allow_migration(true);
+    node.residency.arrived(node.now, session("0"));
+    assert!(node.reserve(10, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+
+    assert_eq!(
+        node.residency.poll_action(),
+        Some(Action::Migrate { session: session("1").into(), to: PEER })
+    );
+}

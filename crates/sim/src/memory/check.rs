@@ -92,7 +92,9 @@ impl Fleet {
     pub(super) fn check_migration(&self, index: usize, session: &SessionId) -> Result<(), Violation> {
         let is_pinned = self.nodes[index].copies.get(session).is_some_and(|copy| copy.class == Class::Pinned);
         Promise::Pinned.require(!is_pinned, || format!("{index} moves {session} away"))?;
-        let hops = self.hops.get(session).copied().unwrap_or(0);
+        // A former home may name it for the chunks that it shares with a fork. That moves nothing.
+        let hops =
+            self.hops.get(session).copied().filter(|_| self.homes.get(session) == Some(&index)).unwrap_or(0);
         Promise::Progress.require(hops < MAX_HOPS, || format!("{session} goes back and forth"))
     }
 

@@ -105,6 +105,7 @@ impl Fleet {
             let arrived = pins.iter().map(|pin| &self.pins[pin]).filter(|pin| pin.node == to);
             arrived.flat_map(|pin| &pin.chunks).for_each(|(chunk, _)| target.keep(chunk));
             target.touch(now, &session, Use::Session);
+            target.residency.arrived(now, (*session).clone());
             self.nodes[from].reclassify(&session, Class::Spare);
             self.homes.insert((*session).clone(), to);
             *self.hops.entry((*session).clone()).or_default() += 1;

@@ -13,6 +13,11 @@ fn random_runs_keep_every_promise_and_reach_every_interleaving() {
 }
 
 #[test]
+fn a_round_that_worked_ahead_in_vain_does_not_excuse_an_eviction() {
+    assert_eq!([2_016_394, 2_031_546].map(|seed| run_memory_seed(seed, false).failures), [[], []]);
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     for run in [run_seed, run_memory_seed] {
         assert_eq!(campaign(run, 0..12, 1), campaign(run, 0..12, 3));

@@ -159,6 +159,11 @@ impl Memory {
         self.drive(|residency, now| residency.surveyed(now, peers));
     }
 
+    /// See [`Residency::arrived`].
+    pub(crate) fn arrived(&self, session: SessionId) {
+        self.residency.borrow_mut().arrived(self.clock.now(), session);
+    }
+
     pub(crate) fn migrated(self: &Rc<Self>, session: Arc<SessionId>) {
         self.drive(|residency, now| residency.migrated(now, session));
     }
