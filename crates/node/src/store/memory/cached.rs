@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId};
-use tensorkeel_memory::Chunk;
+use tensorkeel_memory::{Chunk, footprint};
 use tensorkeel_protocol::residency::{Class, EntryId, Origin, Use};
 
 use super::Memory;
@@ -52,6 +52,8 @@ impl Memory {
 
     /// Keeps a shard of weights that nobody uses, as a spare.
     pub(crate) fn keep_weights(self: &Rc<Self>, shard: Arc<dyn Any>, bytes: u64) -> Cached {
+        // Reservations count with their padding, so what makes room for them must too.
+        let bytes = bytes.next_multiple_of(footprint(1));
         let table = &mut self.residency.borrow_mut().table;
         let entry = table.insert(Tag { chunk: None, keyed_in: None }, None, Origin::Named);
         table.refer(entry, Class::Spare, false);

@@ -268,6 +268,15 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test]
+    async fn idle_weights_make_room_for_all_that_they_take() {
+        let memory = Memory::new(Arena::unbacked(4096).unwrap(), Memory::RELEASE_WAIT);
+        let _taken = memory.arena.reserve(&[4096 - 64]).unwrap();
+        let _idle = memory.keep_weights(Arc::new(memory.arena.reserve(&[48]).unwrap()), 48);
+
+        assert!(memory.reserve(&[16], Need::default()).await.is_ok());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn other_tasks_run_between_the_steps_of_compaction() {
         const LEN: u32 = 4 << 20;
