@@ -118,6 +118,22 @@ By chance alone a free met a rebuild about once in 400 seeds, so a trap now send
 Left out are the handover of fragments in a drain, the budget for writes, fragments that read well and are wrong, and more than one stripe. No checker requires that a chunk is written or rebuilt, since neither is promised; three stories do.
 It found one bug, the twentieth, which was in the directory.
 
+## Campaigns with chains, residency and disks
+
+Each ran on new seeds, after the fixes for the one before. Faults are those of the directory's runs.
+
+| `campaign` | simulated | failed |
+|---|---|---|
+| `--from 2000000 --seeds 10000` | 130 hours, 358,900 faults | 2: the twentieth bug, and a checker's mistake |
+| `--from 3000000 --seeds 30000` | 391 hours, 1,093,282 faults | none |
+| `--from 4000000 --seeds 8000` | 103 hours, 282,710 faults | none |
+| `--memory --from 1000000 --seeds 30000` | 18 million calls | 1: the driver's mistake |
+| `--memory --from 2000000 --seeds 40000` | 24 million calls | 4: three by two bugs, and a checker's mistake |
+| `--memory --from 4000000 --seeds 15000` | 9 million calls | **1, not mended** |
+
+That one is 4008479, at f79e558. A node that overflowed evicted without waiting, a quarter of a second after a large eviction, while a small session could have moved.
+The likely cause is that this eviction had just made the session small, and the last survey still counted as fresh. That was not confirmed.
+
 ## Proof that the checks can fail
 
 `protocol::Safeguard` names 42 rules, and `sim::Flaw` four mistakes of a driver or transport. A test turns off each, and requires that the right checker
