@@ -14,6 +14,10 @@ had not written the tier. A machine's disk took direct writes at 236 MB/s and re
 | de1d5d0 | 583, 530, 524 | |
 | b43af46 | 589, 538, 583 | 635, 600, 651 |
 | b43af46, no disks | 8,966 | |
+| fec50e6, seed 1 twice | 668, 627 | 736, once |
+
+fec50e6 was slower on the same machines, in the median too: 6.5 and 5.5 ms against 4.8, and 16.5 against 12.1 by keys. Other heavy work ran nearby during its first
+run and the one by keys, but not during the second. One run cannot tell a regression from the machines' drift.
 
 Two things were seen and not explained. A node with a disk has 150 to 200 MB more memory outside its arena than one without, which is much beside an arena of 448 MiB.
 And the median turn by keys takes 12 to 14 ms, against 5 with sessions.
@@ -41,8 +45,9 @@ No run had a wrong block or a violation.
 | b43af46 | seed 3 by keys | the same | 656, afterwards | 107 |
 | 29ea804 | seed 2 | SIGTERM to all at 70 s, back after 6 s. Then stop, start, stop, start, free, power loss, start | 8,725 | **38,121** |
 | b43af46 | seed 2 | the same, with the engines held until 80 s | 12,581 | 0 |
+| fec50e6 | seed 3 | SIGTERM at 50 s, engines held until 60. Then stop, start, free, load again, power loss, start | 12,900 | 0 |
 
-The tails of the last two are the outage. After power loss on one host, its turns stayed redirected, and its replayer's record was lost. The second client did run there again.
+The tails of the last three are the outage. After power loss on one host, its turns stayed redirected, and its replayer's record was lost. The second client did run there again.
 
 **The 38,121 misses.** The first guess was that SIGTERM had left the queue of writes behind. But all 37 turns had been waiting for their nodes, many missed from their first block, and three nodes
 had joined 0.6 s after the rest. A stripe with two of those hosts could not be read, and a fetch does not wait for a host that is down. With the engines held nothing was missed, so the bytes were on the drives.
@@ -51,7 +56,7 @@ That breaks no promise and the code was not changed; the runbook now says to wai
 **Chains that went late.** In the run by keys with one host lost, 23 of the second client's 512 chains were gone at the end. The first went 58 s after the fault, when the disks were 84 to 96% full.
 Eviction is the likely cause, and was not shown. Some had been read whole from another host less than 10 s earlier.
 
-**Erasure.** In both runs of b43af46 that lost power everywhere, every host's cache file was read with direct I/O about 20 s after the start. All 2 GiB were zeros. Where it was read before the start too, it had held 1.2 to 1.4 GB.
+**Erasure.** In the three runs of b43af46 and fec50e6 that lost power everywhere, every host's cache file was read with direct I/O about 20 s after the start. All 2 GiB were zeros. Where it was read before the start too, it had held 1.2 to 1.4 GB.
 
 One more run by keys was spoilt: `--start-at` left two hosts too little time to set up, so the replay gave no report. The second client found no violation in it.
 
