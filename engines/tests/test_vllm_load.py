@@ -10,7 +10,8 @@ from harness.vllm_server import Vllm, connector
 from support import cluster_of, prompt
 
 CLIENTS = 6
-TURNS_BETWEEN_FAULTS = 6
+# Each client may have one turn under way when a fault begins, so at least half of these begin after it.
+TURNS_BETWEEN_FAULTS = 2 * CLIENTS
 
 
 def test_every_answer_is_that_of_vllm_alone_and_hits_return_after_each_fault():
