@@ -295,6 +295,22 @@ mod tests {
     }
 
     #[test]
+    fn a_home_that_has_evicted_its_tail_still_hands_off_as_the_home() {
+        let me = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+        let mut copy = SessionCopy { role: Role::Home, ..SessionCopy::empty() };
+        let chunk = ChunkRef::bare(ChunkId(Digest::from(1)), 6, 6);
+        copy.append(Time::default(), copy.epoch, 0, &[chunk], vec![()]);
+        let terms = |copy: &SessionCopy<()>, here| {
+            let handoff = Handoff::of(me, copy, here);
+            (handoff.was_home, handoff.enough)
+        };
+
+        assert_eq!([terms(&copy, 6), terms(&copy, 4)], [(true, u32::MAX), (true, 4)]);
+        copy.role = Role::Needed;
+        assert_eq!(terms(&copy, 6), (false, 6));
+    }
+
+    #[test]
     fn a_handle_that_never_heard_of_its_truncate_is_not_given_its_successors_blocks() {
         let stamp = |index| Stamp { generation: 1, index };
         let append = |copy: &mut SessionCopy<()>, at, blocks: u32| {
