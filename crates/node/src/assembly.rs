@@ -176,9 +176,7 @@ async fn serve(
             shutdown.while_others_stay(steering.drain.stop(&catalog)).await;
             checkpoints.save().await;
         };
-        // Holders that stop at the same time are still there at first. What engines append meanwhile follows.
-        tokio::join!(store.disks().flush(), leave);
-        store.disks().close().await;
+        store.disks().close_after(leave).await;
     };
     tokio::select! {
         error = membership::follow(updates, &links, &directory, &saves, &weights, &steering.rules) => Err(error),

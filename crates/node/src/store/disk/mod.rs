@@ -36,7 +36,7 @@ use tensorkeel_disk::Options;
 use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
 use tokio::task::{spawn_blocking, spawn_local};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::exchange::Exchange;
 use self::forks::Forks;
@@ -214,15 +214,13 @@ impl Disks {
         (usage.written_bytes, usage.read_bytes)
     }
 
-    /// Writes all that waits, because the node is about to stop.
-    pub(crate) async fn flush(&self) {
-        drop(timeout(FLUSH_TIME, self.written()).await);
-    }
-
-    /// The last thing before it stops.
-    pub(crate) async fn close(&self) {
-        let holder = self.holder.clone();
-        drop(timeout(CLOSE_TIME, self.written()).await);
+    /// The last thing that a node does: it writes all that waits, and all that engines append until it has left.
+    pub(crate) async fn close_after(&self, leave: impl Future<Output = ()>) {
+        let (holder, deadline) = (self.holder.clone(), Instant::now() + FLUSH_TIME);
+        // Holders that stop at the same time are still there at first.
+        self.writer.hurry();
+        leave.await;
+        drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.written()).await);
         drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
     }
 
