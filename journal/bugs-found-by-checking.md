@@ -132,7 +132,15 @@ No fault test had contents that pack, and none killed a node in its stop. `tests
 Its 28 runs, with 27 seeds on an overloaded machine, had no violation: 53,753 changes, of which 643 were unconfirmed, 5,816 puts and 291,866 blocks compared.
 The first 13 runs lacked the signals that come apart, and their kill may have come after the node's exit. The others killed 30 nodes in their stop.
 
-Every list came back after a stop, but not every block. After a stop or a series of faults, 172 of 12,685 listed blocks were missed, and at most 13 at a time. That is allowed, and the cause was not looked for.
+Every list came back after a stop, but not every block. After a stop or a series of faults, 172 of 12,685 listed blocks were missed, and at most 13 at a time. That is allowed.
+
+The cause was looked for later, in 16 clean stops under load with 8 new seeds. They missed 17 of 2,722 listed blocks, and **all 17 belonged to unconfirmed appends**:
+the append had reached its shard as that stopped, the reply never came, and a node writes a chunk only once it has the reply. No acknowledged block was missed.
+The first guess, that a node's last fragments find their holders gone, does happen but lost nothing, since parity covers one holder and the writer cuts a narrower stripe for more.
+Writing chunks whose fate is unknown would mend these misses too. It was not done, because their callers were promised nothing.
+
+Reading the stop showed a real loss, which these fast drives could not. The flush of 20 s ended as soon as the queue was empty, often at the signal, and all that was acknowledged
+after that had 2 s. Now the 20 s hold for it too. Stops in which a node is killed, and the series of faults, were not looked into.
 
 ### A second reading of further changes
 
@@ -146,4 +154,7 @@ Every list came back after a stop, but not every block. After a stop or a series
 | Packing of ascending bit patterns | Yes. It requires that they are packed, and fails if the decoder drops one bit |
 | The control of poisoning in vLLM | Yes, by reading: if it did not hide the failure, it would fail. For the hybrid model, rounding alone might make the tokens differ |
 | Hybrid models are compared with vLLM given the same earlier turns | Yes, by reading: tokens must be equal, a comparison with a cold run remains, and an altered state changes the tokens |
-| The tests of handovers in vLLM | They can fail, by reading. Under load a fault lasts for six turns of six clients, so all of those may have begun before it |
+| The tests of handovers in vLLM | They can fail, by reading. Under load a fault lasts for six turns of six clients, so all of those may have begun before it. It now lasts for twelve, which has not been run |
+| The simulator's check of migration, since chains go only to a node with a third available | Yes, by reading. Without chains it is the same check. With them, a session's eviction is now judged even after a chain's, and a chain must still migrate if a peer has had a third available. As the policy says, a chain's eviction no longer has to wait for a fuller peer. Nothing checks that chains stay away from such a peer, and the node tests the third only once a round, for the emptiest peer |
+| The test of a standby that gives way, since heads are no longer spread | Yes, by reading. It still demands exact amounts on each host, now those of one standby, and the rest is unchanged. One host has to give way where three had to |
+| `Handoff::was_home` | The fix is right, by reading: it only adds failures, for a home that was overtaken. **Its test was weaker than the fix**: it built the terms by hand, so it passed even if `Handoff::of` said so only of a whole home, which was the bug. That now has a test |
