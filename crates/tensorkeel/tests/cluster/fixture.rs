@@ -34,13 +34,19 @@ impl Fixture {
         options.node_args.push("--spare-copies=never".into());
         let cluster = Self::with(options).await?;
         cluster.switch_migration(false).await?;
+        // It would take a set-up that lasts a few seconds for a busy host.
+        cluster.switch_everywhere("sessions", false).await?;
         Ok(cluster)
     }
 
     /// Whether a full host may move sessions away. Every host knows when this returns.
     pub(crate) async fn switch_migration(&self, on: bool) -> Result<()> {
+        self.switch_everywhere("memory", on).await
+    }
+
+    async fn switch_everywhere(&self, policy: &str, on: bool) -> Result<()> {
         for client in &self.clients {
-            client.switch_policy("memory", on).await?;
+            client.switch_policy(policy, on).await?;
         }
         Ok(())
     }

@@ -104,7 +104,7 @@ async fn a_stranger_cannot_read_a_block() -> Result<()> {
         let secret = written[0].1.clone();
         let pull = move |stream: &mut Stream| {
             stream.send(&(vec![chunk], Turn), Turn)?;
-            let mut bytes = vec![0; stream.receive::<Vec<u32>>(Turn)?[0] as usize];
+            let mut bytes = vec![0; stream.receive::<Vec<(u32, bool)>>(Turn)?[0].0 as usize];
             stream.read_exact(&mut bytes, Turn).map(|()| bytes == secret)
         };
         on_a_stream(&cluster, transport, Service::Chunks, pull).await
