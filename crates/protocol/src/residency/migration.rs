@@ -220,7 +220,7 @@ fn candidates<P: Payload, T>(table: &mut Table<P, T>) -> (Vec<Candidate>, Vec<Ca
             // Blocks that were put and never read come first however new they are, so the order does not show this.
             let mut uses = Vec::from_iter(sessions.iter().map(|it| it.last_use));
             uses.sort_unstable();
-            let busy = uses.get((uses.len() * 3 / 4).max(1));
+            let busy = uses.get(uses.len() * 3 / 4);
             return sessions.into_iter().partition(|it| busy.is_none_or(|busy| it.last_use < *busy));
         };
         let entry = table.get(id);

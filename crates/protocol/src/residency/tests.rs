@@ -455,3 +455,16 @@ fn a_session_that_has_just_arrived_is_not_sent_on() {
         Some(Action::Migrate { session: session("1").into(), to: PEER })
     );
 }
+
+#[test]
+fn a_node_s_only_session_does_not_move_away_while_nobody_waits() {
+    let mut node = Node::new();
+    node.write("only", 16, Origin::Named);
+    node.residency.allow_migration(true);
+    node.after(Duration::from_secs(1));
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+
+    node.residency.surveyed(node.now, vec![(PEER, 2 * CAPACITY)]);
+
+    assert_eq!(node.residency.poll_action(), None);
+}
