@@ -11,7 +11,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Error, NodeId, Result, SessionId};
 use tensorkeel_protocol::copies::{Role, SessionCopy};
-use tensorkeel_protocol::spares::{Budget, Holding, Intake, Offer, Outreach};
+use tensorkeel_protocol::spares::{Budget, Holding, Intake, Offer, Outreach, quick_bytes};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -31,11 +31,7 @@ const SLACK: f64 = 0.03;
 const GRACE: f64 = 0.02;
 /// How much is fetched before looking again whether the machine is busy: a few milliseconds' worth.
 const MAX_STEP_BYTES: u64 = 16 << 20;
-const MIN_TRACKED: usize = 64;
-const LARGE_BYTES: u64 = 128 << 20;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// In a larger cluster a given node is too unlikely to get a session's next turn.
-const MAX_WARNED_PEERS: usize = 15;
+const MIN_WARDS: usize = 64;
 
 /// When a node fetches spare copies that nobody has asked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,9 +51,8 @@ pub(crate) struct Spares {
     links: Rc<Links>,
     outreach: RefCell<Outreach>,
     /// How many sessions the outreach may track before those that have left are weeded out.
-    tracked_limit: Cell<usize>,
+    ward_limit: Cell<usize>,
     intake: RefCell<Intake>,
-    warned: Cell<Option<Instant>>,
     round_is_due: Cell<bool>,
     queue: RefCell<VecDeque<(SessionId, u64)>>,
     fetching: RefCell<HashSet<SessionId>>,
@@ -67,8 +62,6 @@ pub(crate) struct Spares {
 enum Message {
     Offer(Offer),
     Decline(SessionId),
-    /// The receiver may soon fetch a large session from the sender.
-    Expect,
 }
 
 impl SpareCopies {
@@ -84,14 +77,14 @@ impl SpareCopies {
 
 impl Spares {
     pub(crate) fn start(when: SpareCopies, sessions: Rc<Sessions>, links: Rc<Links>) -> Rc<Self> {
+        let quick_bytes = quick_bytes(links.bytes_per_s());
         let this = Rc::new(Self {
             when,
             sessions,
             links,
-            outreach: RefCell::default(),
-            tracked_limit: Cell::new(MIN_TRACKED),
-            intake: RefCell::default(),
-            warned: Cell::new(None),
+            outreach: RefCell::new(Outreach::new(quick_bytes)),
+            ward_limit: Cell::new(MIN_WARDS),
+            intake: RefCell::new(Intake::new(quick_bytes)),
             round_is_due: Cell::new(false),
             queue: RefCell::default(),
             fetching: RefCell::default(),
@@ -111,9 +104,9 @@ impl Spares {
     /// An engine has appended `bytes` to a session that is at home here.
     pub(crate) fn appended(self: &Rc<Self>, session: &SessionId, bytes: u64) {
         let (mut outreach, holdings) = (self.outreach.borrow_mut(), &self.sessions.holdings);
-        if outreach.sessions() >= self.tracked_limit.get() {
+        if outreach.sessions() >= self.ward_limit.get() {
             outreach.retain(|session| holdings.with_copy(session, SessionCopy::role) == Some(Role::Home));
-            self.tracked_limit.set(MIN_TRACKED + 2 * outreach.sessions());
+            self.ward_limit.set(MIN_WARDS + 2 * outreach.sessions());
         }
         if self.when == SpareCopies::Never || !outreach.grew(session, bytes) {
             return;
@@ -121,33 +114,22 @@ impl Spares {
         let offers = holdings.with_copy(session, |copy| {
             let bytes = copy.listed_bytes();
             let holders: Vec<_> = copy.sources(1).collect();
-            if bytes >= LARGE_BYTES {
-                self.warn_of_large_session();
-            }
-            // This node may have been its standby.
+            // This node, too, will want to know the session's pace once it has left.
             self.weigh(self.sessions.me, Offer { session: session.clone(), bytes, standby: false });
             outreach.offer(session, copy.handle().epoch, bytes, &holders, &self.peers())
         });
         self.send(offers.unwrap_or_default());
     }
 
-    /// Lets the peers of a small cluster open their streams ahead. With TLS that takes as long as a fetch.
-    fn warn_of_large_session(&self) {
-        if self.warned.get().is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
-            self.warned.set(Some(Instant::now()));
-            if let peers = self.peers()
-                && peers.len() <= MAX_WARNED_PEERS
-            {
-                peers.into_iter().for_each(|peer| self.links.send(peer, Channel::Spares, &Message::Expect));
-            }
-        }
-    }
-
     fn receive(self: &Rc<Self>, from: NodeId, message: Message) {
         match message {
             Message::Decline(session) => self.ask_another(&session, from),
-            Message::Offer(offer) => self.weigh(from, offer),
-            Message::Expect => self.sessions.holdings.store.peers().expect_from(from),
+            Message::Offer(offer) => {
+                if self.outreach.borrow().has_heads(offer.bytes, || self.peers().len()) {
+                    self.sessions.holdings.store.peers().expect_from(from);
+                }
+                self.weigh(from, offer);
+            }
         }
     }
 

@@ -79,11 +79,13 @@ async fn a_standby_that_is_behind_gives_a_miss_and_never_the_blocks_that_were_re
 }
 
 #[tokio::test]
-async fn a_standby_gives_way_when_its_host_needs_the_memory() -> Result<()> {
+async fn every_host_keeps_the_head_of_a_large_session_until_it_needs_the_room() -> Result<()> {
+    // On this link, 8 MiB is a quick fetch.
     let cluster = start(Some(400 << 20)).await?;
     let session = cluster.caches[0].open("large").await?;
     session.append(blocks(0..24, MIB)).await?;
-    eventually("it has a standby", async || Ok(mebibytes_held(&cluster).await? == [0, 0, 24, 24])).await?;
+    eventually("the heads are spread", async || Ok(mebibytes_held(&cluster).await? == [16, 16, 24, 24]))
+        .await?;
 
     for host in 1..4 {
         cluster.caches[host].open(&format!("own-{host}")).await?.append(blocks(100..130, MIB)).await?;
