@@ -71,7 +71,7 @@ impl Admin {
             directory_entries: directory.owned().map(|load| load.entries as u64).sum(),
             log_entries: directory.owned().map(|load| load.log_entries as u64).sum(),
             indexed_keys: self.prefixes.indexed_keys(),
-            anchors: self.prefixes.anchors(),
+            index_entries: self.prefixes.index_entries(),
             directory_requests: directory.requests() + self.prefixes.lookups(),
             takeovers: directory.takeovers(),
             saved_shards: self.saves.tally().saved_shards,

@@ -1,7 +1,7 @@
 //! An engine's calls about sessions, and all that follows from them in the rest of the node.
 //!
 //! [`Sessions`] knows nothing of load, of planned spares or of finding blocks by key. Whatever must hear of an open
-//! or an append is told here. The one exception is [`Prefixes`]'s anchors, which follow every change of a copy through
+//! or an append is told here. The one exception is [`Prefixes`]'s index entries, which follow every change of a copy through
 //! [`Sessions::watch`]. With those, this is the list of what a turn pays for.
 
 use std::rc::Rc;

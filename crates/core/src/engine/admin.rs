@@ -47,7 +47,7 @@ pub struct NodeStatus {
     /// Entries in the logs of the shards owned: those that are uncommitted, or that a backup has yet to be sent.
     pub log_entries: u64,
     /// Keys in the shards owned that lead to a session.
-    pub anchors: u64,
+    pub index_entries: u64,
     /// Keys that were put, and for which its part of the key index has a hint.
     pub indexed_keys: u64,
     /// Directory requests served as an owner.

@@ -27,7 +27,7 @@ const NODE_PATIENCE: Duration = Duration::from_millis(500);
 /// Long enough for a shard to change hands.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 
-/// How long a first key at which no session was anchored is not looked up again.
+/// How long a first key at which no session was indexed is not looked up again.
 const QUIET_TIME: Duration = Duration::from_secs(5);
 
 /// The first keys of queries that have lately been looked up in vain. Otherwise a popular prompt that was put would
@@ -58,7 +58,8 @@ impl Prefixes {
             }
             (Reverse(position), copy.len())
         };
-        let candidates = self.anchors.sessions_from(KeyId::of(&query.namespace, head.as_bytes())).into_iter();
+        let candidates =
+            self.index_entries.sessions_from(KeyId::of(&query.namespace, head.as_bytes())).into_iter();
         let rank =
             |id: SessionId| Some((self.sessions.look_at(&id, |copy| copy.map(&mut common_blocks))?, id.name));
         let mut ranked: Vec<_> = candidates.filter_map(rank).collect();
@@ -101,7 +102,7 @@ impl Search<'_> {
         let (mut matches, mut asked) = (Vec::<Match>::new(), vec![self.prefixes.peers.me()]);
         let start = self.first_lead();
         let (mut position, mut is_crowded) = (start, false);
-        // A fork is anchored just where its parent's match ends.
+        // A fork is indexed just where its parent's match ends.
         while position < len {
             self.look_up(position..position + 1).await;
             let listing = &self.listings[&position];
@@ -117,7 +118,7 @@ impl Search<'_> {
                 None => break,
             }
         }
-        // Those whom a crowded anchor leaves out have others further on.
+        // Those whom a crowded index entry leaves out have others further on.
         if is_crowded && position < len {
             self.look_up(start + 1..len).await;
             let deepest_first =
@@ -127,7 +128,7 @@ impl Search<'_> {
         matches
     }
 
-    /// The first position, if the search has passed it without a lookup and a session may be anchored there.
+    /// The first position, if the search has passed it without a lookup and a session may be indexed there.
     pub(super) fn head_to_look_up(&self) -> Option<usize> {
         let is_open = self.len > 0 && !self.listings.contains_key(&0);
         let has_sessions = || !self.sessions.is_empty();
@@ -135,14 +136,14 @@ impl Search<'_> {
             .then_some(0)
     }
 
-    /// The position whose anchors to follow. A session that was written separately from what the search has passed
-    /// may be anchored only there.
+    /// The position whose index entries to follow. A session that was written separately from what the search has passed
+    /// may be indexed only there.
     fn first_lead(&self) -> usize {
         if self.listings.get(&0).is_some_and(|head| !head.nodes.is_empty()) {
             self.prefixes.quiet_heads.borrow_mut().forget(self.key_at(0));
         }
-        let anchored = self.listings.range(..=self.len).rfind(|(_, listing)| !listing.nodes.is_empty());
-        anchored.map_or(self.len, |(position, _)| *position)
+        let indexed = self.listings.range(..=self.len).rfind(|(_, listing)| !listing.nodes.is_empty());
+        indexed.map_or(self.len, |(position, _)| *position)
     }
 
     /// Takes the blocks of `session` up to `end`, for as long as they are what was asked for. The match may be old.

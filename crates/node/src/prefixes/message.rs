@@ -14,9 +14,9 @@ pub(super) enum Question {
     Index(Namespace, Hints),
     /// To a forwarder: tell their owners so.
     Forward(Namespace, Hints),
-    /// To the owner of these keys in this epoch: each has become an anchor here, or has ceased to be one.
-    Anchors { epoch: u64, keys: Vec<(KeyId, bool)> },
-    /// From an owner: a lookup of these anchors may not lead to you.
+    /// To the owner of these keys in this epoch: each has become an index entry here, or has ceased to be one.
+    IndexEntries { epoch: u64, keys: Vec<(KeyId, bool)> },
+    /// From an owner: a lookup of these index entries may not lead to you.
     Crowded(Vec<KeyId>),
     /// Which of your sessions begin with these keys?
     Match(Query),
@@ -40,7 +40,7 @@ pub(super) struct Listing {
     pub(super) chain: Option<KeyId>,
     /// Its hint in the key index.
     pub(super) place: Option<Place>,
-    /// Some nodes with a session that is anchored at it.
+    /// Some nodes with a session that is indexed at it.
     pub(super) nodes: SmallVec<[NodeId; 1]>,
     /// There are more.
     pub(super) is_crowded: bool,

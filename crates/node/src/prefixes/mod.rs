@@ -4,19 +4,19 @@
 //! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
 //! on. The `announcer` fills that index, and `sweep` removes links and hints once their chains have ended.
 //!
-//! What named sessions wrote is found through `anchors` on the node that has them, the `anchor_table` on the owners of
+//! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
 //! their keys, and `matching` on the node that looks.
 
-mod anchor_table;
-mod anchors;
 mod announcer;
 mod follow;
 mod forwarding;
 mod hint_table;
+mod index_entries;
 mod key_index;
 mod matching;
 mod message;
 mod peers;
+mod prefix_index;
 mod put;
 mod recent;
 mod search;
@@ -25,14 +25,14 @@ mod sweep;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use anchor_table::AnchorTable;
-use anchors::Anchors;
 use announcer::Announcer;
 use forwarding::Forwarding;
+use index_entries::IndexEntries;
 use key_index::KeyIndex;
 use matching::QuietHeads;
 use message::{Answer, Listing, Question};
 use peers::Peers;
+use prefix_index::PrefixIndex;
 use recent::RecentResolves;
 use tensorkeel_core::engine::{KeyRequest, Response};
 use tensorkeel_core::{KeyId, Namespace, NodeId, Result, SessionId};
@@ -59,8 +59,8 @@ pub(crate) struct Prefixes {
     recent: RefCell<RecentResolves>,
     /// The keys at which puts are under way, each under the name that its chain would have.
     first_keys: SessionLocks,
-    anchors: Anchors,
-    anchor_table: RefCell<AnchorTable>,
+    index_entries: IndexEntries,
+    prefix_index: RefCell<PrefixIndex>,
     quiet_heads: RefCell<QuietHeads>,
     lookups: Cell<u64>,
 }
@@ -79,8 +79,8 @@ impl Prefixes {
         let announcer =
             Announcer::new(key_index.clone(), sessions.clone(), peers.clone(), forwarding.clone());
         spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
-        let anchors = Anchors::new(directory.clone(), peers.clone());
-        let (recent, first_keys, anchor_table, quiet_heads, lookups) = Default::default();
+        let index_entries = IndexEntries::new(directory.clone(), peers.clone());
+        let (recent, first_keys, prefix_index, quiet_heads, lookups) = Default::default();
         let this = Rc::new(Self {
             directory,
             store,
@@ -92,8 +92,8 @@ impl Prefixes {
             forwarding,
             recent,
             first_keys,
-            anchors,
-            anchor_table,
+            index_entries,
+            prefix_index,
             quiet_heads,
             lookups,
         });
@@ -101,11 +101,11 @@ impl Prefixes {
         let prefixes = this.clone();
         this.peers.serve(move |from, question| prefixes.answer(from, question));
         let prefixes = this.clone();
-        this.sessions.watch(move |session, copy| prefixes.anchors.update(session, copy));
+        this.sessions.watch(move |session, copy| prefixes.index_entries.update(session, copy));
         let prefixes = this.clone();
         this.directory.listen(move |news| prefixes.hear(news));
         let prefixes = this.clone();
-        links.on_down(move |peer, _| prefixes.anchor_table.borrow_mut().forget_nodes(|node| node == peer));
+        links.on_down(move |peer, _| prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer));
         this
     }
 
@@ -127,14 +127,14 @@ impl Prefixes {
         self.lookups.get()
     }
 
-    /// At how many keys other nodes' sessions are anchored here.
-    pub(crate) fn anchors(&self) -> u64 {
-        self.anchor_table.borrow().len() as u64
+    /// At how many keys other nodes' sessions are indexed here.
+    pub(crate) fn index_entries(&self) -> u64 {
+        self.prefix_index.borrow().len() as u64
     }
 
     /// Returns once what has been appended to `session` can be found by its keys, or that takes too long.
     pub(crate) async fn make_findable(&self, session: &SessionId) {
-        self.anchors.settle(session).await;
+        self.index_entries.settle(session).await;
     }
 
     /// How many keys of chains this node keeps hints for.
@@ -145,7 +145,7 @@ impl Prefixes {
     /// What this node knows about `key`, if it keeps that shard.
     fn listing(&self, namespace: &Namespace, key: KeyId) -> Option<Listing> {
         let chain = self.directory.machine().state_at(key.slot())?.chain_of(namespace, key);
-        let (nodes, is_crowded) = self.anchor_table.borrow().get(key);
+        let (nodes, is_crowded) = self.prefix_index.borrow().get(key);
         Some(Listing { chain, place: self.key_index.get(namespace, key), nodes, is_crowded })
     }
 
@@ -153,27 +153,27 @@ impl Prefixes {
         match news {
             News::Recheck(shard) => {
                 if shard.owner != self.peers.me() {
-                    self.anchor_table.borrow_mut().forget_shard(shard);
+                    self.prefix_index.borrow_mut().forget_shard(shard);
                 }
-                self.anchors.announce_again(shard);
+                self.index_entries.announce_again(shard);
                 self.announcer.recheck(shard);
             }
             News::Members => {
                 let directory = self.directory.machine();
-                self.anchor_table.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
+                self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
             }
             News::Notice(_) => {}
         }
     }
 
-    fn take_anchors(&self, from: NodeId, epoch: u64, keys: Vec<(KeyId, bool)>) {
+    fn take_index_entries(&self, from: NodeId, epoch: u64, keys: Vec<(KeyId, bool)>) {
         let (mut hints, directory, mut crowded) =
-            (self.anchor_table.borrow_mut(), self.directory.machine(), Vec::new());
-        for (key, is_anchor) in keys {
+            (self.prefix_index.borrow_mut(), self.directory.machine(), Vec::new());
+        for (key, is_entry) in keys {
             let shard = directory.topology().shard_at(key.slot());
             let has_left =
                 shard.is_some_and(|shard| shard.owner != self.peers.me() && shard.token.epoch >= epoch);
-            if !is_anchor || has_left {
+            if !is_entry || has_left {
                 hints.remove(key, from);
             } else if hints.add(key, from, epoch) {
                 crowded.push(key);
@@ -193,10 +193,10 @@ impl Prefixes {
             Question::Index(namespace, hints) => self.key_index.insert(namespace, hints),
             Question::Forward(namespace, hints) => self.forwarding.forward(namespace, hints),
             Question::Match(query) => return Answer::Matches(self.local_matches(&query)),
-            Question::Anchors { epoch, keys } => self.take_anchors(from, epoch, keys),
+            Question::IndexEntries { epoch, keys } => self.take_index_entries(from, epoch, keys),
             Question::Crowded(keys) => {
-                for session in self.anchors.crowded(&keys) {
-                    self.sessions.look_at(&session, |copy| self.anchors.update(&session, copy));
+                for session in self.index_entries.crowded(&keys) {
+                    self.sessions.look_at(&session, |copy| self.index_entries.update(&session, copy));
                 }
             }
             Question::Ping => {}

@@ -96,7 +96,7 @@ impl Fixture {
                     + status.indexed_keys
                     + status.spare_sessions
                     + status.directory_entries
-                    + status.anchors
+                    + status.index_entries
                     == 0)
             })
             .await?;

@@ -1,4 +1,4 @@
-//! An owner's hints: which nodes have a session that is anchored at a key.
+//! An owner's hints: which nodes have a session that is indexed at a key.
 //!
 //! They are neither logged nor replicated. A wrong one costs a question and a lost one a miss. A node's hints
 //! are dropped when its link breaks and a shard's when it changes hands, and in both cases they are sent again.
@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 use tensorkeel_core::{KeyId, NodeId, ShardConfig};
 
-/// The most nodes that a lookup names. Any further one finds the anchor crowded.
+/// The most nodes that a lookup names. Any further one finds the index entry crowded.
 const MAX_NAMED: usize = 4;
 
-/// For each anchor its nodes, the earliest first.
+/// For each index entry its nodes, the earliest first.
 #[derive(Default)]
-pub(super) struct AnchorTable(BTreeMap<KeyId, SmallVec<[Hint; 1]>>);
+pub(super) struct PrefixIndex(BTreeMap<KeyId, SmallVec<[Hint; 1]>>);
 
 struct Hint {
     node: NodeId,
@@ -21,7 +21,7 @@ struct Hint {
     epoch: u64,
 }
 
-impl AnchorTable {
+impl PrefixIndex {
     /// Returns whether a lookup of `key` leaves `node` out.
     pub(super) fn add(&mut self, key: KeyId, node: NodeId, epoch: u64) -> bool {
         let hints = self.0.entry(key).or_default();
@@ -59,7 +59,7 @@ impl AnchorTable {
         });
     }
 
-    /// Another node owns `shard`. AnchorTable for a later epoch stay, since their senders may know better.
+    /// Another node owns `shard`. PrefixIndex for a later epoch stay, since their senders may know better.
     pub(super) fn forget_shard(&mut self, shard: &ShardConfig) {
         let is_emptied = |_: &KeyId, hints: &mut SmallVec<[Hint; 1]>| {
             hints.retain(|hint| hint.epoch > shard.token.epoch);

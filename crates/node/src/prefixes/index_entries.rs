@@ -1,11 +1,11 @@
 //! Makes the named sessions on this node findable by their keys, at a cost for each session and not for each block.
 //!
-//! Two of a session's keys are *anchors*: its first, and the first that it did not inherit. For each anchor
+//! Two of a session's keys are *index entries*: its first, and the first that it did not inherit. For each index entry
 //! this node leaves a hint with the owner of that key, once however many sessions share it. A searcher who
 //! follows the hint asks this node, which compares all of the keys with its own manifests.
 //!
-//! A lookup names only a few nodes. When the owner says that an anchor is crowded, the session's next keys become
-//! anchors too, until one is rare enough to lead here. So only a prefix that many wrote separately costs more.
+//! A lookup names only a few nodes. When the owner says that an index entry is crowded, the session's next keys become
+//! index entries too, until one is rare enough to lead here. So only a prefix that many wrote separately costs more.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -22,15 +22,15 @@ use super::peers::Peers;
 use crate::directory::Directory;
 use crate::sessions::LocalCopy;
 
-/// How many more keys become anchors when the last is crowded.
+/// How many more keys become index entries when the last is crowded.
 const STEP: usize = 8;
 /// How long an append waits for its hints to arrive. They are no part of its commit.
 const PATIENCE: Duration = Duration::from_millis(50);
 /// How many steps it waits for.
 const MAX_AWAITED_STEPS: usize = 32;
 
-/// The anchors of the copies on this node.
-pub(super) struct Anchors {
+/// The index entries of the copies on this node.
+pub(super) struct IndexEntries {
     directory: Rc<Directory>,
     peers: Rc<Peers>,
     inner: RefCell<Inner>,
@@ -38,16 +38,16 @@ pub(super) struct Anchors {
 
 #[derive(Default)]
 struct Inner {
-    sessions: HashMap<SessionId, Anchored>,
+    sessions: HashMap<SessionId, Indexed>,
     /// The copies that begin with each key, spares included.
     heads: HashMap<KeyId, HashSet<SessionId>>,
-    announced: BTreeMap<KeyId, Anchor>,
-    /// Keys that have become anchors, or ceased to, since the owners were last told.
+    announced: BTreeMap<KeyId, IndexEntry>,
+    /// Keys that have become index entries, or ceased to, since the owners were last told.
     news: Vec<(KeyId, bool)>,
 }
 
 #[derive(Default)]
-struct Anchored {
+struct Indexed {
     head: Option<KeyId>,
     /// The head, if it is announced.
     announced_head: Option<KeyId>,
@@ -59,62 +59,57 @@ struct Anchored {
 }
 
 #[derive(Default)]
-struct Anchor {
+struct IndexEntry {
     uses: u32,
     is_crowded: bool,
 }
 
-impl Anchors {
+impl IndexEntries {
     pub(super) fn new(directory: Rc<Directory>, peers: Rc<Peers>) -> Self {
         Self { directory, peers, inner: RefCell::default() }
     }
 
-    /// Brings the anchors of a session in line with its copy. For most turns there is nothing to do.
+    /// Brings the index entries of a session in line with its copy. For most turns there is nothing to do.
     pub(super) fn update(&self, id: &SessionId, copy: Option<LocalCopy>) {
         if id.as_chain().is_some() {
             return;
         }
         let inner = &mut *self.inner.borrow_mut();
-        let (id, mut anchored) =
-            inner.sessions.remove_entry(id).unwrap_or_else(|| (id.clone(), Anchored::default()));
-        inner.follow(&id, &mut anchored, copy);
+        let (id, mut indexed) =
+            inner.sessions.remove_entry(id).unwrap_or_else(|| (id.clone(), Indexed::default()));
+        inner.follow(&id, &mut indexed, copy);
         let told = self.announce(inner.news.drain(..));
         // A fork is found by way of its parent, which takes longer than its own hint needs to arrive.
-        if anchored.base == 0 && !told.is_empty() {
-            anchored.told = told;
+        if indexed.base == 0 && !told.is_empty() {
+            indexed.told = told;
         }
-        if anchored.head.is_some() || !anchored.own.is_empty() {
-            inner.sessions.insert(id, anchored);
+        if indexed.head.is_some() || !indexed.own.is_empty() {
+            inner.sessions.insert(id, indexed);
         }
     }
 
     /// Returns once the hints for a new session have arrived, so that it is found as soon as it is acknowledged.
     pub(super) async fn settle(&self, id: &SessionId) {
         for _ in 0..MAX_AWAITED_STEPS {
-            let told = self
-                .inner
-                .borrow_mut()
-                .sessions
-                .get_mut(id)
-                .map(|anchored| std::mem::take(&mut anchored.told));
+            let told =
+                self.inner.borrow_mut().sessions.get_mut(id).map(|indexed| std::mem::take(&mut indexed.told));
             let Some(told) = told.filter(|told| !told.is_empty()) else { return };
             // A link keeps its order, so any word of crowding has been acted on when the answer comes.
             join_all(told.into_iter().map(|owner| self.peers.ask(owner, Question::Ping, PATIENCE))).await;
         }
     }
 
-    /// Notes that these anchors are crowded. Gives the sessions that need further ones.
+    /// Notes that these index entries are crowded. Gives the sessions that need further ones.
     pub(super) fn crowded(&self, keys: &[KeyId]) -> Vec<SessionId> {
         let Inner { sessions, announced, .. } = &mut *self.inner.borrow_mut();
-        let mut is_news = |key| {
-            announced.get_mut(key).is_some_and(|anchor| !std::mem::replace(&mut anchor.is_crowded, true))
-        };
+        let mut is_news =
+            |key| announced.get_mut(key).is_some_and(|entry| !std::mem::replace(&mut entry.is_crowded, true));
         let keys: HashSet<_> = keys.iter().filter(|key| is_news(*key)).collect();
         if keys.is_empty() {
             return Vec::new();
         }
         let stuck =
-            sessions.iter().filter(|(_, anchored)| anchored.own.last().is_some_and(|key| keys.contains(key)));
+            sessions.iter().filter(|(_, indexed)| indexed.own.last().is_some_and(|key| keys.contains(key)));
         stuck.map(|(id, _)| id.clone()).collect()
     }
 
@@ -128,25 +123,25 @@ impl Anchors {
         self.inner.borrow().heads.get(&key).into_iter().flatten().cloned().collect()
     }
 
-    /// Sends one message for each shard. Gives the owners that were sent a new anchor.
+    /// Sends one message for each shard. Gives the owners that were sent a new index entry.
     fn announce(&self, news: impl Iterator<Item = (KeyId, bool)>) -> Vec<NodeId> {
         let mut by_shard: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (key, is_anchor) in news {
+        for (key, is_entry) in news {
             if let Some(shard) = self.directory.machine().topology().shard_at(key.slot()) {
-                by_shard.entry((shard.owner, shard.token.epoch)).or_default().push((key, is_anchor));
+                by_shard.entry((shard.owner, shard.token.epoch)).or_default().push((key, is_entry));
             }
         }
         let mut told = Vec::new();
         for ((owner, epoch), keys) in by_shard {
-            told.extend(keys.iter().any(|(_, is_anchor)| *is_anchor).then_some(owner));
-            self.peers.tell(owner, Question::Anchors { epoch, keys });
+            told.extend(keys.iter().any(|(_, is_entry)| *is_entry).then_some(owner));
+            self.peers.tell(owner, Question::IndexEntries { epoch, keys });
         }
         told
     }
 }
 
 impl Inner {
-    fn follow(&mut self, id: &SessionId, anchored: &mut Anchored, copy: Option<LocalCopy>) {
+    fn follow(&mut self, id: &SessionId, indexed: &mut Indexed, copy: Option<LocalCopy>) {
         let keys_from = |copy: Option<LocalCopy<'_>>, position: usize, most: usize| -> Vec<KeyId> {
             let parts = copy.into_iter().flat_map(|copy| copy.parts_from(position as u32));
             let keys = parts.flat_map(|(chunk, blocks)| {
@@ -155,40 +150,40 @@ impl Inner {
             keys.take(most).collect()
         };
         let head = keys_from(copy, 0, 1).pop();
-        self.set_head(id, anchored, head);
+        self.set_head(id, indexed, head);
 
         let copy = copy.filter(|copy| !copy.is_spare());
         let base = copy.map_or(0, LocalCopy::inherited);
         let announced_head = head.filter(|_| base > 0);
-        if announced_head != anchored.announced_head {
+        if announced_head != indexed.announced_head {
             announced_head.into_iter().for_each(|key| self.acquire(key));
-            anchored.announced_head.into_iter().for_each(|key| self.release(key));
-            anchored.announced_head = announced_head;
+            indexed.announced_head.into_iter().for_each(|key| self.release(key));
+            indexed.announced_head = announced_head;
         }
         // A key stands for all that precedes it, so only the last needs checking.
-        while let Some(&last) = anchored.own.last()
-            && (base != anchored.base || keys_from(copy, base as usize + anchored.own.len() - 1, 1) != [last])
+        while let Some(&last) = indexed.own.last()
+            && (base != indexed.base || keys_from(copy, base as usize + indexed.own.len() - 1, 1) != [last])
         {
             self.release(last);
-            anchored.own.pop();
+            indexed.own.pop();
         }
-        anchored.base = base;
-        while anchored.own.last().is_none_or(|last| self.announced[last].is_crowded) {
+        indexed.base = base;
+        while indexed.own.last().is_none_or(|last| self.announced[last].is_crowded) {
             let more = keys_from(
                 copy,
-                base as usize + anchored.own.len(),
-                if anchored.own.is_empty() { 1 } else { STEP },
+                base as usize + indexed.own.len(),
+                if indexed.own.is_empty() { 1 } else { STEP },
             );
             if more.is_empty() {
                 break;
             }
             more.iter().for_each(|key| self.acquire(*key));
-            anchored.own.extend(more);
+            indexed.own.extend(more);
         }
     }
 
-    fn set_head(&mut self, id: &SessionId, anchored: &mut Anchored, head: Option<KeyId>) {
-        let old = std::mem::replace(&mut anchored.head, head);
+    fn set_head(&mut self, id: &SessionId, indexed: &mut Indexed, head: Option<KeyId>) {
+        let old = std::mem::replace(&mut indexed.head, head);
         if old == head {
             return;
         }
@@ -201,16 +196,16 @@ impl Inner {
     }
 
     fn acquire(&mut self, key: KeyId) {
-        let anchor = self.announced.entry(key).or_default();
-        anchor.uses += 1;
-        self.news.extend((anchor.uses == 1).then_some((key, true)));
+        let entry = self.announced.entry(key).or_default();
+        entry.uses += 1;
+        self.news.extend((entry.uses == 1).then_some((key, true)));
     }
 
     fn release(&mut self, key: KeyId) {
-        let Entry::Occupied(mut anchor) = self.announced.entry(key) else { unreachable!("it was acquired") };
-        anchor.get_mut().uses -= 1;
-        if anchor.get().uses == 0 {
-            anchor.remove();
+        let Entry::Occupied(mut entry) = self.announced.entry(key) else { unreachable!("it was acquired") };
+        entry.get_mut().uses -= 1;
+        if entry.get().uses == 0 {
+            entry.remove();
             self.news.push((key, false));
         }
     }
