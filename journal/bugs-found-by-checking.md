@@ -104,6 +104,36 @@ The first fix alone showed no gain. Its cause was read from the code, and has a 
 The documents said that a lost hint costs a miss, but named only a failure. They now name this too, and the judge excuses such a miss within 1.5 s of a change of owner. That excuses all seven misses of the two roomy runs,
 and takes 2% to 4% of the owed hits out of the count. Passing the hints on before the shard would make the excuse needless.
 
+**A node answered `Full` although it could have evicted** (seed 18014, `--disks slow`). Two hosts kept 64 bytes through the finale. A reservation counts its padding, and what could be evicted did not, so an idle manifest
+of 48 bytes seemed too small for a block of 16. A unit test shows that; that it was the cause in this run is inferred from the sizes. Weights now count with their padding. Chunks still do not, which matters only for tiny blocks.
+
+**Keys are missed from another host after an earlier fault** (seeds 18013 and 18016, four times; **open**). Each conversation had been whole on its host since several nodes were killed or an arena was filled. Three had then been rewound.
+Presumably the chain that owned the first blocks had gone, with its link and its hints. A later chain that inherits them announces only its own. The judge was left as it is.
+
+**A third host missed keys that two had just put with the same bytes** (seeds 18013 and 18022, once each; **open**). Both puts had returned, and the miss took 3 to 4 ms. No fault was within 2 s; in the second a shard changed hands at that moment.
+About 7,000 such races without faults or rewinds, half of them with the same bytes, did not repeat it.
+
+### The runs
+
+Each had the fixes that were known by then. The first is of the check as it was before, and repeats the seed that d72e437 had failed.
+
+| seed | flags | run time | operations | faults | violations |
+|---|---|---|---|---|---|
+| 16001 | `--secure --rate 3000`, at 0e372ad | 3,621 s | 8,229,495 | 2,940 | 0 |
+| 18001 | | 91 s, and 324 s after the fix | 580,297 | 296 | the abort, and then 0 |
+| 17001 | `--no-migration` | 104 s | 141,084 | 65 | 0 |
+| 18004, 18005, 18012 | `--disks large` | 1,081 s | 1,431,356 | 355 | 0 |
+| 18010, 18017 | the same, `--secure`, one with `--scale 4` | 963 s | 1,292,357 | 326 | 0 |
+| 18006, 18015 | `--disks full` | 1,012 s | 1,542,061 | 454 | 0 |
+| 18008, 18014 | `--disks slow` | 920 s | 752,764 | 248 | 0, and the 64 bytes |
+| 18002, 18007, 18009 | `--memory roomy`, the last with disks | 918 s | 680,441 | 318 | 0, and 4 and 3 lone keys |
+| 18013, 18016 | `--memory roomy` | 1,157 s | 748,179 | 502 | 5 and 2 missed hits |
+| 18003, six times | `--memory snug` | 383 s | 228,397 | 209 | 153, 148, 317, 47, 11 and 22 missed hits |
+| 18011 | `--memory snug --disks large` | 210 s | 92,386 | 68 | 0 |
+
+[docs/checks.md](../docs/checks.md#the-last-check) has the last ones. Three faults were also planted in the node, and each was reported in a run of under 30 s of load: an erasure that writes nothing,
+hints that are sent after 1.6 s, and a loser that is told that it has won.
+
 ### A second reading of the tests that changed with the store
 
 | change | as strict as the documents? |
