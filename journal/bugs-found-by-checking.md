@@ -185,6 +185,6 @@ after that had 2 s. Now the 20 s hold for it too. Stops in which a node is kille
 | The control of poisoning in vLLM | Yes, by reading: if it did not hide the failure, it would fail. For the hybrid model, rounding alone might make the tokens differ |
 | Hybrid models are compared with vLLM given the same earlier turns | Yes, by reading: tokens must be equal, a comparison with a cold run remains, and an altered state changes the tokens |
 | The tests of handovers in vLLM | They can fail, by reading. Under load a fault lasts for six turns of six clients, so all of those may have begun before it. It now lasts for twelve, which has not been run |
-| The simulator's check of migration, since chains go only to a node with a third available | Yes, by reading. Without chains it is the same check. With them, a session's eviction is now judged even after a chain's, and a chain must still migrate if a peer has had a third available. As the policy says, a chain's eviction no longer has to wait for a fuller peer. Nothing checks that chains stay away from such a peer, and the node tests the third only once a round, for the emptiest peer |
-| The test of a standby that gives way, since heads are no longer spread | Yes, by reading. It still demands exact amounts on each host, now those of one standby, and the rest is unchanged. One host has to give way where three had to |
+| The simulator's check of migration, since chains go only to a node with a third available | Yes, but it seldom bites: if chains never migrate, 4 of 3,000 seeds fail and none of the 200 in `make test`. Those four are now a test. Without chains it is the same check. With them, a session's eviction is now judged even after a chain's, and a chain must still migrate if a peer has had a third available. As the policy says, a chain's eviction no longer has to wait for a fuller peer. Nothing checks that chains stay away from such a peer, and the node tests the third only once a round, for the emptiest peer |
+| The test of a standby that gives way, since heads are no longer spread | Yes, by reading: it demanded exact amounts on each host as before, though one host had to give way where three had to. Heads have since come back, with their test |
 | `Handoff::was_home` | The fix is right, by reading: it only adds failures, for a home that was overtaken. **Its test was weaker than the fix**: it built the terms by hand, so it passed even if `Handoff::of` said so only of a whole home, which was the bug. That now has a test |
