@@ -40,6 +40,17 @@ A second run had 179 ms while the machine's own host withheld 178 s of processor
 - **Parity** costs a third more wear and 7% more traffic. With it, those three faults add a fifth to the tail.
 - **4+1** wears 6% less than 3+1 and is no quicker. It needs a fifth host and a quarter more fragments, each of which costs memory. So 3+1 is the default.
 
+Three seeds confirm that order. These are at a quarter of the size (`--shrink 4`), each on a quiet machine of 8 cores.
+
+| `tail_ms` | `workday` | `workday-faults` | `miss_ratio` with faults |
+|---|---|---|---|
+| the local drive, on eviction | 4,347, 3,374, 4,360 | 5,619, 4,380, 5,254 | 0.012 to 0.017 |
+| 1+0 | 763, 667, 656 | 2,316, 1,858, 1,796 | 0.003 to 0.004 |
+| 3+0 | 556, 496, 532 | 4,170, 2,817, 3,424 | 0.007 to 0.011 |
+| **3+1** | 537, 485, 486 | 609, 618, 625 | at most 0.00004 |
+| 3+1, with half the budget | 6,300, 4,489, 4,873 | | |
+| 3+1, with a quarter | 7,729, 6,186, 6,340 | | |
+
 ### With a budget for writes
 
 The budgets are a half and a quarter of 1.4 times what `workday` appends. Wear is lower still, because whatever is missed is appended again.

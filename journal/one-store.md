@@ -60,3 +60,22 @@ Deciding by the first victim instead was tried, and the simulator refused it wit
 
 The rule for scans was too simple as well. It is the "two segments, 50%" that [the model](evicting-put-blocks.md#in-a-model) had at 0.3198, and `conversation` hit 0.3172 to 0.3197 where 771ca8f has 0.332.
 Reused blocks are now protected only during a scan, which is when under one in sixteen of the bytes that are put gets read.
+
+## What it reaches
+
+Seeds 1 to 3, one run each, at about 9d30693. `turns` is of a quiet machine of 32 cores, and the rest of machines of 8 cores, where both sides of a comparison ran on the same one. No run had a failed turn or a takeover.
+
+| | `tail_ms` | `p50_ms` | goal |
+|---|---|---|---|
+| `turns --by-keys` | 195, 115, 101 | 5.1, 3.9, 4.0 | at most 232, 215 and 181: met |
+| `workday` without disks | 9,148, 8,067, 8,177 | 1.2, 1.2, 3.0 | |
+| the same by keys | 8,946, 7,910, 8,039 | 2.0, 2.3, 5.2 | 1.2 times the tail and 2.5 times the median: met |
+| by keys, on links of half the rate | 9,010, 8,300, 8,195 | 3.9, 2.1, 2.7 | no failure: met |
+| by keys, without `after` | 9,009, 8,103, 8,052 | 6.9, 2.2, 2.1 | no failure: met |
+| `hot` at 771ca8f, which saturates 8 cores | 6,016, 1,166, 2,284 | 319, 31, 25 | |
+| `hot` | 419, 51, 65 | 24, 5.5, 5.0 | no worse: met |
+| `conversation` at 771ca8f | 127, 124, 134 | 1.8, 2.1, 2.4 | |
+| `conversation` | 142, 144, 152 | 1.8, 1.8, 1.8 | within 10%: **missed**, by 12 to 16% |
+
+All of `conversation`'s tail is the charge for misses. It hits 0.324 of its blocks where 771ca8f hit 0.332. The likely cause, not shown: a request that branches off a chain leaves the inherited chunks as only copies on both hosts,
+and the old code dropped such duplicates first.

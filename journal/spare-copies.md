@@ -123,3 +123,22 @@ One run each did not show what that gains.
 - **Standbys at first bought nothing.** A host's budget swings by half within seconds as sessions come and go, so standbys change places all the time. That is harmless while the home lives, since it finds another. After a crash
   the copy was dropped just the same, before the session's next turn, and it was also the first to be evicted, being the one least recently topped up. Now a home that does not answer moves its standbys to the front.
 - **A spare could fail a turn.** A top-up pinned its whole copy, and on a starved machine a test's append got `Full`. Top-ups now pin nothing, and a reservation waits up to 200 ms for transfers in flight.
+
+## Deciding again, with disks
+
+A node with a cache disk makes no spare copies unless it is told to: its stripes cover a crash, and `workday` leaves no memory idle. Without disks, the guess was that heads were the dear part and could go, since a large
+cluster never has them. They were removed in 801a518 and put back in 496a2a3. Three seeds each, one run a seed.
+
+| | heads and standbys | standbys only | no spares |
+|---|---|---|---|
+| `turns`, `tail_ms`, alternately on 32 quiet cores. The first column is 771ca8f | 32.4, 29.4, 29.3 | 39.8, 35.0, 37.4 | |
+| sent, GB | 518, 498, 486 | 552, 574, 556 | |
+| `turns-capped --shrink 8`, `tail_ms`, on machines of 8 cores | 424, 407, 395 | 497, 422, 495 | 503, 418, 483 |
+| sent, GB | 62, 55, 57 | 65, 68, 66 | 22, 21, 20 |
+| the same load on each of 64 hosts, shrunk by 64, `tail_ms` | no heads at this size | 589, 669, 519 | 596, 666, 532 |
+| sent, GB | | 46, 41, 50 | 25, 25, 22 |
+
+The guess was wrong on both counts. Heads take a seventh to a fifth off the tail, and removing them saved no traffic: standbys took the memory, and sent as much. Standbys do nothing for the tail at either size.
+They are there for `failover`, which missed 0.00049, 0.00079 and 0.00055 with standbys alone (shrunk by 2), against 0.00095 with none.
+
+So the traffic to cut is that of standbys. One for each session should cost about what is appended, and they cost three to four times that, probably because they change places as budgets swing. That has not been tried.
