@@ -9,7 +9,8 @@ KEYS = [b"first", b"second", b"third"]
 def test_the_first_version_wins_and_is_found_from_another_host(cache: tk.Cache, remote: tk.Cache) -> None:
     versions = cache.put(KEYS[:2], [b"one", b"two"])
 
-    assert remote.put(KEYS[1:2], [b"other"]) == versions[1:]
+    assert remote.put(KEYS[:2], [b"other", b"another"]) == versions
+    assert cache.put(KEYS[1:2], [b"other"]) == versions[1:]
     assert remote.prefix_len(KEYS) == 2
     with remote.resolve(KEYS, verify=True) as blocks:
         assert [(block.version, bytes(block.data)) for block in blocks] == [
@@ -17,6 +18,7 @@ def test_the_first_version_wins_and_is_found_from_another_host(cache: tk.Cache, 
             (versions[1], b"two"),
         ]
         assert blocks.missed == 1
+        assert remote.put(KEYS[1:2], [b"other"]) == versions[1:]
 
 
 def test_a_put_may_name_the_key_that_it_follows(cache: tk.Cache, remote: tk.Cache) -> None:
