@@ -188,3 +188,15 @@ after that had 2 s. Now the 20 s hold for it too. Stops in which a node is kille
 | The simulator's check of migration, since chains go only to a node with a third available | Yes, but it seldom bites: if chains never migrate, 4 of 3,000 seeds fail and none of the 200 in `make test`. Those four are now a test. Without chains it is the same check. With them, a session's eviction is now judged even after a chain's, and a chain must still migrate if a peer has had a third available. As the policy says, a chain's eviction no longer has to wait for a fuller peer. Nothing checks that chains stay away from such a peer, and the node tests the third only once a round, for the emptiest peer |
 | The test of a standby that gives way, since heads are no longer spread | Yes, by reading: it demanded exact amounts on each host as before, though one host had to give way where three had to. Heads have since come back, with their test |
 | `Handoff::was_home` | The fix is right, by reading: it only adds failures, for a home that was overtaken. **Its test was weaker than the fix**: it built the terms by hand, so it passed even if `Handoff::of` said so only of a whole home, which was the bug. That now has a test |
+
+### Changes that a second reading found too loose
+
+Neither has been tightened yet.
+
+| change | what it lets through |
+|---|---|
+| The check excuses a missed lone key near a change of owner (4bc7c72) | It does so for any shard and not only the key's, for 1.5 s on both sides where the promise has 1 s, and on the key's own host too. The promise was widened with it, to planned handovers. Handing the hints over with the shard would make both needless |
+| The test of the flush at a stop (fb24ec2) | The fix is right. But the test passes if no append is acknowledged, it counts fragments instead of naming them, and only a sleep puts its append after the signal |
+
+The same reading found the changed Python test of racing puts and the test of strangers as strict as before. Fixtures that count bytes now switch the `sessions` policy off, because it moved their sessions when set-up was slow.
+`check` does so too, so it may be that no fault test runs with that policy on.
