@@ -70,9 +70,13 @@ These are single runs of `harbor --hosts 25 --by-keys`, built without LTO, on a 
 **400 hosts have not been measured since.** A turn by keys still costs about twice a session's, so those nodes would take some 22 of the machine's 32 cores, and the replayer five.
 In a profile of the partitions, the kernel had two fifths of the difference from sessions. Decoding and comparing the 900 keys of a request had about a fifth, and nothing else stood out.
 
+At 400 hosts on one quiet machine it is **still not enough**: with hints at their owners (16de187), set-up failed on a shard that did not answer. That was one run, with no profile.
+By the figures at 25 hosts, nodes and replayer need about 27 of its 32 cores in the timed part, and set-up is unpaced. It has not run on separate machines.
+
 ## What has weakened
 
-The two things that `TIERS.md` allows, and one consequence of chunks: blocks are evicted and replaced a chunk at a time, so storing a lost key again drops what followed it in its chain.
+The two things that were planned: a key asked for alone may be missed for a second after its put, and only puts that begin at the same key agree on a version.
+Two more were not. A key asked for alone is also missed for a moment when its shard changes hands, and for good if its hint is lost while its chunk is only on disk. Both cost only a miss.
 
 ## Wrong guesses
 

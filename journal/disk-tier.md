@@ -21,6 +21,16 @@ and eight at once got 1.9.
 `harbor` with 32 MiB of disk on each host has a tail of 13.4 ms and **270 B a block, which misses the target of 250**. Its wear is 2.8, since a block of 64 B has nearly as much manifest, and each fragment a label.
 A second run had 179 ms while the machine's own host withheld 178 s of processor time, against 35 s in the first. It was not repeated.
 
+Later runs of seeds 1 to 3 are in [the benchmarks](../docs/benchmarks.md#a-working-day). The first attempt at them ran the traces with sessions and by keys side by side, on one drive, to save time:
+
+| 16de187, two clusters on one drive | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| `tail_ms` with sessions, and by keys | 5,978 and 7,126 | 507 and 500 | 1,917 and 1,270 |
+| `miss_ratio` | 0.004 and 0.005 | 0 | 0 |
+
+Alone, seed 1 is as quick as seed 2. So the shared drive is the likely cause, though its rate was not recorded, and in the third run the machine's own host also withheld 121 s of processor time.
+It shows a real weakness: when drives fall behind, the throttle makes appends wait for seconds. Leaving those chunks unwritten might cost less, and has not been tried.
+
 ## Where and when to write
 
 | | `tail_ms` | missed | sent, GB | wear | `workday-faults`: `tail_ms` | missed blocks |

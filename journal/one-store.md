@@ -77,5 +77,8 @@ Seeds 1 to 3, one run each, at about 9d30693. `turns` is of a quiet machine of 3
 | `conversation` at 771ca8f | 127, 124, 134 | 1.8, 2.1, 2.4 | |
 | `conversation` | 142, 144, 152 | 1.8, 1.8, 1.8 | within 10%: **missed**, by 12 to 16% |
 
+`harbor` on 100 hosts of one such machine ran ten times alternately with 771ca8f. Its tail was 0.8 to 1.55 times the old one, with a median of 1.2, at the same processor time and 10 B more a block.
+In the four pairs whose slowest turns were examined, the two were within 9% and spent their time alike. So a loss of over 10% is likely, and its cause is not known.
+
 All of `conversation`'s tail is the charge for misses. It hits 0.324 of its blocks where 771ca8f hit 0.332. The likely cause, not shown: a request that branches off a chain leaves the inherited chunks as only copies on both hosts,
 and the old code dropped such duplicates first.

@@ -64,6 +64,8 @@ With eight forwarders killed or paused in mid-transfer and every byte verified, 
 
 Not built: a swarm in which receivers ask in different orders, and one long pull for each hop. The first needs everybody to know who has what. The second reserves a whole context's memory at once, and still pays a chunk's time for each hop.
 
+On a quiet machine, seeds 1 and 2 of `samples` then had tails of 309 and 247 ms, against floors of 373 and 292.
+
 ## Why it is not the weights' code
 
 Both are broadcast chains, and they share the streams, the shaper and the packing. Weights have a tracker that places hundreds of hosts in stripes and mends the chain, over seconds, as background traffic. A turn cannot wait for a tracker's round, and
