@@ -7,8 +7,8 @@
 //! any host's drives. `promises` says which of the two is tried when.
 
 mod arrival;
-mod cargo;
 mod disk;
+mod incoming;
 mod memory;
 mod partial;
 pub mod peer;

@@ -14,7 +14,7 @@ use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 
 use super::arrival::{Arrival, FetchError, Promise};
-use super::cargo::Cargo;
+use super::incoming::IncomingChunk;
 use super::{Memory, Need, Purpose};
 
 /// One promise for each chunk, however many want it.
@@ -98,10 +98,10 @@ impl Promises {
     }
 
     /// Memory for a chunk that is on its way.
-    pub(super) async fn reserve(&self, chunk: ChunkId, blocks: Arc<[BlockInfo]>) -> Option<Cargo> {
+    pub(super) async fn reserve(&self, chunk: ChunkId, blocks: Arc<[BlockInfo]>) -> Option<IncomingChunk> {
         let (namespace, urgency) =
             self.pending.borrow().get(&chunk).map(|it| (it.namespace.clone(), it.urgency))?;
-        Cargo::reserve(&self.memory, chunk, namespace, blocks, self.need(chunk, urgency)).await
+        IncomingChunk::reserve(&self.memory, chunk, namespace, blocks, self.need(chunk, urgency)).await
     }
 
     pub(super) fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {

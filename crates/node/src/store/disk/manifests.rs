@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::encoding::{Bytes, Decoder, MAX_HEADER_BYTES, blocks_in, slice};
 use super::exchange::Exchange;
-use crate::store::cargo::describes;
+use crate::store::incoming::describes;
 use crate::store::remote::Remote;
 
 /// It fits in one page with the record's own header, and has room for a full chunk with keys of 32 bytes.

@@ -20,7 +20,7 @@ use super::encoding::{Bytes, Decoder};
 use super::exchange::Exchange;
 use super::locator::Locator;
 use crate::store::FetchError;
-use crate::store::cargo::{Buffer, Outcome, describes};
+use crate::store::incoming::{Buffer, Outcome, describes};
 use crate::store::promises::Promises;
 use crate::store::remote::Remote;
 
@@ -170,8 +170,10 @@ impl Reader {
         else {
             return Some(Outcome::Corrupt);
         };
-        let Some(cargo) = self.promises.reserve(id, blocks.into()).await else { return Some(Outcome::Full) };
-        let fill = spawn_blocking(move || cargo.fill(&mut Buffer::new(), |gap| decoder.read_exact(gap)));
+        let Some(incoming) = self.promises.reserve(id, blocks.into()).await else {
+            return Some(Outcome::Full);
+        };
+        let fill = spawn_blocking(move || incoming.fill(&mut Buffer::new(), |gap| decoder.read_exact(gap)));
         Some(fill.await.ok().and_then(Result::ok).unwrap_or(Outcome::Corrupt))
     }
 

@@ -18,7 +18,7 @@ use tensorkeel_transport::{Channel, Links};
 
 use super::serve::describe;
 use super::wire::{Description, MAX_CHUNKS, Message};
-use crate::store::cargo::Cargo;
+use crate::store::incoming::IncomingChunk;
 use crate::store::partial::Partial;
 
 type Nodes = SmallVec<[NodeId; 1]>;
@@ -60,13 +60,13 @@ impl Forwarding {
         self.send(asker, answer);
     }
 
-    /// A transfer is about to fill `load`.
-    pub(super) fn begun(&self, load: &[Cargo]) {
-        self.offers.open(load);
+    /// A transfer is about to fill `batch`.
+    pub(super) fn begun(&self, batch: &[IncomingChunk]) {
+        self.offers.open(batch);
         let mut answers = HashMap::<NodeId, Vec<_>>::default();
-        for cargo in load {
-            for asker in self.askers.borrow_mut().remove(&cargo.id).unwrap_or_default() {
-                answers.entry(asker).or_default().extend(self.offers.make(asker, cargo.id));
+        for incoming in batch {
+            for asker in self.askers.borrow_mut().remove(&incoming.id).unwrap_or_default() {
+                answers.entry(asker).or_default().extend(self.offers.make(asker, incoming.id));
             }
         }
         answers.into_iter().for_each(|(asker, answer)| self.send(asker, answer));
@@ -92,10 +92,12 @@ impl Offers {
         self.0.lock().get(&chunk).filter(|offer| offer.to.contains(&node))?.partial.upgrade()
     }
 
-    fn open(&self, load: &[Cargo]) {
+    fn open(&self, batch: &[IncomingChunk]) {
         let mut all = self.0.lock();
         all.retain(|_, offer| offer.partial.strong_count() > 0);
-        all.extend(load.iter().map(|cargo| (cargo.id, Offer { partial: cargo.watch(), to: Nodes::new() })));
+        all.extend(
+            batch.iter().map(|incoming| (incoming.id, Offer { partial: incoming.watch(), to: Nodes::new() })),
+        );
     }
 
     fn make(&self, node: NodeId, chunk: ChunkId) -> Option<Description> {

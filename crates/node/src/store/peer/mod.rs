@@ -17,12 +17,12 @@
 mod forwarding;
 mod manifests;
 mod plan;
+mod preconnect;
 mod referrals;
 mod serve;
 #[cfg(test)]
 mod tests;
 mod transfer;
-mod warmth;
 mod wire;
 mod worker_pool;
 
@@ -45,11 +45,11 @@ use tracing::warn;
 use self::forwarding::{Forwarding, Offers};
 pub(super) use self::manifests::Manifests;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
+use self::preconnect::Preconnector;
 use self::referrals::Referrals;
-use self::warmth::Warmth;
 use self::wire::{Description, Message, Question};
 use self::worker_pool::WorkerPool;
-use super::cargo::{Cargo, Outcome};
+use super::incoming::{IncomingChunk, Outcome};
 use super::promises::Promises;
 use super::remote::Remote;
 use super::{Arrival, FetchError, Memory, Purpose};
@@ -61,7 +61,7 @@ pub struct Fetcher {
     streams: Streams,
     memory: Rc<Memory>,
     workers: WorkerPool,
-    warmth: Warmth,
+    preconnector: Preconnector,
     plan: RefCell<Plan>,
     referrals: RefCell<Referrals>,
     forwarding: Forwarding,
@@ -93,7 +93,7 @@ impl Fetcher {
         let limits = Limits::new(processors, links.bytes_per_s());
         let fetcher = Rc::new_cyclic(|this| Self {
             this: this.clone(),
-            warmth: Warmth::default(),
+            preconnector: Preconnector::default(),
             workers: WorkerPool::new(limits.lanes, links.id().key.0 as usize),
             referrals: RefCell::default(),
             forwarding,
@@ -145,7 +145,7 @@ impl Fetcher {
     /// Gets ready for a large fetch from `source`. It is cheap to repeat.
     pub fn expect_from(&self, source: NodeId) {
         let limits = self.plan.borrow().limits();
-        self.warmth.keep(&self.streams, source, limits.lanes);
+        self.preconnector.connect(&self.streams, source, limits.lanes);
         if limits.wide_bytes.is_some() {
             self.workers.ensure_started();
         }
@@ -219,7 +219,7 @@ impl Fetcher {
         let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, chunk, &blocks) else { return };
         let this = self.rc();
         self.drive(async move {
-            let cargo = Cargo::reserve(
+            let incoming = IncomingChunk::reserve(
                 &this.memory,
                 chunk,
                 namespace,
@@ -227,7 +227,7 @@ impl Fetcher {
                 this.promises.need(chunk, urgency),
             )
             .await;
-            this.conclude(from, chunk, cargo.map_or(Outcome::Full, |cargo| cargo.fill_from(&bytes)));
+            this.conclude(from, chunk, incoming.map_or(Outcome::Full, |incoming| incoming.fill_from(&bytes)));
         });
     }
 
@@ -286,27 +286,33 @@ impl Fetcher {
 
     /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
     async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, chunks }: Order) {
-        let (remote, mut load) = (Arc::new(Remote::default()), Vec::with_capacity(chunks.len()));
+        let (remote, mut batch) = (Arc::new(Remote::default()), Vec::with_capacity(chunks.len()));
         self.transfers.borrow_mut().insert(id, remote.clone());
         for (chunk, namespace, blocks) in chunks {
-            match Cargo::reserve(&self.memory, chunk, namespace, blocks, self.promises.need(chunk, urgency))
-                .await
+            match IncomingChunk::reserve(
+                &self.memory,
+                chunk,
+                namespace,
+                blocks,
+                self.promises.need(chunk, urgency),
+            )
+            .await
             {
                 // The chunk is another transfer's by now.
                 _ if remote.is_cancelled() => break,
-                Some(cargo) => load.push(cargo),
+                Some(incoming) => batch.push(incoming),
                 None => self.settle(chunk, Err(FetchError::Full)),
             }
         }
-        if load.is_empty() || remote.is_cancelled() {
+        if batch.is_empty() || remote.is_cancelled() {
             self.transfers.borrow_mut().remove(&id);
             return self.plan.borrow_mut().ended(Instant::now(), id, None);
         }
-        self.forwarding.begun(&load);
+        self.forwarding.begun(&batch);
         let (streams, this) = (self.streams.clone(), self.clone());
         let guard = remote.cancel_on_drop();
         let (done, moving) = oneshot::channel();
-        let job = move || drop(done.send(transfer::run(&streams, source, load, urgency, &remote)));
+        let job = move || drop(done.send(transfer::run(&streams, source, batch, urgency, &remote)));
         if is_wide {
             self.workers.run(job)
         } else {

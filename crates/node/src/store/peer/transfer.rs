@@ -8,25 +8,29 @@ use tracing::debug;
 
 use super::plan::Failure;
 use super::wire::{Length, Lengths, Pull, Receipt};
-use crate::store::cargo::{Buffer, Cargo, Outcome};
+use crate::store::incoming::{Buffer, IncomingChunk, Outcome};
 use crate::store::remote::Remote;
 
-/// Pulls `load` from `source`. Chunks that a failure cut off have no outcome.
+/// Pulls `batch` from `source`. Chunks that a failure cut off have no outcome.
 pub(super) fn run(
     streams: &Streams,
     source: NodeId,
-    load: Vec<Cargo>,
+    batch: Vec<IncomingChunk>,
     urgency: Urgency,
     remote: &Remote,
 ) -> (Vec<(ChunkId, Outcome)>, Option<Failure>) {
-    let mut outcomes = Vec::with_capacity(load.len());
+    let mut outcomes = Vec::with_capacity(batch.len());
     let pull = || {
         let mut stream = remote.attach(streams.connect(source, Service::Chunks)?)?;
-        stream.send(&Pull { chunks: load.iter().map(|cargo| cargo.id).collect(), urgency }, Urgency::Turn)?;
+        stream.send(
+            &Pull { chunks: batch.iter().map(|incoming| incoming.id).collect(), urgency },
+            Urgency::Turn,
+        )?;
         let lengths: Lengths = stream.receive(urgency)?;
-        let expected =
-            |(len, cargo): (&Length, &Cargo)| len.bytes == 0 || len.bytes as usize == cargo.bytes();
-        if lengths.len() != load.len() || !lengths.iter().zip(&load).all(expected) {
+        let expected = |(len, incoming): (&Length, &IncomingChunk)| {
+            len.bytes == 0 || len.bytes as usize == incoming.bytes()
+        };
+        if lengths.len() != batch.len() || !lengths.iter().zip(&batch).all(expected) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the source announced wrong lengths"));
         }
         let mut buffer = Buffer::new();
@@ -42,10 +46,12 @@ pub(super) fn run(
             }
             Ok(())
         };
-        for (cargo, len) in load.into_iter().zip(lengths) {
-            let (id, read) = (cargo.id, |gap: &mut [u8]| read(gap, len.is_packed));
-            outcomes
-                .push((id, if len.bytes == 0 { Outcome::Lacking } else { cargo.fill(&mut buffer, read)? }));
+        for (incoming, len) in batch.into_iter().zip(lengths) {
+            let (id, read) = (incoming.id, |gap: &mut [u8]| read(gap, len.is_packed));
+            outcomes.push((
+                id,
+                if len.bytes == 0 { Outcome::Lacking } else { incoming.fill(&mut buffer, read)? },
+            ));
         }
         stream.send(&Receipt, Urgency::Turn)?;
         streams.release(stream);

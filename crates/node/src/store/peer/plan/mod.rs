@@ -25,7 +25,7 @@ pub(super) use self::wanted::TransferId;
 use self::wanted::Wanted;
 use super::Want;
 use super::wire::{MAX_CHUNKS, Question, Referral};
-use crate::store::cargo::describes;
+use crate::store::incoming::describes;
 
 /// The state of all of a node's fetches. Call [`Self::poll_action`] until it is empty after each change.
 pub(super) struct Plan {

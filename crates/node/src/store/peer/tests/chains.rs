@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 
 use super::*;
 use crate::store::Need;
-use crate::store::cargo::Buffer;
+use crate::store::incoming::Buffer;
 
 /// Enough for a chain.
 const CHUNKS: u8 = 12;
@@ -133,12 +133,13 @@ fn verified_blocks_are_forwarded_before_their_chunk_is_whole_and_no_others() {
         let Sample { blocks, data } = chunks[0].clone();
         let (memory, id) =
             (Memory::new(node.store.clone(), Memory::RELEASE_WAIT), ChunkRef::whole(&blocks).id);
-        let cargo = Cargo::reserve(&memory, id, namespace(), blocks.into(), Need::default()).await.unwrap();
-        let (partial, mut bytes) = (cargo.watch().upgrade().unwrap(), data.concat());
+        let incoming =
+            IncomingChunk::reserve(&memory, id, namespace(), blocks.into(), Need::default()).await.unwrap();
+        let (partial, mut bytes) = (incoming.watch().upgrade().unwrap(), data.concat());
         bytes[300_002] ^= 1;
 
         let ((mut reader, mut writer), reading) = (std::io::pipe().unwrap(), partial.clone());
-        let filler = spawn_blocking(move || cargo.fill(&mut Buffer::new(), |gap| reader.read_exact(gap)));
+        let filler = spawn_blocking(move || incoming.fill(&mut Buffer::new(), |gap| reader.read_exact(gap)));
         let corrupt = spawn_blocking(move || reading.read(299_999, &mut [0; 4]));
         writer.write_all(&bytes[..599_000]).unwrap();
         let mut first = vec![0; 299_990];

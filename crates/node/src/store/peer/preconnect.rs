@@ -14,16 +14,16 @@ use tracing::debug;
 /// How often the streams to one source are counted. The pool keeps them for longer.
 const INTERVAL: Duration = Duration::from_secs(30);
 
-/// The sources that have been seen to lately.
+/// The sources that streams have been opened to lately.
 #[derive(Default)]
-pub(super) struct Warmth(RefCell<HashMap<NodeId, Instant>>);
+pub(super) struct Preconnector(RefCell<HashMap<NodeId, Instant>>);
 
-impl Warmth {
+impl Preconnector {
     /// Has `lanes` streams to `source` made ready, in the background.
-    pub(super) fn keep(&self, streams: &Streams, source: NodeId, lanes: usize) {
-        let mut warmed = self.0.borrow_mut();
-        warmed.retain(|_, at| at.elapsed() < INTERVAL);
-        warmed.entry(source).or_insert_with(|| {
+    pub(super) fn connect(&self, streams: &Streams, source: NodeId, lanes: usize) {
+        let mut connected = self.0.borrow_mut();
+        connected.retain(|_, at| at.elapsed() < INTERVAL);
+        connected.entry(source).or_insert_with(|| {
             let streams = streams.clone();
             let stock = move || {
                 if let Err(error) = streams.stock(source, Service::Chunks, lanes) {
@@ -31,7 +31,7 @@ impl Warmth {
                 }
             };
             // Not one of the runtime's, where a paused source would hold up this node's exit.
-            drop(thread::Builder::new().name("warm".into()).spawn(stock));
+            drop(thread::Builder::new().name("preconnect".into()).spawn(stock));
             Instant::now()
         });
     }

@@ -16,7 +16,7 @@ use super::{Allowance, Memory, Need};
 pub(super) struct Buffer([u8; 256 << 10]);
 
 /// A chunk's description, which matches its id, and the room for its bytes.
-pub(super) struct Cargo {
+pub(super) struct IncomingChunk {
     pub(super) id: ChunkId,
     namespace: Namespace,
     partial: Arc<Partial>,
@@ -39,7 +39,7 @@ pub(super) fn describes(blocks: &[BlockInfo], chunk: ChunkRef) -> bool {
         && ChunkId::of(blocks.iter().map(|block| block.version)) == chunk.id
 }
 
-impl Cargo {
+impl IncomingChunk {
     pub(super) async fn reserve(
         memory: &Rc<Memory>,
         id: ChunkId,
@@ -114,7 +114,7 @@ impl Cargo {
     }
 }
 
-impl Drop for Cargo {
+impl Drop for IncomingChunk {
     fn drop(&mut self) {
         self.partial.abandon();
     }
