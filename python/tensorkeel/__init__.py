@@ -18,6 +18,7 @@ from tensorkeel.client import Client, connect
 from tensorkeel.cluster import LocalCluster
 from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retryable, Unavailable, Unconfirmed
 from tensorkeel.session import Session
+from tensorkeel.stream import Stream
 from tensorkeel.weights import Tensor, Weights
 
 __all__ = [
@@ -35,6 +36,7 @@ __all__ = [
     "Moved",
     "Retryable",
     "Session",
+    "Stream",
     "Tensor",
     "Unavailable",
     "Unconfirmed",

@@ -26,7 +26,7 @@ class Blocks(Sequence[Block]):
 
     @property
     def arriving(self) -> int:
-        """How many blocks follow that are still on their way. Only ``at_least=`` leaves any."""
+        """How many blocks follow that are still on their way. Only ``at_least=`` and streams leave any."""
         return self._pin.arriving
 
     @property

@@ -7,6 +7,7 @@ from tensorkeel._handles import CacheHandle
 from tensorkeel._types import Buffer
 from tensorkeel.blocks import Blocks
 from tensorkeel.session import Session
+from tensorkeel.stream import Stream
 
 
 class Cache(CacheHandle):
@@ -87,6 +88,12 @@ class Cache(CacheHandle):
         the prefix.
         """
         return Blocks(self._native.resolve(keys, versions, verify, timeout).wait())
+
+    def stream(
+        self, keys: Iterable[bytes], versions: Iterable[bytes] | None = None, *, timeout: float | None = None
+    ) -> Stream:
+        """The blocks of `resolve`, each as soon as it is local."""
+        return Stream(self._native.stream(keys, versions, timeout))
 
     def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
         """How many blocks `resolve` would give now. It moves no payload and pins nothing."""

@@ -1,11 +1,11 @@
 """An open session."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from tensorkeel._handles import SessionHandle
-from tensorkeel._native import Block
 from tensorkeel._types import Buffer
 from tensorkeel.blocks import Blocks
+from tensorkeel.stream import Stream
 
 
 class Session(SessionHandle):
@@ -53,13 +53,13 @@ class Session(SessionHandle):
         """
         return Blocks(self._native.resolve(limit, at_least, verify, timeout).wait())
 
-    def stream(self, *, limit: int | None = None, timeout: float | None = None) -> Iterator[Block]:
-        """The blocks of `resolve`, each as soon as it is local. ``timeout`` bounds each wait.
+    def stream(self, *, limit: int | None = None, timeout: float | None = None) -> Stream:
+        """The blocks of `resolve`, each as soon as it is local."""
+        return Stream(self._native.stream(limit, timeout))
 
-        Fewer than ``len(session)`` means that the rest were missed. Do not truncate the session meanwhile.
+    def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
+        """How many of the first blocks have these keys, each of which must stand for its whole prefix.
+
+        It moves no payload and pins nothing, so some of those blocks may yet be missed.
         """
-        seen, arriving = 0, True
-        while arriving:
-            with self.resolve(limit=limit, at_least=seen + 1, timeout=timeout) as blocks:
-                yield from blocks[seen:]
-                seen, arriving = max(seen, len(blocks)), blocks.arriving > 0
+        return self._native.prefix_len(keys, timeout).wait()

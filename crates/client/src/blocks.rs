@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tensorkeel_core::engine::View;
+use tensorkeel_core::engine::{PinId, View};
 use tensorkeel_core::{Error, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
 
@@ -39,6 +39,11 @@ impl Blocks {
         Self(Arc::new(Pinned { ends: ends.collect(), connection, namespace, view }))
     }
 
+    /// The pin, and the connection on which it means something.
+    pub(crate) fn pin(&self) -> (&Arc<Connection>, PinId) {
+        (&self.0.connection, self.0.view.pin)
+    }
+
     /// How many blocks are here.
     pub fn len(&self) -> u32 {
         self.0.ends.last().copied().unwrap_or(0)
@@ -54,7 +59,9 @@ impl Blocks {
         self.0.view.missed
     }
 
-    /// How many blocks follow that are still on their way. Resolve again to get them.
+    /// How many blocks follow that are still on their way. Resolve again, or go on with the stream, to get them.
+    ///
+    /// In a stream it is an estimate, which is zero only in the last batch.
     pub fn arriving(&self) -> u32 {
         self.0.view.arriving
     }

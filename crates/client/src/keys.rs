@@ -6,7 +6,7 @@ use tensorkeel_core::{Error, Key, Result, Version};
 
 use crate::connection::{Effect, answered};
 use crate::payload::Unsent;
-use crate::{Blocks, Cache};
+use crate::{Blocks, Cache, Stream};
 
 impl Cache {
     /// Stores each block unless its key has one, and returns the version that each key then has.
@@ -44,6 +44,12 @@ impl Cache {
         self.client.view(self.namespace(), Request::Keys(request)).await
     }
 
+    /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
+    pub fn stream(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Stream> {
+        let request = Request::Keys(KeyRequest::Stream(self.query(keys, versions)?));
+        Ok(Stream::new(self.client.clone(), self.namespace().clone(), None, request))
+    }
+
     /// How many blocks [`Self::resolve`] would give now. It moves no payload and pins nothing.
     pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
         let request = Request::Keys(KeyRequest::PrefixLen(self.query(keys, None)?));
@@ -51,12 +57,7 @@ impl Cache {
     }
 
     fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {
-        if keys.len() > MAX_CALL_BLOCKS {
-            return Err(Error::Invalid(format!(
-                "a call has at most {MAX_CALL_BLOCKS} keys, not {}",
-                keys.len()
-            )));
-        }
+        check_count(keys)?;
         if let Some(versions) = versions.filter(|versions| versions.len() != keys.len()) {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));
         }
@@ -66,4 +67,11 @@ impl Cache {
             versions: versions.map(<[_]>::to_vec),
         })
     }
+}
+
+pub(crate) fn check_count(keys: &[Key]) -> Result<()> {
+    if keys.len() > MAX_CALL_BLOCKS {
+        return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} keys, not {}", keys.len())));
+    }
+    Ok(())
 }

@@ -32,6 +32,7 @@ mod payload;
 mod policies;
 mod publish;
 mod session;
+mod stream;
 mod tensors;
 mod weights;
 mod wire;
@@ -46,6 +47,7 @@ pub use publish::check_safetensors;
 pub use publish::{Progress, Published, Source, Stage};
 pub use safetensors::Dtype;
 pub use session::Session;
+pub use stream::Stream;
 pub use tensorkeel_core::engine::{
     ClusterMap, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout, SessionInfo,
 };

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use tensorkeel_core::engine::{Append, Handle, Request, Response, SessionRequest};
 use tensorkeel_core::{Key, Name, Result, SessionId, Version};
 
-use crate::connection::answered;
+use crate::connection::{Effect, answered};
+use crate::keys::check_count;
 use crate::payload::Unsent;
-use crate::{Blocks, Client};
+use crate::{Blocks, Client, Stream};
 
 /// A handle on a session whose home is this host.
 ///
@@ -111,6 +112,23 @@ impl Session {
         let (session, handle) = (self.shared.id.clone(), self.handle());
         let request = SessionRequest::Resolve { session, handle, limit, at_least: at_least.min(limit) };
         self.client.view(&self.shared.id.namespace, Request::Session(request)).await
+    }
+
+    /// The blocks of [`Self::resolve_first`], each as soon as it is local.
+    pub fn stream(&self, limit: u32) -> Stream {
+        let (id, handle) = (&self.shared.id, self.handle());
+        let request = Request::Session(SessionRequest::Stream { session: id.clone(), handle, limit });
+        Stream::new(self.client.clone(), id.namespace.clone(), Some(id.clone()), request)
+    }
+
+    /// How many of the session's first blocks have these keys, each of which must stand for its whole prefix.
+    ///
+    /// It moves no payload and pins nothing, so some of those blocks may yet be missed.
+    pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
+        check_count(keys)?;
+        let (session, handle) = (self.shared.id.clone(), self.handle());
+        let request = Request::Session(SessionRequest::PrefixLen { session, handle, keys: keys.to_vec() });
+        answered!(self.client.call(request, Effect::Reads).await?, Response::Count(blocks) => blocks)
     }
 
     async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {

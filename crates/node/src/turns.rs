@@ -9,7 +9,7 @@ use std::rc::Rc;
 use tensorkeel_core::engine::{Append, Handle, Response, SessionRequest};
 use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::copies::Role;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::engines::Engine;
 use crate::prefixes::Prefixes;
@@ -46,6 +46,17 @@ impl Turns {
                 .resolve(engine, &session, handle, limit, at_least, deadline)
                 .await
                 .map(Response::View),
+            SessionRequest::Stream { session, handle, limit } => {
+                sessions.stream(engine, session, handle, limit, deadline).await.map(Response::View)
+            }
+            SessionRequest::Next(_, after) => engine.next(after).await.map(Response::View),
+            SessionRequest::PrefixLen { session, handle, keys } => {
+                let blocks =
+                    timeout_at(deadline, Box::pin(sessions.prefix_len(&session, handle, &keys))).await;
+                blocks
+                    .map(Response::Count)
+                    .map_err(|_| Error::Unavailable(format!("no holder of {session} answered")))
+            }
             SessionRequest::Read(session) => {
                 sessions.read(engine, &session, deadline).await.map(Response::View)
             }

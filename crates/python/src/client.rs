@@ -12,6 +12,7 @@ use crate::call::Call;
 use crate::errors::OrRaise;
 use crate::process::Local;
 use crate::session::Session;
+use crate::stream::Stream;
 
 #[pyfunction]
 pub(crate) fn connect(socket: Option<PathBuf>, timeout: Timeout) -> Call {
@@ -121,6 +122,16 @@ impl Cache {
             };
             Pin::new(blocks?, verify).await
         }))
+    }
+
+    fn stream(
+        &self,
+        keys: &Bound<'_, PyAny>,
+        versions: Option<&Bound<'_, PyAny>>,
+        timeout: Timeout,
+    ) -> PyResult<Stream> {
+        let (keys, versions) = (arguments::keys(keys)?, versions.map(arguments::versions).transpose()?);
+        self.within(timeout)?.stream(&keys, versions.as_deref()).or_raise().map(Stream::new)
     }
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {

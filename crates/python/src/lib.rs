@@ -17,6 +17,7 @@ mod models;
 mod operator;
 mod process;
 mod session;
+mod stream;
 mod weights;
 
 use pyo3::prelude::*;
@@ -37,6 +38,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<memory::Memory>()?;
     module.add_class::<session::Session>()?;
+    module.add_class::<stream::Stream>()?;
     module.add_class::<weights::Weights>()?;
     Ok(())
 }

@@ -7,6 +7,7 @@ use crate::arguments::{self, Count, Timeout};
 use crate::blocks::{Pin, version_bytes};
 use crate::call::Call;
 use crate::process::Local;
+use crate::stream::Stream;
 
 #[pyclass(module = "tensorkeel._native", frozen)]
 pub(crate) struct Session(Local<tensorkeel_client::Session>);
@@ -58,6 +59,15 @@ impl Session {
     fn truncate(&self, blocks: Count, timeout: Timeout) -> PyResult<Call> {
         let session = self.within(timeout)?;
         Ok(Call::done(async move { session.truncate(blocks.0).await }))
+    }
+
+    fn stream(&self, limit: Option<Count>, timeout: Timeout) -> PyResult<Stream> {
+        Ok(Stream::new(self.within(timeout)?.stream(limit.map_or(u32::MAX, |count| count.0))))
+    }
+
+    fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {
+        let (session, keys) = (self.within(timeout)?, arguments::keys(keys)?);
+        Ok(Call::new(async move { session.prefix_len(&keys).await }))
     }
 
     fn resolve(

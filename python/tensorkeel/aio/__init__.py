@@ -11,6 +11,7 @@ No call occupies a thread while it waits. Cancelling one is like its timeout: it
 from tensorkeel.aio.cache import Cache
 from tensorkeel.aio.client import Client, connect
 from tensorkeel.aio.session import Session
+from tensorkeel.aio.stream import Stream
 from tensorkeel.aio.weights import Weights
 
-__all__ = ["Cache", "Client", "Session", "Weights", "connect"]
+__all__ = ["Cache", "Client", "Session", "Stream", "Weights", "connect"]

@@ -7,6 +7,7 @@ from tensorkeel._handles import CacheHandle
 from tensorkeel._types import Buffer
 from tensorkeel.aio._loop import complete
 from tensorkeel.aio.session import Session
+from tensorkeel.aio.stream import Stream
 from tensorkeel.blocks import Blocks
 
 
@@ -70,6 +71,12 @@ class Cache(CacheHandle):
     ) -> Blocks:
         """See `tensorkeel.Cache.resolve`."""
         return Blocks(await complete(self._native.resolve(keys, versions, verify, timeout)))
+
+    def stream(
+        self, keys: Iterable[bytes], versions: Iterable[bytes] | None = None, *, timeout: float | None = None
+    ) -> Stream:
+        """See `tensorkeel.Cache.stream`."""
+        return Stream(self._native.stream(keys, versions, timeout))
 
     async def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
         """See `tensorkeel.Cache.prefix_len`."""

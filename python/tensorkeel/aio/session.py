@@ -1,11 +1,11 @@
 """`tensorkeel.Session` for asyncio."""
 
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 
 from tensorkeel._handles import SessionHandle
-from tensorkeel._native import Block
 from tensorkeel._types import Buffer
 from tensorkeel.aio._loop import complete
+from tensorkeel.aio.stream import Stream
 from tensorkeel.blocks import Blocks
 
 
@@ -39,11 +39,10 @@ class Session(SessionHandle):
         """See `tensorkeel.Session.resolve`."""
         return Blocks(await complete(self._native.resolve(limit, at_least, verify, timeout)))
 
-    async def stream(self, *, limit: int | None = None, timeout: float | None = None) -> AsyncIterator[Block]:
+    def stream(self, *, limit: int | None = None, timeout: float | None = None) -> Stream:
         """See `tensorkeel.Session.stream`."""
-        seen, arriving = 0, True
-        while arriving:
-            with await self.resolve(limit=limit, at_least=seen + 1, timeout=timeout) as blocks:
-                for block in blocks[seen:]:
-                    yield block
-                seen, arriving = max(seen, len(blocks)), blocks.arriving > 0
+        return Stream(self._native.stream(limit, timeout))
+
+    async def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
+        """See `tensorkeel.Session.prefix_len`."""
+        return await complete(self._native.prefix_len(keys, timeout))

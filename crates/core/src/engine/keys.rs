@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::NewBlocks;
+use super::{NewBlocks, PinId};
 use crate::{Key, Namespace, Version};
 
 /// What an engine that knows no sessions can ask.
@@ -14,6 +14,10 @@ pub enum KeyRequest {
     Resolve(Query),
     /// Answers the length of the longest prefix that is stored, and moves no payload.
     PrefixLen(Query),
+    /// As `Resolve`, but answers as soon as any block is local. While more are arriving, `Next` gives them.
+    Stream(Query),
+    /// Answers the blocks that follow the view of a stream. That view must still be pinned, and is followed only once.
+    Next(PinId),
 }
 
 /// Consecutive blocks to store.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::NewBlocks;
-use crate::{Name, SessionId, Stamp, Version};
+use super::{NewBlocks, PinId};
+use crate::{Key, Name, SessionId, Stamp, Version};
 
 /// What an engine can ask about a session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,26 @@ pub enum SessionRequest {
         /// The target's name.
         to: Name,
     },
+    /// As `Resolve`, but answers as soon as any block is local. While more are arriving, `Next` gives them.
+    Stream {
+        /// The session.
+        session: SessionId,
+        /// Which of its epochs.
+        handle: Handle,
+        /// Blocks beyond this many are of no interest.
+        limit: u32,
+    },
+    /// Answers the blocks that follow the view of a stream. That view must still be pinned, and is followed only once.
+    Next(SessionId, PinId),
+    /// Answers how many of a handle's first blocks have these keys, and moves no payload.
+    PrefixLen {
+        /// The session.
+        session: SessionId,
+        /// Which of its epochs.
+        handle: Handle,
+        /// Each stands for all blocks up to its own.
+        keys: Vec<Key>,
+    },
 }
 
 impl SessionRequest {
@@ -59,6 +79,9 @@ impl SessionRequest {
             Self::Open(session)
             | Self::Append(Append { session, .. })
             | Self::Resolve { session, .. }
+            | Self::Stream { session, .. }
+            | Self::Next(session, _)
+            | Self::PrefixLen { session, .. }
             | Self::Read(session)
             | Self::Free(session)
             | Self::Home(session)

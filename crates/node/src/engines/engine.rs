@@ -6,14 +6,17 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use tensorkeel_core::engine::{
     DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, View,
 };
 use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
+use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::account::{Charge, Seat};
+use super::feed::{Backlog, Batch, Feed};
 use crate::store::{Memory, Need};
 
 /// The most views that one engine may hold.
@@ -43,6 +46,8 @@ struct Pin {
     _guard: Box<dyn Any>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
+    /// What follows, if this is the last view so far of a stream.
+    backlog: Option<Rc<Backlog>>,
 }
 
 impl Engine {
@@ -60,7 +65,7 @@ impl Engine {
         self.grants
             .borrow_mut()
             .pins
-            .insert(id, Pin { _guard: Box::new(guard), _charge, count: self.pins.clone() });
+            .insert(id, Pin { _guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None });
         Ok(id)
     }
 
@@ -83,6 +88,23 @@ impl Engine {
             arriving: 0,
             stale: false,
         })
+    }
+
+    /// Runs `fetch`, which gives up by a deadline of its own, and pins the first blocks that it pushes.
+    pub(crate) async fn stream(&self, wanted: u32, fetch: impl AsyncFnOnce(Feed) + 'static) -> Result<View> {
+        let (backlog, feed) = Backlog::new(self.seat.clone(), wanted);
+        let mut fetch = Box::pin(async move { fetch(feed).await });
+        if fetch.as_mut().now_or_never().is_none() {
+            spawn_local(fetch);
+        }
+        self.view_from(backlog).await
+    }
+
+    /// Pins the blocks that follow a view of [`Self::stream`].
+    pub(crate) async fn next(&self, after: PinId) -> Result<View> {
+        let backlog = self.grants.borrow_mut().pins.get_mut(&after).and_then(|pin| pin.backlog.take());
+        self.view_from(backlog.ok_or_else(|| Error::Invalid(format!("nothing follows view {}", after.0)))?)
+            .await
     }
 
     /// Seals new blocks, cut by [`split_into_chunks`].
@@ -136,6 +158,16 @@ impl Engine {
 
     pub(super) fn take_grants(&self) -> Grants {
         self.grants.take()
+    }
+
+    async fn view_from(&self, backlog: Rc<Backlog>) -> Result<View> {
+        let Batch { parts, missed, arriving, guard } = backlog.take().await?;
+        let view = self.view(parts, guard)?;
+        if arriving > 0 {
+            self.grants.borrow_mut().pins.get_mut(&view.pin).expect("it was just pinned").backlog =
+                Some(backlog);
+        }
+        Ok(View { missed, arriving, ..view })
     }
 
     async fn draft_of(

@@ -13,6 +13,7 @@ mod access;
 mod account;
 mod connection;
 mod engine;
+mod feed;
 mod handshake;
 mod outbox;
 mod process;
@@ -34,6 +35,7 @@ use tokio::time::{Instant, sleep};
 pub use self::access::Access;
 use self::account::{Accounts, Seat};
 pub use self::engine::Engine;
+pub(crate) use self::feed::Feed;
 use self::socket::Socket;
 use crate::store::Memory;
 

@@ -57,6 +57,8 @@ pub(crate) struct Begun {
     kind: Kind,
     /// The session whose turn it is part of.
     turn: Option<Slot>,
+    /// Whether it asks for a part of a stream, whose views have no block in common.
+    is_streamed: bool,
     at: Instant,
 }
 
@@ -64,7 +66,11 @@ impl Activity {
     pub(crate) fn begin(request: &Request) -> Begun {
         let (kind, session) = match request {
             Request::Session(SessionRequest::Open(session)) => (Kind::Open, Some(session)),
-            Request::Session(SessionRequest::Resolve { session, .. }) => (Kind::Resolve, Some(session)),
+            Request::Session(
+                SessionRequest::Resolve { session, .. }
+                | SessionRequest::Stream { session, .. }
+                | SessionRequest::Next(session, _),
+            ) => (Kind::Resolve, Some(session)),
             Request::Session(SessionRequest::Append(append)) => (Kind::Append, Some(&append.session)),
             Request::Session(SessionRequest::Read(_)) => (Kind::Read, None),
             Request::Session(SessionRequest::Move { .. } | SessionRequest::Prefetch { .. }) => {
@@ -75,15 +81,20 @@ impl Activity {
             Request::Weights(_) => (Kind::Weights, None),
             _ => (Kind::Other, None),
         };
-        Begun { kind, turn: session.map(|session| session.slot()), at: Instant::now() }
+        let is_streamed = matches!(
+            request,
+            Request::Session(SessionRequest::Stream { .. } | SessionRequest::Next(..))
+                | Request::Keys(KeyRequest::Stream(_) | KeyRequest::Next(_))
+        );
+        Begun { kind, turn: session.map(|session| session.slot()), is_streamed, at: Instant::now() }
     }
 
-    pub(crate) fn end(&self, Begun { kind, turn, at }: Begun, result: &Result<Response>) {
+    pub(crate) fn end(&self, Begun { kind, turn, is_streamed, at }: Begun, result: &Result<Response>) {
         let (took, mut counts) = (at.elapsed(), self.counts.borrow_mut());
         counts.calls[kind as usize].record(took);
         match result {
-            // One that is still arriving is followed by another, which would count its blocks again.
-            Ok(Response::View(view)) if view.arriving == 0 => {
+            // Any other that is still arriving is followed by another, which would count its blocks again.
+            Ok(Response::View(view)) if is_streamed || view.arriving == 0 => {
                 let blocks = match kind {
                     Kind::Lookup => &mut counts.key_blocks,
                     _ => &mut counts.session_blocks,
@@ -140,7 +151,7 @@ mod tests {
 
     fn call(activity: &Activity, kind: Kind, session: u32, seconds: u64) {
         let at = Instant::now() - Duration::from_secs(seconds);
-        activity.end(Begun { kind, turn: Some(Slot(session)), at }, &Ok(Response::Done));
+        activity.end(Begun { kind, turn: Some(Slot(session)), is_streamed: false, at }, &Ok(Response::Done));
     }
 
     #[test]

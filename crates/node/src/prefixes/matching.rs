@@ -9,7 +9,8 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{KeyId, NodeId, SessionId};
+use tensorkeel_core::{ChunkRef, KeyId, NodeId, SessionId};
+use tensorkeel_memory::Chunk;
 use tokio::time::Instant;
 
 use super::Prefixes;
@@ -148,19 +149,18 @@ impl Search<'_> {
 
     /// Takes the blocks of `session` up to `end`, for as long as they are what was asked for. The match may be old.
     async fn take(&mut self, session: &SessionId, end: u32) {
-        let blocks = self.len as u32..end;
-        let Ok((parts, in_use)) = self.prefixes.sessions.take(session, blocks, self.deadline).await else {
-            return;
-        };
-        self.sessions.push(in_use);
-        for (chunk, blocks) in parts {
-            let end = blocks.start + accepted(self.query, self.len as u32, &chunk, blocks.clone());
-            self.len += (end - blocks.start) as usize;
-            self.parts.extend((end > blocks.start).then_some((chunk, blocks.start..end)));
-            if end < blocks.end {
-                return;
+        let (prefixes, blocks, deadline) = (self.prefixes, self.len as u32..end, self.deadline);
+        let arrived = |position, part: ChunkRef, chunk: &Chunk| {
+            if let Some(first) = (self.len as u32).checked_sub(position).filter(|first| *first < part.blocks)
+            {
+                let count = accepted(self.query, self.len as u32, chunk, first..part.blocks);
+                if count > 0 {
+                    self.push(chunk.clone(), first..first + count);
+                }
             }
-        }
+        };
+        let in_use = prefixes.sessions.take(session, blocks, deadline, arrived).await;
+        self.sessions.extend(in_use);
     }
 
     async fn ask(&self, nodes: impl IntoIterator<Item = NodeId>, asked: &mut Vec<NodeId>) -> Vec<Match> {

@@ -110,7 +110,7 @@ impl Prefixes {
     }
 
     pub(crate) async fn serve(
-        &self,
+        self: &Rc<Self>,
         engine: &Engine,
         request: KeyRequest,
         deadline: Instant,
@@ -118,6 +118,8 @@ impl Prefixes {
         Ok(match request {
             KeyRequest::Put(put) => Response::Versions(self.put(engine, put, deadline).await?),
             KeyRequest::Resolve(query) => Response::View(self.resolve(engine, &query, deadline).await?),
+            KeyRequest::Stream(query) => Response::View(self.clone().stream(engine, query, deadline).await?),
+            KeyRequest::Next(after) => Response::View(engine.next(after).await?),
             KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
         })
     }

@@ -7,6 +7,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -20,7 +21,7 @@ use super::Prefixes;
 use super::follow::Followed;
 use super::message::{Answer, Listing, Question};
 use super::recent::Found;
-use crate::engines::Engine;
+use crate::engines::{Engine, Feed};
 use crate::sessions::{InUse, Part};
 
 /// The most keys that are looked up at once.
@@ -35,6 +36,8 @@ pub(super) struct Search<'a> {
     pub(super) deadline: Instant,
     /// Otherwise the blocks are only counted.
     pub(super) will_fetch: bool,
+    /// Gets each block as soon as it is found.
+    feed: Option<&'a Feed>,
     /// How many have been found.
     pub(super) len: usize,
     /// Those blocks, pinned, if they are fetched.
@@ -50,28 +53,61 @@ pub(super) struct Search<'a> {
 
 impl Prefixes {
     pub(super) async fn resolve(&self, engine: &Engine, query: &Query, deadline: Instant) -> Result<View> {
-        let Search { len, parts, sessions, .. } = self.search(query, true, deadline).await;
+        let (parts, missed, sessions) = self.fetch(query, None, deadline).await;
+        Ok(View { missed, ..engine.view(parts, sessions)? })
+    }
+
+    /// The first view of what [`Self::resolve`] would give in one.
+    pub(super) async fn stream(
+        self: Rc<Self>,
+        engine: &Engine,
+        query: Query,
+        deadline: Instant,
+    ) -> Result<View> {
+        let wanted = query.keys.len() as u32;
+        let fetch = async move |feed| {
+            let (_, missed, sessions) = self.fetch(&query, Some(&feed), deadline).await;
+            feed.end(Ok((missed, sessions)));
+        };
+        engine.stream(wanted, fetch).await
+    }
+
+    pub(super) async fn prefix_len(&self, query: &Query, deadline: Instant) -> u32 {
+        self.search(query, false, None, deadline).await.len as u32
+    }
+
+    /// The blocks, how many were missed, and the named sessions that some are from.
+    async fn fetch(
+        &self,
+        query: &Query,
+        feed: Option<&Feed>,
+        deadline: Instant,
+    ) -> (Vec<Part>, u32, Vec<InUse>) {
+        let Search { len, parts, sessions, .. } = self.search(query, true, feed, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         self.store.memory().touch_read(chunks());
         if let Some((missed, (_, last))) = query.keys.get(len).zip(parts.last()) {
             let found = Found { chunks: chunks().collect(), last_block: last.end - 1 };
             self.recent.borrow_mut().insert(KeyId::of(&query.namespace, missed.as_bytes()), found);
         }
-        Ok(View { missed: (query.keys.len() - len) as u32, ..engine.view(parts, sessions)? })
-    }
-
-    pub(super) async fn prefix_len(&self, query: &Query, deadline: Instant) -> u32 {
-        self.search(query, false, deadline).await.len as u32
+        (parts, (query.keys.len() - len) as u32, sessions)
     }
 
     /// Whatever has been found by `deadline` is still a prefix.
-    async fn search<'a>(&'a self, query: &'a Query, will_fetch: bool, deadline: Instant) -> Search<'a> {
+    async fn search<'a>(
+        &'a self,
+        query: &'a Query,
+        will_fetch: bool,
+        feed: Option<&'a Feed>,
+        deadline: Instant,
+    ) -> Search<'a> {
         let (parts, sessions, listings, followed, positions) = Default::default();
         let mut search = Search {
             prefixes: self,
             query,
             deadline,
             will_fetch,
+            feed,
             len: 0,
             parts,
             sessions,
@@ -144,14 +180,22 @@ impl Search<'_> {
         while let Some(key) = query.keys.get(self.len) {
             let score = |chunk: &_, first| accepted(query, self.len as u32, chunk, first..u32::MAX);
             if let Some((chunk, first, count)) = memory.find_key(&query.namespace, key.as_bytes(), score) {
-                self.parts.push((chunk, first..first + count));
-                self.len += count as usize;
+                self.push(chunk, first..first + count);
             } else if self.followed.is_described(self.len) {
                 self.len += 1;
             } else {
                 return;
             }
         }
+    }
+
+    /// These blocks continue the prefix.
+    pub(super) fn push(&mut self, chunk: Chunk, blocks: Range<u32>) {
+        if let Some(feed) = self.feed {
+            feed.push(&chunk, blocks.clone());
+        }
+        self.len += blocks.len();
+        self.parts.push((chunk, blocks));
     }
 
     pub(super) fn is_done(&self) -> bool {

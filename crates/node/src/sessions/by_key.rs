@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use tensorkeel_core::{Result, SessionId};
+use tensorkeel_core::{ChunkRef, Result, SessionId};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tokio::time::Instant;
@@ -30,25 +30,26 @@ impl Sessions {
         look(self.holdings.copies.borrow().get(session).map(LocalCopy))
     }
 
-    /// As many of these blocks of a listed session as can be had, from the first on.
+    /// Fetches as many of these blocks of a listed session as can be had, from the first on.
+    ///
+    /// `arrived` sees each chunk with the position of its first block, and may see a position again.
     pub(crate) async fn take(
         self: &Rc<Self>,
         session: &SessionId,
         blocks: Range<u32>,
         deadline: Instant,
-    ) -> Result<(Vec<Part>, InUse)> {
+        mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
+    ) -> Result<InUse> {
         let attempt = async || {
             let start = self.look_at(session, |copy| copy?.locate(blocks.start));
-            let (first_chunk, skip) = start.unwrap_or((usize::MAX, 0));
+            let first_chunk = start.map_or(usize::MAX, |(chunk, _)| chunk);
             let gathered =
                 self.holdings.gather_from(session, first_chunk, blocks.end, Purpose::Turn, Tiers::All);
-            Ok((gathered.wait(session, u32::MAX, deadline).await?, skip))
+            Ok((gathered.wait_showing(session, u32::MAX, deadline, &mut arrived).await?, ()))
         };
-        let (prefix, mut skip) = self.following_sources(session, deadline, attempt).await?;
+        let (prefix, ()) = self.following_sources(session, deadline, attempt).await?;
         self.holdings.changed(session);
-        let parts =
-            prefix.chunks.into_iter().map(|(part, chunk)| (chunk, std::mem::take(&mut skip)..part.blocks));
-        Ok((parts.collect(), prefix.in_use))
+        Ok(prefix.in_use)
     }
 }
 

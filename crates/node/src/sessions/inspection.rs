@@ -1,7 +1,6 @@
 //! What this node can tell an operator about a session. Nothing here changes one.
 
 use tensorkeel_core::SessionId;
-use tensorkeel_core::engine::View;
 
 use super::Sessions;
 use super::holdings::is_resident;
@@ -29,14 +28,13 @@ impl Sessions {
         self.directory.history().note(Note::Pulled(session, from));
     }
 
-    pub(super) fn note_miss(&self, session: &SessionId, view: &View) {
-        if view.missed > 0 {
-            let at = view.spans.iter().map(|span| span.blocks).sum();
+    pub(super) fn note_miss(&self, session: &SessionId, at: u32, missed: u32) {
+        if missed > 0 {
             let asked = self
                 .holdings
                 .with_copy(session, |copy| copy.sources(at + 1).take(MAX_NAMED_HOLDERS).collect());
             let (session, asked) = (session.clone(), asked.unwrap_or_default());
-            self.directory.history().note(Note::Missed { session, at, blocks: view.missed, asked });
+            self.directory.history().note(Note::Missed { session, at, blocks: missed, asked });
         }
     }
 }

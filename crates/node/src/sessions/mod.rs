@@ -14,6 +14,7 @@ mod prefix;
 mod retention;
 mod sources;
 mod spares;
+mod streaming;
 mod upkeep;
 
 use std::convert::identity;
@@ -26,6 +27,7 @@ pub(crate) use chains::Lineage;
 pub(crate) use holdings::InUse;
 use holdings::{Holdings, resident};
 pub(crate) use moves::Moves;
+use prefix::Prefix;
 pub use spares::SpareCopies;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
@@ -126,6 +128,26 @@ impl Sessions {
         at_least: u32,
         deadline: Instant,
     ) -> Result<View> {
+        let (prefix, wanted) =
+            self.prefix_for(session, handle, limit, at_least, deadline, |_, _, _| ()).await?;
+        self.pin(engine, session, prefix, wanted)
+    }
+
+    fn pin(&self, engine: &Engine, session: &SessionId, prefix: Prefix, wanted: u32) -> Result<View> {
+        let blocks = prefix.blocks;
+        prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, blocks, view.missed))
+    }
+
+    /// The handle's blocks as far as they can be had, and how many were wanted. `arrived` sees those of each attempt.
+    async fn prefix_for(
+        self: &Rc<Self>,
+        session: &SessionId,
+        handle: Handle,
+        limit: u32,
+        at_least: u32,
+        deadline: Instant,
+        mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
+    ) -> Result<(Prefix, u32)> {
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
             let local =
@@ -136,13 +158,13 @@ impl Sessions {
                 None => (0, handle.len),
             };
             let gathered = self.holdings.gather(session, listed.min(limit), Purpose::Turn);
-            Ok::<_, Error>((gathered.wait(session, at_least, deadline).await?, wanted.min(limit)))
+            let prefix = gathered.wait_showing(session, at_least, deadline, &mut arrived).await?;
+            Ok::<_, Error>((prefix, wanted.min(limit)))
         };
         if handle.len.min(limit) > 0 && self.role(session).is_none() {
             Box::pin(self.list_again(session, deadline)).await;
         }
-        let (prefix, wanted) = self.following_sources(session, deadline, attempt).await?;
-        prefix.into_view(engine, wanted).inspect(|view| self.note_miss(session, view))
+        self.following_sources(session, deadline, attempt).await
     }
 
     pub(crate) async fn read(
@@ -158,7 +180,7 @@ impl Sessions {
             Ok((gathered.wait(session, len, deadline).await?, (len, stale)))
         };
         let (prefix, (len, stale)) = self.following_sources(session, deadline, attempt).await?;
-        Ok(View { stale, ..prefix.into_view(engine, len).inspect(|view| self.note_miss(session, view))? })
+        Ok(View { stale, ..self.pin(engine, session, prefix, len)? })
     }
 
     /// How many blocks the session has, and whether that is only the local copy's word.

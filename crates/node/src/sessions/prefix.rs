@@ -24,6 +24,17 @@ pub(crate) struct Prefix {
 impl Gathered {
     /// Waits until `at_least` blocks are here or one is known to be missing, and takes all that are here then.
     pub(crate) async fn wait(self, session: &SessionId, at_least: u32, deadline: Instant) -> Result<Prefix> {
+        self.wait_showing(session, at_least, deadline, |_, _, _| ()).await
+    }
+
+    /// The same, and shows each chunk to `arrived` as it joins the prefix, with the position of its first block.
+    pub(super) async fn wait_showing(
+        self,
+        session: &SessionId,
+        at_least: u32,
+        deadline: Instant,
+        mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
+    ) -> Result<Prefix> {
         let mut prefix = Prefix::new(self.start, self.in_use);
         prefix.chunks.reserve_exact(self.parts.len());
         for (part, bytes) in self.parts {
@@ -38,6 +49,7 @@ impl Gathered {
                 prefix.asked_in_vain = Some(listed.map(|holder| holder.node).take(MAX_SOURCES).collect());
                 break;
             };
+            arrived(prefix.blocks, part, &chunk);
             prefix.blocks += part.blocks;
             prefix.chunks.push((part, chunk));
         }

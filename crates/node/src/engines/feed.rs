@@ -1,0 +1,91 @@
+//! Blocks that go to an engine piece by piece, as they arrive.
+//!
+//! The task that fetches them pushes each into a [`Feed`]. The other end, a [`Backlog`], belongs to the pin of the last
+//! view that the engine was given, and ends with it. Each block is thus handled once, however many views there are.
+
+use std::any::Any;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use tensorkeel_core::Result;
+use tensorkeel_memory::Chunk;
+use tokio::sync::Notify;
+
+use super::account::{Charge, Seat};
+
+/// Where a fetch puts consecutive blocks. Once the engine has lost interest, they are dropped.
+pub(crate) struct Feed(Weak<Backlog>);
+
+/// What has arrived and has not been handed over yet. It counts against the engine's quota.
+pub(super) struct Backlog {
+    seat: Rc<Seat>,
+    parts: RefCell<Vec<(Chunk, Range<u32>, Charge)>>,
+    /// How many of the wanted blocks have not been pushed.
+    awaited: Cell<u32>,
+    /// How many blocks were missed.
+    end: OnceCell<Result<u32>>,
+    changed: Notify,
+    guard: Guard,
+}
+
+/// What the fetch has left to last as long as any of its views.
+type Guard = Rc<OnceCell<Box<dyn Any>>>;
+
+/// The makings of one view.
+pub(super) struct Batch {
+    pub(super) parts: Vec<(Chunk, Range<u32>)>,
+    pub(super) missed: u32,
+    pub(super) arriving: u32,
+    pub(super) guard: Guard,
+}
+
+impl Feed {
+    /// Adds the blocks that follow those before.
+    pub(crate) fn push(&self, chunk: &Chunk, blocks: Range<u32>) {
+        let Some(backlog) = self.0.upgrade().filter(|backlog| backlog.end.get().is_none()) else { return };
+        match backlog.seat.charge(chunk.bytes().into()) {
+            Ok(charge) => {
+                backlog.awaited.update(|awaited| awaited.saturating_sub(blocks.len() as u32));
+                backlog.parts.borrow_mut().push((chunk.clone(), blocks, charge));
+            }
+            Err(error) => drop(backlog.end.set(Err(error))),
+        }
+        backlog.changed.notify_one();
+    }
+
+    /// Nothing follows. Success says how many blocks were missed, and what is to last as long as the views.
+    pub(crate) fn end(self, outcome: Result<(u32, impl Any)>) {
+        let Some(backlog) = self.0.upgrade() else { return };
+        let missed = outcome.map(|(missed, guard)| {
+            backlog.guard.get_or_init(|| Box::new(guard));
+            missed
+        });
+        backlog.end.get_or_init(|| missed);
+        backlog.changed.notify_one();
+    }
+}
+
+impl Backlog {
+    /// Both ends, for about `wanted` blocks.
+    pub(super) fn new(seat: Rc<Seat>, wanted: u32) -> (Rc<Self>, Feed) {
+        let (parts, end, changed, guard) = Default::default();
+        let this = Rc::new(Self { seat, parts, awaited: Cell::new(wanted), end, changed, guard });
+        let feed = Feed(Rc::downgrade(&this));
+        (this, feed)
+    }
+
+    /// Waits for a block or for the end, and takes all that is here then. A failure comes after the blocks before it.
+    pub(super) async fn take(&self) -> Result<Batch> {
+        while self.parts.borrow().is_empty() && self.end.get().is_none() {
+            self.changed.notified().await;
+        }
+        let parts = Vec::from_iter(self.parts.take().into_iter().map(|(chunk, blocks, _)| (chunk, blocks)));
+        let (missed, arriving) = match self.end.get() {
+            Some(Ok(missed)) => (*missed, 0),
+            Some(Err(error)) if parts.is_empty() => return Err(error.clone()),
+            _ => (0, self.awaited.get().max(1)),
+        };
+        Ok(Batch { parts, missed, arriving, guard: self.guard.clone() })
+    }
+}
