@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::{ModelName, PlacementGroupId, UploadId};
-use tensorkeel_core::{Member, Name, NodeKey, ShardId};
+use tensorkeel_core::{Member, Name, NodeKey, Protocols, ShardId};
 
 use crate::etcd::kv::KeyValue;
 use crate::{CatalogError, Result};
@@ -140,13 +140,17 @@ pub(crate) fn decode<T: DeserializeOwned>(record: &KeyValue) -> Result<T> {
     })
 }
 
-/// A rack follows the rest only if there is one, so records from before there were racks still compare as equal.
+/// A record ends with the last optional field that it has, so those of earlier releases still compare as equal.
 pub(crate) fn encode_member(member: &Member) -> Bytes {
-    if member.rack.is_some() { encode(&(member, &member.rack)) } else { encode(member) }
+    match (&member.rack, &member.protocols) {
+        (rack, protocols @ Some(_)) => encode(&(member, rack, protocols)),
+        (rack @ Some(_), None) => encode(&(member, rack)),
+        (None, None) => encode(member),
+    }
 }
 
 pub(crate) fn decode_member(record: &KeyValue) -> Result<Member> {
-    let no_rack = encode(&None::<Name>);
-    let padded = KeyValue { value: [&record.value[..], &no_rack].concat().into(), ..record.clone() };
-    decode(&padded).map(|(member, rack)| Member { rack, ..member })
+    let absent = encode(&(None::<Name>, None::<Protocols>));
+    let padded = KeyValue { value: [&record.value[..], &absent].concat().into(), ..record.clone() };
+    decode(&padded).map(|(member, rack, protocols)| Member { rack, protocols, ..member })
 }

@@ -1,7 +1,7 @@
 //! Founding a cluster, joining it and leaving it.
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
+use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey, Protocols};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::keys::{decode, decode_member, encode, encode_member};
@@ -81,6 +81,7 @@ impl Catalog {
                 draining: previous.is_some_and(|member| member.draining && !member.stopping),
                 stopping: false,
                 rack: applicant.rack.clone(),
+                protocols: Some(Protocols::OURS),
             })
         });
         let member = member.await?.expect("joining writes a record");
@@ -214,6 +215,7 @@ mod tests {
             draining: false,
             stopping: false,
             rack: None,
+            protocols: None,
         };
         let record = KeyValue { value: encode(&member), ..KeyValue::default() };
 

@@ -34,7 +34,8 @@ pub(crate) enum Effect {
 impl Connection {
     pub(crate) async fn open(path: &Path, paging: Paging) -> Result<Arc<Self>> {
         let (socket, welcome, (mapping, filler)) = handshake::greet(path, paging).await?;
-        let wire = Wire::start(socket).map_err(|error| Error::Unavailable(error.to_string()))?;
+        let wire =
+            Wire::start(socket, welcome.protocol).map_err(|error| Error::Unavailable(error.to_string()))?;
         Ok(Arc::new(Self { wire, welcome, mapping, filler }))
     }
 

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tensorkeel_core::engine::{Hello, Welcome, own_directory_name};
-use tensorkeel_core::{Error, PROTOCOL_VERSION, Result, frame};
+use tensorkeel_core::{Error, PROTOCOL_VERSION, Protocols, Result, frame};
 use tensorkeel_memory::{Filler, Mapping};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -34,6 +34,11 @@ pub(crate) async fn greet(
     let mut socket = UnixStream::connect(path).await.map_err(failed)?;
     let (welcome, descriptors) = exchange(&mut socket).await.map_err(failed)?;
     let welcome = welcome?;
+    let (ours, theirs) = (Protocols::OURS, welcome.protocol);
+    if !ours.contains(theirs) {
+        let versions = format!("the engine speaks {ours} and the node version {}", theirs.0);
+        return Err(Error::Invalid(format!("{versions}: install the same release")));
+    }
     let memory = tokio::task::spawn_blocking(move || map(descriptors, paging))
         .await
         .map_err(io::Error::from)

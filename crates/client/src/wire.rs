@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response, View, WeightsResponse};
-use tensorkeel_core::{Result, frame};
+use tensorkeel_core::{Protocol, Result, frame};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, oneshot};
@@ -46,6 +46,8 @@ pub(crate) struct Wire {
 
 #[derive(Default)]
 struct State {
+    /// The connection's version.
+    protocol: Protocol,
     /// Frames, of which the first `sent` bytes have left.
     outbox: Vec<u8>,
     sent: usize,
@@ -88,11 +90,12 @@ pub(crate) struct Lost {
 
 impl Wire {
     /// Takes over a socket that does not block, and spawns its task on the current runtime.
-    pub(crate) fn start(socket: UnixStream) -> io::Result<Arc<Self>> {
-        let wire = Arc::new(Self { socket, state: Mutex::default(), attention: Notify::new() });
+    pub(crate) fn start(socket: UnixStream, protocol: Protocol) -> io::Result<Arc<Self>> {
+        let state = Mutex::new(State { protocol, ..State::default() });
+        let wire = Arc::new(Self { socket, state, attention: Notify::new() });
         // SAFETY: a wire owns its socket for as long as it lives.
         let socket = unsafe { AsyncFd::register_with_interest(wire.clone(), Interest::READABLE) }?;
-        let driver = Driver { socket, inbox: vec![0; BUFFER_BYTES], filled: 0 };
+        let driver = Driver { socket, protocol, inbox: vec![0; BUFFER_BYTES], filled: 0 };
         tokio::spawn(driver.run());
         Ok(wire)
     }
@@ -234,7 +237,7 @@ impl State {
 
     fn enqueue(&mut self, request: Request, deadline_us: u64) -> u64 {
         self.next_id += 1;
-        frame::encode(&Call { id: self.next_id, deadline_us, request }, &mut self.outbox);
+        self.protocol.encode(&Call { id: self.next_id, deadline_us, request }, &mut self.outbox);
         self.next_id
     }
 
@@ -314,6 +317,7 @@ impl Drop for Reply<'_> {
 /// The task of a [`Wire`].
 struct Driver {
     socket: AsyncFd<Arc<Wire>>,
+    protocol: Protocol,
     inbox: Vec<u8>,
     filled: usize,
 }
@@ -377,7 +381,7 @@ impl Driver {
     fn deliver_frames(&mut self) -> io::Result<()> {
         let mut rest = &self.inbox[..self.filled];
         while let Some(body) = frame::peek(rest, MAX_FRAME_BYTES).map_err(io::Error::other)? {
-            match frame::decode(body).map_err(io::Error::other)? {
+            match self.protocol.decode(body).map_err(io::Error::other)? {
                 Answer { id: Answer::CONNECTION, result: Err(reason) } => {
                     return Err(io::Error::other(reason));
                 }

@@ -60,6 +60,11 @@ pub fn decode<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, FrameError> {
     }
 }
 
+/// Decodes only the first field of a frame's body.
+pub fn first<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, FrameError> {
+    Ok(postcard::take_from_bytes(body)?.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -13,6 +13,7 @@ pub mod inspect;
 mod key;
 mod member;
 mod name;
+mod negotiation;
 pub mod policy;
 mod shard;
 pub mod weights;
@@ -24,7 +25,10 @@ pub use error::{Error, Result};
 pub use key::{KeyHash, KeyId};
 pub use member::{Incarnation, Member, NodeId, NodeKey};
 pub use name::{Name, Namespace, SessionId};
+pub use negotiation::{Protocol, Protocols, Since};
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
-/// Raised whenever a message between nodes, or between a node and an engine, changes its meaning.
-pub const PROTOCOL_VERSION: u16 = 7;
+/// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.
+pub const PROTOCOL_VERSION: u16 = 8;
+/// The previous release's version, which this one also speaks. No earlier release could negotiate.
+pub const OLDEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION;

@@ -5,12 +5,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, Name};
+use crate::{ClusterId, Name, Protocols};
 
 /// A node's record in the metadata store. It says nothing about whether the node is running.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
-    /// The newest process to have chunk under this name.
+    /// The newest process to have run under this name.
     pub id: NodeId,
     /// Unique in the cluster, and the same across restarts.
     pub name: Name,
@@ -25,6 +25,9 @@ pub struct Member {
     /// The hosts that may fail together with its own. Only the metadata store's record has it, and no message or backup.
     #[serde(skip)]
     pub rack: Option<Name>,
+    /// What its release speaks, unless that cannot negotiate. It too is only in the metadata store's record.
+    #[serde(skip)]
+    pub protocols: Option<Protocols>,
 }
 
 /// One process. A restarted node has forgotten everything, so it is somebody else.

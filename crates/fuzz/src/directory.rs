@@ -98,6 +98,7 @@ impl Fleet {
                 draining: false,
                 stopping: false,
                 rack: None,
+                protocols: None,
             }
         };
         let node = |index| {

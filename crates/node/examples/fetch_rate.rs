@@ -117,8 +117,16 @@ fn start_node(name: &str, store: Arena, options: &Options) -> Result<(Member, Tr
     let (listener, name) = (Listener::bind("127.0.0.1:0")?, Name::new(name)?);
     let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
     let address = listener.local_addr()?.to_string();
-    let member =
-        Member { id, host: name.clone(), name, address, draining: false, stopping: false, rack: None };
+    let member = Member {
+        id,
+        host: name.clone(),
+        name,
+        address,
+        draining: false,
+        stopping: false,
+        rack: None,
+        protocols: None,
+    };
     let payloads = if options.encrypt_payloads { Payloads::Encrypted } else { Payloads::Clear };
     let credentials = options.certs.as_deref().map(Credentials::load).transpose()?;
     let security = credentials.map(|credentials| Security::new(&credentials, payloads)).transpose()?;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::{io, thread};
 
 use tensorkeel_catalog::Catalog;
+use tensorkeel_core::Protocol;
 use tensorkeel_core::engine::Welcome;
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::directory::{HEDGE, Settings};
@@ -155,7 +156,7 @@ async fn serve(
     let turns =
         Turns { sessions, moves, spares, prefixes: prefixes.clone(), gauges: steering.gauges.clone() };
     spawn_local(engines.serve(
-        Welcome { node: me, name: config.name },
+        Welcome { node: me, name: config.name, protocol: Protocol::NEWEST },
         Rc::new(Dispatcher {
             turns,
             prefixes,

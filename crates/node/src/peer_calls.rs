@@ -128,6 +128,7 @@ mod tests {
                 draining: false,
                 stopping: false,
                 rack: None,
+                protocols: None,
             };
             let links = listener.start(&member, ClusterId(1), None).unwrap().links;
             let calls = Calls::<(), ()>::new(links, Channel::Inspect);

@@ -84,8 +84,16 @@ fn start(index: usize, security: Option<Security>, echoes: Rc<Echoes>) -> (Membe
     let name = Name::new(&index.to_string()).expect("a number is a name");
     let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
     let address = listener.local_addr().expect("it is bound").to_string();
-    let member =
-        Member { id, host: name.clone(), name, address, draining: false, stopping: false, rack: None };
+    let member = Member {
+        id,
+        host: name.clone(),
+        name,
+        address,
+        draining: false,
+        stopping: false,
+        rack: None,
+        protocols: None,
+    };
     let links = listener.start(&member, ClusterId(1), None).expect("there is a runtime").links;
     let replies = links.clone();
     links.subscribe(Channel::Policy, move |from, is_call: bool| {

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use tensorkeel_core::engine::Partition;
-use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey};
+use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey, Protocol, Protocols};
 use tensorkeel_shaper::Shaper;
 
 use crate::packing::PackingRule;
@@ -19,16 +19,20 @@ pub(crate) struct Endpoint {
     pub(crate) id: NodeId,
     pub(crate) address: String,
     pub(crate) cluster: ClusterId,
+    pub(crate) protocols: Protocols,
     pub(crate) security: Option<Security>,
     pub(crate) outbound: Shaper,
     pub(crate) inbound: Shaper,
     pub(crate) packing: PackingRule,
     pub(crate) sent_bytes: AtomicU64,
     pub(crate) partition: RwLock<Partition>,
-    addresses: RwLock<HashMap<NodeKey, (Incarnation, Arc<str>)>>,
+    addresses: RwLock<HashMap<NodeKey, Contact>>,
     /// The helper of each link that has one.
     relays: RwLock<HashMap<NodeId, NodeId>>,
 }
+
+/// A node's latest life, its address, and the version to speak there.
+type Contact = (Incarnation, Arc<str>, Protocol);
 
 /// Where a process can be found.
 pub(crate) enum Whereabouts {
@@ -51,6 +55,7 @@ impl Endpoint {
             id: member.id,
             address: member.address.clone(),
             cluster,
+            protocols: member.protocols.unwrap_or(Protocols::OURS),
             security,
             outbound: Shaper::new(link_bytes_per_s),
             inbound: Shaper::new(link_bytes_per_s),
@@ -62,24 +67,29 @@ impl Endpoint {
         }
     }
 
-    /// Records an address, unless a later life is known. Returns the life that this one supersedes.
-    pub(crate) fn learn(&self, id: NodeId, address: &str) -> Option<NodeId> {
+    /// Records an address and the version to speak there, unless a later life is known. Returns the life that this one supersedes.
+    pub(crate) fn learn(&self, id: NodeId, address: &str, protocol: Protocol) -> Option<NodeId> {
         let mut addresses = self.addresses.write();
-        if addresses.get(&id.key).is_some_and(|(known, _)| *known > id.incarnation) {
+        if addresses.get(&id.key).is_some_and(|(known, ..)| *known > id.incarnation) {
             return None;
         }
-        let (incarnation, _) = addresses.insert(id.key, (id.incarnation, address.into()))?;
+        let (incarnation, ..) = addresses.insert(id.key, (id.incarnation, address.into(), protocol))?;
         (incarnation < id.incarnation).then_some(NodeId { key: id.key, incarnation })
     }
 
     pub(crate) fn locate(&self, id: NodeId) -> Whereabouts {
         let addresses = self.addresses.read();
-        let Some((known, address)) = addresses.get(&id.key) else { return Whereabouts::Unknown };
+        let Some((known, address, _)) = addresses.get(&id.key) else { return Whereabouts::Unknown };
         match known.cmp(&id.incarnation) {
             Ordering::Less => Whereabouts::Unknown,
             Ordering::Equal => Whereabouts::At(address.clone()),
             Ordering::Greater => Whereabouts::Superseded,
         }
+    }
+
+    /// The version in which to talk with `peer`. Both ends come to the same one once they know its address.
+    pub(crate) fn protocol_with(&self, peer: NodeId) -> Protocol {
+        self.addresses.read().get(&peer.key).map_or(self.protocols.newest, |&(.., protocol)| protocol)
     }
 
     /// Whether `id` is the latest life of its node that is known here.
@@ -90,7 +100,7 @@ impl Endpoint {
     /// The latest life of every other node that has an address.
     pub(crate) fn others(&self) -> Vec<NodeId> {
         let addresses = self.addresses.read();
-        let known = addresses.iter().map(|(&key, &(incarnation, _))| NodeId { key, incarnation });
+        let known = addresses.iter().map(|(&key, &(incarnation, ..))| NodeId { key, incarnation });
         known.filter(|&id| id != self.id).collect()
     }
 

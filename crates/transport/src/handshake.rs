@@ -3,11 +3,13 @@
 //! The caller does not wait for the answer before it sends more: a callee that refuses reads nothing
 //! further, so the check costs no round trip. The preamble and [`Refusal`] keep their form in every
 //! protocol version, so that nodes of different versions can tell each other what is wrong.
+//!
+//! The caller picks the version, from the range in the callee's record. The preamble names it.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ClusterId, NodeId, PROTOCOL_VERSION, frame};
+use tensorkeel_core::{ClusterId, NodeId, Protocol, frame};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
@@ -67,22 +69,23 @@ impl Hello {
         let from_address = endpoint.address.clone();
         let hello = Self { cluster: endpoint.cluster, from: endpoint.id, from_address, to, purpose };
         let mut wire = Vec::new();
-        frame::encode(&(MAGIC, PROTOCOL_VERSION.to_le_bytes(), hello), &mut wire);
+        let protocol = endpoint.protocol_with(to);
+        protocol.encode(&(MAGIC, protocol.0.to_le_bytes(), hello), &mut wire);
         wire
     }
 
     /// Decodes a caller's first frame, and checks that it is meant for `endpoint`.
-    pub(crate) fn admit(body: &[u8], endpoint: &Endpoint) -> Result<Self, Refusal> {
+    pub(crate) fn admit(body: &[u8], endpoint: &Endpoint) -> Result<(Self, Protocol), Refusal> {
         let refusal = |gone, reason| Refusal { gone, reason };
         let Some((version, rest)) = body.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk) else {
             return Err(refusal(false, "this port speaks only to tensorkeel nodes".into()));
         };
-        let version = u16::from_le_bytes(*version);
-        if version != PROTOCOL_VERSION {
-            let reason = format!("the callee speaks protocol version {PROTOCOL_VERSION}, not {version}");
+        let protocol = Protocol(u16::from_le_bytes(*version));
+        if !endpoint.protocols.contains(protocol) {
+            let reason = format!("the callee speaks {}, not {}", endpoint.protocols, protocol.0);
             return Err(refusal(false, reason));
         }
-        let hello: Self = frame::decode(rest).map_err(|error| refusal(false, error.to_string()))?;
+        let hello: Self = protocol.decode(rest).map_err(|error| refusal(false, error.to_string()))?;
         if hello.cluster != endpoint.cluster {
             Err(refusal(true, format!("the callee is in {:?}, not {:?}", endpoint.cluster, hello.cluster)))
         } else if hello.to != endpoint.id {
@@ -90,7 +93,7 @@ impl Hello {
         } else if matches!(endpoint.locate(hello.from), Whereabouts::Superseded) {
             Err(refusal(false, format!("{LATER_LIFE} {:?} has started", hello.from)))
         } else {
-            Ok(hello)
+            Ok((hello, protocol))
         }
     }
 }

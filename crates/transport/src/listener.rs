@@ -145,14 +145,14 @@ async fn greet(
             hello => hello?,
         },
     };
-    let hello = match Hello::admit(&hello, endpoint) {
-        Ok(hello) => hello,
+    let (hello, protocol) = match Hello::admit(&hello, endpoint) {
+        Ok(admitted) => admitted,
         Err(refusal) => {
             seat.complain(&refusal);
             return dismiss(socket, &on_the_wire(&Err(refusal), &mut tls)?).await;
         }
     };
-    transport.links.learn(hello.from, &hello.from_address);
+    transport.links.learn(hello.from, &hello.from_address, protocol);
     let via = match hello.purpose {
         Purpose::LinkVia(_, helper) | Purpose::StreamVia(_, helper) => Some(helper),
         Purpose::Link(_) | Purpose::Stream(_) | Purpose::Relay(_) => None,

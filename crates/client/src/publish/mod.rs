@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step, socket_beside};
 use tensorkeel_core::weights::{Blob, BlobHasher, Manifest, Shard, Upload};
-use tensorkeel_core::{Error, PROTOCOL_VERSION, Result, frame};
+use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
@@ -103,7 +103,7 @@ impl Client {
         let shards: Vec<Shard> = hashing.buffered(HASHED_AT_ONCE).try_collect().await?;
         let entries = shards.iter().map(|shard| shard.blob).zip(entries).collect();
         let offer = Offer {
-            protocol: PROTOCOL_VERSION,
+            protocol: self.connection(self.deadline()).await?.welcome.protocol,
             model,
             version,
             manifest: Manifest::new(shards)?.encode().into(),
@@ -150,11 +150,11 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
         // The engines' socket may have been reached through a link, as that of `tensorkeel up` is.
         let engines = self.on_socket(tokio::fs::canonicalize(self.client.socket())).await?;
         let mut socket = self.on_socket(UnixStream::connect(socket_beside(&engines))).await?;
-        self.send(&mut socket, &offer).await?;
+        self.send(&mut socket, offer.protocol, &offer).await?;
         self.advance(Stage::Saving, |_| 0);
         let (manifest, mut sent_bytes) = (Blob::of(&offer.manifest), 0);
         loop {
-            match self.on_socket(receive(&mut socket)).await? {
+            match self.on_socket(receive(&mut socket, offer.protocol)).await? {
                 Step::Send(blob) if blob == manifest => {
                     self.on_socket(socket.write_all(&offer.manifest)).await?
                 }
@@ -175,7 +175,7 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
                 Step::Confirm => {
                     self.advance(Stage::Committing, |_| u64::MAX);
                     *confirmed = true;
-                    self.send(&mut socket, &()).await?;
+                    self.send(&mut socket, offer.protocol, &()).await?;
                 }
                 Step::Done(outcome) => {
                     // The node knows whether it tried to commit, and has said so.
@@ -186,9 +186,14 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
         }
     }
 
-    async fn send(&self, socket: &mut UnixStream, message: &impl serde::Serialize) -> Result<()> {
+    async fn send(
+        &self,
+        socket: &mut UnixStream,
+        protocol: Protocol,
+        message: &impl serde::Serialize,
+    ) -> Result<()> {
         let mut wire = Vec::new();
-        frame::encode(message, &mut wire);
+        protocol.encode(message, &mut wire);
         self.on_socket(socket.write_all(&wire)).await
     }
 
@@ -205,12 +210,12 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
     }
 }
 
-async fn receive(socket: &mut UnixStream) -> io::Result<Step> {
+async fn receive(socket: &mut UnixStream, protocol: Protocol) -> io::Result<Step> {
     let mut header = [0; frame::HEADER_BYTES];
     socket.read_exact(&mut header).await?;
     let mut body = vec![0; frame::body_len(header, MAX_FRAME_BYTES).map_err(io::Error::other)?];
     socket.read_exact(&mut body).await?;
-    frame::decode(&body).map_err(io::Error::other)
+    protocol.decode(&body).map_err(io::Error::other)
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

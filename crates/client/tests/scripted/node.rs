@@ -62,7 +62,14 @@ impl Host {
         let node = self.accept().await;
         let id = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
         let mut bytes = Vec::new();
-        frame::encode(&Result::<_>::Ok(Welcome { node: id, name: Name::new("host-0").unwrap() }), &mut bytes);
+        frame::encode(
+            &Result::<_>::Ok(Welcome {
+                node: id,
+                name: Name::new("host-0").unwrap(),
+                protocol: Default::default(),
+            }),
+            &mut bytes,
+        );
         let descriptors = node.store.descriptors();
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);

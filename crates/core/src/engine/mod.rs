@@ -29,7 +29,7 @@ pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};
-use crate::{BlockInfo, Name, NodeId, Result, SessionId, Version};
+use crate::{BlockInfo, Name, NodeId, Protocol, Result, SessionId, Version};
 
 /// The longest frame on an engine's socket.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -52,13 +52,15 @@ impl Hello {
     pub const MAGIC: [u8; 4] = *b"TKen";
 }
 
-/// The node's acceptance of a connection.
+/// The node's acceptance of a connection. Its layout never changes either.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     /// The node's process.
     pub node: NodeId,
     /// The node's name.
     pub name: Name,
+    /// The version of all that follows: the older of the node's and the engine's.
+    pub protocol: Protocol,
 }
 
 /// A request in its envelope.

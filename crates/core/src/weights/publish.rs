@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, MAX_MANIFEST_BYTES, ModelName, Upload, VersionName};
-use crate::Result;
+use crate::{Protocol, Result};
 
 /// The longest frame on a publisher's connection.
 pub const MAX_FRAME_BYTES: usize = MAX_MANIFEST_BYTES as usize + 1024;
@@ -25,8 +25,8 @@ pub fn socket_beside(socket: &Path) -> PathBuf {
 /// A version that a publisher has hashed and wants saved.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// The publisher's [`crate::PROTOCOL_VERSION`].
-    pub protocol: u16,
+    /// The version of this frame and the later ones, as agreed on the engines' socket. It always comes first.
+    pub protocol: Protocol,
     /// Which model.
     pub model: ModelName,
     /// Which version.

@@ -9,7 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ClusterId, Digest, NodeKey, PROTOCOL_VERSION, frame};
+use tensorkeel_core::{ClusterId, Digest, NodeKey, Protocol, Protocols, frame};
 use tensorkeel_protocol::directory::Checkpoint;
 
 const MAGIC: &[u8] = b"tensorkeel directory\n";
@@ -25,14 +25,14 @@ pub(crate) struct CheckpointFile {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Header {
     /// States are encoded as they travel between nodes.
-    protocol: u64,
+    protocol: Protocol,
     cluster: ClusterId,
     node: NodeKey,
 }
 
 impl CheckpointFile {
     pub(crate) fn new(data_dir: &Path, cluster: ClusterId, node: NodeKey, limit_bytes: u64) -> Self {
-        let header = Header { protocol: PROTOCOL_VERSION.into(), cluster, node };
+        let header = Header { protocol: Protocol::NEWEST, cluster, node };
         Self { path: data_dir.join("directory"), header, limit_bytes }
     }
 
@@ -89,10 +89,12 @@ impl CheckpointFile {
             body = &body[frame::HEADER_BYTES + next.len()..];
             Some(next)
         });
-        if frames.next().and_then(|header| frame::decode(header).ok()) != Some(self.header) {
-            return Err("it is from another node, cluster or release");
-        }
-        frames.map(|checkpoint| frame::decode(checkpoint).map_err(|_| DAMAGED)).collect()
+        let is_readable = |it: &Header| {
+            Protocols::OURS.contains(it.protocol) && *it == Header { protocol: it.protocol, ..self.header }
+        };
+        let header = frames.next().and_then(|header| frame::decode(header).ok()).filter(is_readable);
+        let Header { protocol, .. } = header.ok_or("it is from another node, cluster or release")?;
+        frames.map(|checkpoint| protocol.decode(checkpoint).map_err(|_| DAMAGED)).collect()
     }
 
     fn draft(&self) -> PathBuf {

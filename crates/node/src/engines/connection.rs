@@ -8,7 +8,7 @@ use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response};
 use tensorkeel_core::frame::{self, FrameError};
-use tensorkeel_core::{Error, Result};
+use tensorkeel_core::{Error, Protocol, Result};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::Instant;
 
@@ -37,9 +37,14 @@ struct Connection<S> {
 /// Serves `engine` until `stream` ends, and gives what it may still be using.
 ///
 /// Calls that are under way carry on. What they pin is never announced, and goes when the last one ends.
-pub(super) async fn serve(stream: Stream, engine: Engine, service: Rc<impl Service>) -> Grants {
+pub(super) async fn serve(
+    stream: Stream,
+    protocol: Protocol,
+    engine: Engine,
+    service: Rc<impl Service>,
+) -> Grants {
     let connection =
-        Rc::new(Connection { engine, service, outbox: Outbox::default(), in_flight_bytes: Cell::new(0) });
+        Rc::new(Connection { engine, service, outbox: Outbox::new(protocol), in_flight_bytes: Cell::new(0) });
     // Reading goes on when writing has failed, because an engine's last words are its releases.
     let receive = async {
         if let Err(error) = connection.receive(&stream).await {
@@ -64,7 +69,7 @@ impl<S: Service> Connection<S> {
             let mut consumed = 0;
             while let Some(body) = frame::peek(&buffer[consumed..], MAX_FRAME_BYTES)? {
                 self.outbox.room().await;
-                self.dispatch(frame::decode(body)?, body.len() + CALL_OVERHEAD_BYTES);
+                self.dispatch(self.outbox.protocol.decode(body)?, body.len() + CALL_OVERHEAD_BYTES);
                 consumed += frame::HEADER_BYTES + body.len();
                 burst_bytes += body.len() + CALL_OVERHEAD_BYTES;
                 if burst_bytes >= BURST_BYTES {

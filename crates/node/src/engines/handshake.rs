@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, send, sendmsg};
 use tensorkeel_core::engine::{Hello, Welcome};
-use tensorkeel_core::{Error, PROTOCOL_VERSION, Result, frame};
+use tensorkeel_core::{Error, Protocol, Protocols, Result, frame};
 use tensorkeel_memory::Arena;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -20,17 +20,21 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_HELLO_BYTES: usize = 16;
 
 /// Reads a [`Hello`] and answers it. An error has been sent to the engine, if it was still listening.
-pub(super) async fn greet(stream: &mut UnixStream, welcome: Welcome, store: &Arena) -> Result<Process> {
+pub(super) async fn greet(
+    stream: &mut UnixStream,
+    welcome: Welcome,
+    store: &Arena,
+) -> Result<(Process, Protocol)> {
     let admitted = admit(stream).await;
     let mut reply = Vec::new();
-    frame::encode(&admitted.as_ref().map(|_| welcome), &mut reply);
+    frame::encode(&admitted.as_ref().map(|&(_, protocol)| Welcome { protocol, ..welcome }), &mut reply);
     let sent = match admitted {
         Ok(_) => send_with(stream, &reply, &store.descriptors()).await,
         Err(_) => stream.write_all(&reply).await,
     };
-    let process = admitted?;
+    let admitted = admitted?;
     sent.map_err(|error| Error::Unavailable(format!("the engine left: {error}")))?;
-    Ok(process)
+    Ok(admitted)
 }
 
 /// Says why and hangs up, without waiting for anything.
@@ -42,19 +46,24 @@ pub(super) fn turn_away(stream: UnixStream, error: Error) {
     let _ = send(&stream, &reply, SendFlags::NOSIGNAL);
 }
 
-async fn admit(stream: &mut UnixStream) -> Result<Process> {
+async fn admit(stream: &mut UnixStream) -> Result<(Process, Protocol)> {
     let hello = timeout(HELLO_TIMEOUT, read_hello(stream)).await;
-    match hello.map_err(|_| Error::Unavailable(format!("no greeting within {HELLO_TIMEOUT:?}")))? {
-        Some(Hello { magic: Hello::MAGIC, protocol: PROTOCOL_VERSION }) => {
-            Process::behind(stream).map_err(|error| {
-                Error::Unavailable(format!("the node cannot watch the engine's process: {error}"))
-            })
-        }
-        Some(Hello { magic: Hello::MAGIC, protocol }) => Err(Error::Invalid(format!(
-            "the engine speaks protocol version {protocol} and the node {PROTOCOL_VERSION}: install the same release"
-        ))),
-        _ => Err(Error::Invalid("this is a tensorkeel node, and that was not an engine's greeting".into())),
-    }
+    let hello = hello.map_err(|_| Error::Unavailable(format!("no greeting within {HELLO_TIMEOUT:?}")))?;
+    let Some(Hello { magic: Hello::MAGIC, protocol: theirs }) = hello else {
+        return Err(Error::Invalid(
+            "this is a tensorkeel node, and that was not an engine's greeting".into(),
+        ));
+    };
+    let ours = Protocols::OURS;
+    let protocol = ours.agree(Protocols::up_to(Protocol(theirs))).ok_or_else(|| {
+        Error::Invalid(format!(
+            "the engine speaks protocol version {theirs} and the node {ours}: install the same release"
+        ))
+    })?;
+    let process = Process::behind(stream).map_err(|error| {
+        Error::Unavailable(format!("the node cannot watch the engine's process: {error}"))
+    })?;
+    Ok((process, protocol))
 }
 
 async fn read_hello(stream: &mut UnixStream) -> Option<Hello> {

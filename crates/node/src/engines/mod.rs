@@ -107,8 +107,8 @@ impl Engines {
         welcome: Welcome,
         service: Rc<impl Service>,
     ) {
-        let process = match handshake::greet(&mut stream, welcome, self.memory.arena()).await {
-            Ok(process) => process,
+        let (process, protocol) = match handshake::greet(&mut stream, welcome, self.memory.arena()).await {
+            Ok(admitted) => admitted,
             Err(error) => return tracing::debug!(%error, "refused an engine"),
         };
         let stream = match stream::Stream::new(stream) {
@@ -118,7 +118,7 @@ impl Engines {
         // The seat is kept for as long as any descriptor or memory is.
         let seat = Rc::new(seat);
         let engine = Engine::new(self.memory.clone(), seat.clone(), self.pins.clone());
-        let grants = connection::serve(stream, engine, service).await;
+        let grants = connection::serve(stream, protocol, engine, service).await;
         if !grants.is_empty() {
             tracing::debug!("an engine left without releasing its memory, which is kept until it dies");
             process.death().await;

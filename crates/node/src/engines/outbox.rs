@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::mem;
 
 use tensorkeel_core::engine::{Answer, MAX_FRAME_BYTES};
-use tensorkeel_core::{Error, frame};
+use tensorkeel_core::{Error, Protocol, frame};
 use tokio::sync::Notify;
 
 use super::stream::Stream;
@@ -19,6 +19,8 @@ pub(super) const KEPT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Outbox {
+    /// The connection's version.
+    pub(super) protocol: Protocol,
     unsent: RefCell<Vec<u8>>,
     closed: Cell<bool>,
     filled: Notify,
@@ -26,6 +28,10 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
+    pub(super) fn new(protocol: Protocol) -> Self {
+        Self { protocol, ..Self::default() }
+    }
+
     /// Queues `answer`, unless the outbox is closed.
     pub(super) fn push(&self, answer: &Answer) {
         if self.closed.get() {
@@ -33,12 +39,12 @@ impl Outbox {
         }
         let mut unsent = self.unsent.borrow_mut();
         let start = unsent.len();
-        frame::encode(answer, &mut unsent);
+        self.protocol.encode(answer, &mut unsent);
         if unsent.len() - start > frame::HEADER_BYTES + MAX_FRAME_BYTES {
             // The engine would have to close the connection, and with it its other calls.
             unsent.truncate(start);
             let error = Error::Invalid(format!("the answer exceeds {MAX_FRAME_BYTES} bytes: ask for less"));
-            frame::encode(&Answer { id: answer.id, result: Err(error) }, &mut unsent);
+            self.protocol.encode(&Answer { id: answer.id, result: Err(error) }, &mut unsent);
         }
         if start == 0 {
             self.filled.notify_one();

@@ -12,7 +12,7 @@ use rustix::io::retry_on_intr;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::publish::{MAX_FRAME_BYTES, Offer, Step};
 use tensorkeel_core::weights::{Blob, Upload};
-use tensorkeel_core::{Result, frame};
+use tensorkeel_core::{Protocol, Result, frame};
 use tensorkeel_protocol::saving::COPIES;
 
 use super::disk::each_chunk;
@@ -35,6 +35,7 @@ struct Shared {
 
 struct Line {
     socket: UnixStream,
+    protocol: Protocol,
     reported: Instant,
 }
 
@@ -44,8 +45,10 @@ impl Feed {
         socket.set_nonblocking(false)?;
         socket.set_read_timeout(Some(PUBLISHER_STALL))?;
         socket.set_write_timeout(Some(PUBLISHER_STALL))?;
-        let mut line = Line { socket, reported: Instant::now() };
-        let offer = line.receive()?;
+        let mut line = Line { socket, protocol: Protocol::NEWEST, reported: Instant::now() };
+        let body = line.read_frame()?;
+        line.protocol = frame::first(&body).map_err(io::Error::other)?;
+        let offer = line.protocol.decode(&body).map_err(io::Error::other)?;
         let shared = Shared { line: Mutex::new(line), done_bytes: 0.into(), broken: false.into() };
         Ok((Self(Arc::new(shared)), offer))
     }
@@ -112,15 +115,19 @@ impl Asker for Feed {
 impl Line {
     fn send(&mut self, step: &Step) -> io::Result<()> {
         let mut wire = Vec::new();
-        frame::encode(step, &mut wire);
+        self.protocol.encode(step, &mut wire);
         self.socket.write_all(&wire)
     }
 
     fn receive<M: DeserializeOwned>(&mut self) -> io::Result<M> {
+        let body = self.read_frame()?;
+        self.protocol.decode(&body).map_err(io::Error::other)
+    }
+
+    fn read_frame(&mut self) -> io::Result<Vec<u8>> {
         let mut header = [0; frame::HEADER_BYTES];
         self.socket.read_exact(&mut header)?;
         let mut body = vec![0; frame::body_len(header, MAX_FRAME_BYTES).map_err(io::Error::other)?];
-        self.socket.read_exact(&mut body)?;
-        frame::decode(&body).map_err(io::Error::other)
+        self.socket.read_exact(&mut body).map(|()| body)
     }
 }

@@ -16,7 +16,7 @@ use tensorkeel_core::weights::publish::Offer;
 use tensorkeel_core::weights::{
     Blob, Manifest, Model, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState,
 };
-use tensorkeel_core::{Error, Member, NodeId, PROTOCOL_VERSION, Result};
+use tensorkeel_core::{Error, Member, NodeId, Protocols, Result};
 use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Planned, Safeguard, plan_placement_groups};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
@@ -88,10 +88,8 @@ struct Publish<'a> {
 impl<'a> Publish<'a> {
     async fn begin(saves: &'a Saves, feed: Feed, offer: Offer) -> Result<Self> {
         let Offer { protocol, model: name, version, manifest } = offer;
-        if protocol != PROTOCOL_VERSION {
-            return Err(Error::Invalid(format!(
-                "the node speaks protocol {PROTOCOL_VERSION}, not {protocol}"
-            )));
+        if !Protocols::OURS.contains(protocol) {
+            return Err(Error::Invalid(format!("the node speaks {}, not {}", Protocols::OURS, protocol.0)));
         }
         let (blob, manifest) = blocking(move || (Blob::of(&manifest), Manifest::decode(&manifest))).await;
         let manifest = manifest?;

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::net::Shutdown;
 
 use tensorkeel_core::engine::{Answer, DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, Payload, Request};
-use tensorkeel_core::{Error, MAX_BLOCK_BYTES, PROTOCOL_VERSION, Result};
+use tensorkeel_core::{Error, MAX_BLOCK_BYTES, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Result};
 
 use crate::node::{CAPACITY, Node};
 use crate::raw::{NEVER, RawEngine, append, call, greet, hello, info, read};
@@ -18,7 +18,8 @@ fn assert_invalid(result: Result<impl Debug>, words: &str) {
 fn a_wrong_greeting_gets_a_reason_and_no_memory() {
     let node = Node::start();
     for (greeting, words) in [
-        (&hello(PROTOCOL_VERSION + 1)[..], "protocol version"),
+        (&hello(PROTOCOL_VERSION + 2)[..], "protocol version"),
+        (&hello(OLDEST_PROTOCOL_VERSION - 1)[..], "protocol version"),
         (b"GET / HTTP/1.1\r\n\r\n", "not an engine"),
         (b"\x05\0\0\0ELSE\x01", "not an engine"),
     ] {
@@ -26,6 +27,15 @@ fn a_wrong_greeting_gets_a_reason_and_no_memory() {
         assert_invalid(welcome, words);
         assert!(files.is_empty());
     }
+}
+
+#[test]
+fn an_engine_of_the_next_release_is_told_to_speak_the_node_s_version() {
+    let node = Node::start();
+
+    let (_, welcome, _) = greet(&node.socket, &hello(PROTOCOL_VERSION + 1));
+
+    assert_eq!(welcome.unwrap().protocol.0, PROTOCOL_VERSION);
 }
 
 #[test]

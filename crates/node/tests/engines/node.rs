@@ -45,7 +45,10 @@ impl Node {
                 let list =
                     List { engines: engines.clone(), chunks: RefCell::default(), freed: Notify::new() };
                 let node = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
-                spawn_local(engines.serve(Welcome { node, name: Name::new("node").unwrap() }, Rc::new(list)));
+                spawn_local(engines.serve(
+                    Welcome { node, name: Name::new("node").unwrap(), protocol: Default::default() },
+                    Rc::new(list),
+                ));
                 stopped.await.unwrap_err();
             });
         });

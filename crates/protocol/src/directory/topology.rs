@@ -147,6 +147,7 @@ mod tests {
             draining: false,
             stopping: false,
             rack: None,
+            protocols: None,
         }
     }
 

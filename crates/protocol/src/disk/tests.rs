@@ -27,7 +27,16 @@ fn ring(places: &[(&str, Option<&str>)]) -> Topology {
 
 fn member(id: NodeId, host: &str, rack: Option<&str>) -> Member {
     let (host, rack) = (Name::new(host).unwrap(), rack.map(|rack| Name::new(rack).unwrap()));
-    Member { id, name: host.clone(), host, address: String::new(), draining: false, stopping: false, rack }
+    Member {
+        id,
+        name: host.clone(),
+        host,
+        address: String::new(),
+        draining: false,
+        stopping: false,
+        rack,
+        protocols: None,
+    }
 }
 
 fn chunk(number: u32, bytes: u32) -> ChunkRef {

@@ -98,6 +98,7 @@ mod tests {
             draining: false,
             stopping: false,
             rack: None,
+            protocols: None,
         };
         (0..).zip(hosts.chars()).map(member).collect()
     }

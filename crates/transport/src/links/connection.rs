@@ -235,7 +235,7 @@ impl Connection {
             } else if self.is_deaf() {
                 self.peer.lost_inbound.set(true);
             } else {
-                self.links.deliver(self.peer.id, body).map_err(invalid_data)?;
+                self.links.deliver(self.peer.id, self.peer.protocol.get(), body).map_err(invalid_data)?;
                 self.peer.note_message();
             }
         }

@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Partition;
 use tensorkeel_core::frame::{self, FrameError};
-use tensorkeel_core::{Member, NodeId};
+use tensorkeel_core::{Member, NodeId, Protocol};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -68,7 +68,7 @@ pub struct Links {
     pub(crate) handshakes: Handshakes,
 }
 
-type Subscriber = Rc<dyn Fn(NodeId, &[u8]) -> Result<(), FrameError>>;
+type Subscriber = Rc<dyn Fn(NodeId, Protocol, &[u8]) -> Result<(), FrameError>>;
 type DownListener = Rc<dyn Fn(NodeId, Down)>;
 
 /// The subsystem that a message is for. Each has its own type of message.
@@ -156,7 +156,7 @@ impl Links {
     /// Queues `message`. All that is queued for a peer before the thread turns to its link leaves in one write.
     pub fn send(&self, to: NodeId, channel: Channel, message: &impl Serialize) {
         if to == self.id() {
-            frame::encode(&(channel, message), &mut self.to_self.borrow_mut());
+            self.protocol_with(to).encode(&(channel, message), &mut self.to_self.borrow_mut());
             return self.deferred.notify_one();
         }
         let peer = self.peer(to);
@@ -173,7 +173,7 @@ impl Links {
             warn!(peer = ?to, "reset a link whose peer does not keep up");
             return self.close(peer, Down::Reset);
         }
-        let len = peer.enqueue(|queue| frame::encode(&(channel, message), queue));
+        let len = peer.enqueue(|queue| peer.protocol.get().encode(&(channel, message), queue));
         if len - frame::HEADER_BYTES > MAX_MESSAGE_BYTES {
             error!(peer = ?to, ?channel, len, "reset a link instead of sending an oversized message");
             self.close(peer, Down::Reset);
@@ -186,7 +186,9 @@ impl Links {
     pub fn subscribe<M: DeserializeOwned>(&self, channel: Channel, handler: impl Fn(NodeId, M) + 'static) {
         let mut subscribers = self.subscribers.borrow_mut();
         assert!(subscribers.iter().all(|(taken, _)| *taken != channel), "{channel:?} has a subscriber");
-        let decode = move |from, body: &[u8]| frame::decode(body).map(|message| handler(from, message));
+        let decode = move |from, protocol: Protocol, body: &[u8]| {
+            protocol.decode(body).map(|message| handler(from, message))
+        };
         subscribers.push((channel, Rc::new(decode)));
     }
 
@@ -197,7 +199,15 @@ impl Links {
 
     /// Says where a peer listens, for streams too. Messages to a peer wait a few seconds for this.
     pub fn set_member(&self, member: &Member) {
-        self.learn(member.id, &member.address);
+        let ours = self.endpoint.protocols;
+        // With no version in common, the peer's refusal says so.
+        let agreed = member.protocols.and_then(|theirs| ours.agree(theirs));
+        self.learn(member.id, &member.address, agreed.unwrap_or(ours.newest));
+    }
+
+    /// The version in which this node talks with `peer`. Send it no kind of message that is newer.
+    pub fn protocol_with(&self, peer: NodeId) -> Protocol {
+        self.endpoint.protocol_with(peer)
     }
 
     /// Replaces the injected partition, for streams too. Links that lost something are reset as it lifts.
@@ -238,12 +248,18 @@ impl Links {
         self.peers.borrow().get(&peer).map_or(0, |peer| peer.pulse.get())
     }
 
-    pub(crate) fn learn(&self, id: NodeId, address: &str) {
-        let superseded = self.endpoint.learn(id, address);
+    pub(crate) fn learn(&self, id: NodeId, address: &str, protocol: Protocol) {
+        let superseded = self.endpoint.learn(id, address, protocol);
         if let Some(peer) = superseded.and_then(|old| self.peers.borrow_mut().remove(&old)) {
             peer.hang_up();
             self.clear_rejection(peer.id);
             self.report(peer.id, Down::Refused);
+        }
+        let peer = self.peers.borrow().get(&id).cloned();
+        // What was queued before its version was known may be unreadable there.
+        if let Some(peer) = peer.filter(|peer| peer.protocol.replace(protocol) != protocol && peer.can_send())
+        {
+            self.close(&peer, Down::Reset);
         }
         self.address_learned.notify_waiters();
     }
@@ -305,12 +321,12 @@ impl Links {
     }
 
     /// Hands a frame's body to its subscriber.
-    fn deliver(&self, from: NodeId, body: &[u8]) -> Result<(), FrameError> {
+    fn deliver(&self, from: NodeId, protocol: Protocol, body: &[u8]) -> Result<(), FrameError> {
         let (channel, message) = body.split_at(body.len().min(1));
         let channel: Channel = frame::decode(channel)?;
         let subscriber = self.subscribers.borrow().iter().find(|(taken, _)| *taken == channel).cloned();
         match subscriber {
-            Some((_, subscriber)) => subscriber(from, message)?,
+            Some((_, subscriber)) => subscriber(from, protocol, message)?,
             None => debug!(?from, ?channel, "dropped a message that has no subscriber"),
         }
         Ok(())
@@ -323,7 +339,8 @@ impl Links {
             let frames = self.to_self.take();
             let mut rest = &frames[..];
             while let Ok(Some(body)) = frame::peek(rest, usize::MAX) {
-                self.deliver(self.id(), body).expect("a node understands its own messages");
+                self.deliver(self.id(), self.protocol_with(self.id()), body)
+                    .expect("a node understands its own messages");
                 rest = &rest[frame::HEADER_BYTES + body.len()..];
             }
         }
@@ -332,7 +349,7 @@ impl Links {
     fn peer(&self, id: NodeId) -> Rc<Peer> {
         let add = || {
             self.peer_added.notify_one();
-            Rc::new(Peer::new(id))
+            Rc::new(Peer::new(id, self.protocol_with(id)))
         };
         self.peers.borrow_mut().entry(id).or_insert_with(add).clone()
     }

@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
-use tensorkeel_core::NodeId;
+use tensorkeel_core::{NodeId, Protocol};
 use tokio::net::TcpStream;
 
 use crate::handshake::Serial;
@@ -17,6 +17,8 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// The link with one process. Its one or two connections live and die together.
 pub(super) struct Peer {
     pub(super) id: NodeId,
+    /// The version of the messages both ways, those in the queue included.
+    pub(super) protocol: Cell<Protocol>,
     /// An injected partition has swallowed something.
     pub(super) lost_outbound: Cell<bool>,
     pub(super) lost_inbound: Cell<bool>,
@@ -64,9 +66,10 @@ impl Route {
 }
 
 impl Peer {
-    pub(super) fn new(id: NodeId) -> Self {
+    pub(super) fn new(id: NodeId, protocol: Protocol) -> Self {
         Self {
             id,
+            protocol: protocol.into(),
             lost_outbound: Cell::default(),
             lost_inbound: Cell::default(),
             pulse: Cell::default(),

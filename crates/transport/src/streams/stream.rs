@@ -299,7 +299,7 @@ impl Stream {
     /// Writes `message` as one frame.
     pub fn send(&mut self, message: &impl Serialize, urgency: Urgency) -> io::Result<()> {
         let mut wire = Vec::new();
-        frame::encode(message, &mut wire);
+        self.endpoint.protocol_with(self.peer).encode(message, &mut wire);
         self.write_all(&wire, urgency)
     }
 
@@ -318,7 +318,7 @@ impl Stream {
             body.resize(len.min(filled + MESSAGE_STEP_BYTES), 0);
             self.read_exact(&mut body[filled..], urgency)?;
         }
-        frame::decode(&body).map_err(invalid_data)
+        self.endpoint.protocol_with(self.peer).decode(&body).map_err(invalid_data)
     }
 
     pub(super) fn leads_to(&self, peer: NodeId, via: Option<NodeId>, service: Service) -> bool {

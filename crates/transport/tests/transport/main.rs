@@ -4,6 +4,7 @@ mod links;
 mod relays;
 mod security;
 mod streams;
+mod versions;
 
 use std::path::Path;
 use std::rc::Rc;
@@ -70,7 +71,13 @@ impl Network {
         let listener = Listener::bind("127.0.0.1:0").unwrap().secured(self.0.clone());
         let member = member(name, listener.local_addr().unwrap());
         let told = Member { address: advertised.unwrap_or(member.address.clone()), ..member.clone() };
-        let transport = listener.start(&told, cluster, link_bytes_per_s).unwrap();
+        Node { member, ..Node::start(listener, told, cluster, link_bytes_per_s) }
+    }
+}
+
+impl Node {
+    fn start(listener: Listener, member: Member, cluster: ClusterId, link_bytes_per_s: Option<u64>) -> Self {
+        let transport = listener.start(&member, cluster, link_bytes_per_s).unwrap();
         let (messages, events) = unbounded_channel();
         let downs = messages.clone();
         let links = transport.links;
@@ -78,9 +85,7 @@ impl Network {
         links.on_down(move |peer, down| drop(downs.send(Event::Down(peer, down))));
         Node { member, links, streams: transport.streams, events }
     }
-}
 
-impl Node {
     fn id(&self) -> NodeId {
         self.member.id
     }
@@ -109,6 +114,7 @@ fn member(name: &str, address: impl ToString) -> Member {
         draining: false,
         stopping: false,
         rack: None,
+        protocols: None,
     }
 }
 

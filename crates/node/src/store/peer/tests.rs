@@ -32,8 +32,16 @@ impl Node {
         let listener = Listener::bind("127.0.0.1:0").unwrap();
         let (name, address) = (Name::new(name).unwrap(), listener.local_addr().unwrap().to_string());
         let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
-        let member =
-            Member { id, host: name.clone(), name, address, draining: false, stopping: false, rack: None };
+        let member = Member {
+            id,
+            host: name.clone(),
+            name,
+            address,
+            draining: false,
+            stopping: false,
+            rack: None,
+            protocols: None,
+        };
         let transport = listener.start(&member, ClusterId(1), link_bytes_per_s).unwrap();
         Self { member, transport, store: Arena::new(32 << 20).unwrap(), held: Vec::new() }
     }

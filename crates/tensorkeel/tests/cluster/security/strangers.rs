@@ -66,6 +66,7 @@ async fn only_a_member_can(cluster: &Fixture, attack: impl AsyncFn(Transport) ->
             draining: false,
             stopping: false,
             rack: None,
+            protocols: None,
         };
         let attempt = async {
             let transport = listener.start(&me, id, None)?;
