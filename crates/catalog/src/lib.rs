@@ -67,6 +67,11 @@ impl Catalog {
         })
     }
 
+    /// Uses `credentials` from the next request on. Must be called within a Tokio runtime.
+    pub fn renew(&self, credentials: &Credentials) -> Result<()> {
+        self.etcd.renew(credentials)
+    }
+
     /// How many requests have been sent, repeats included.
     pub fn requests(&self) -> u64 {
         self.etcd.requests()

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use tensorkeel_trust::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, Credentials, ETCD_NAME, KEY_FILE, Role};
+use tensorkeel_trust::{
+    AUTHORITY_FILE, Authority, CERTIFICATE_FILE, Credentials, ETCD_NAME, KEY_FILE, REVOCATION_FILE, Role,
+};
 
 use crate::Result;
 
@@ -50,6 +52,9 @@ impl Certificates {
             for (flag, file) in files {
                 command.arg(format!("--{side}{flag}")).arg(self.dir.join("etcd").join(file));
             }
+        }
+        for flag in ["--client-crl-file", "--peer-crl-file"] {
+            command.arg(flag).arg(self.dir.join("etcd").join(REVOCATION_FILE));
         }
         command.args(["--peer-cert-allowed-cn", ETCD_NAME]);
     }

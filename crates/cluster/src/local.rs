@@ -352,6 +352,8 @@ impl LocalCluster {
             "CACHE_DISK_RATE",
             "CACHE_WRITE_BUDGET",
             "HTTP",
+            "HTTP_CERTS",
+            "HTTP_TOKEN_FILE",
             "CERTS",
             "ETCD_CERTS",
             "ENCRYPT_PAYLOADS",

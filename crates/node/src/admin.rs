@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::SystemTime;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Response};
 use tensorkeel_core::{Error, NodeId, Result};
 use tensorkeel_transport::Links;
 
+use crate::certificates::Certificates;
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::engines::Engines;
@@ -21,7 +21,7 @@ use crate::store::Store;
 pub(crate) struct Admin {
     pub(crate) allow_faults: bool,
     pub(crate) url: Option<String>,
-    pub(crate) certificate_expiry: Option<SystemTime>,
+    pub(crate) certificates: Certificates,
     pub(crate) damaged_chunks: Rc<Cell<u64>>,
     pub(crate) clock: Clock,
     pub(crate) catalog: Catalog,

@@ -16,6 +16,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_local;
 
 use crate::admin::Admin;
+use crate::certificates::Certificates;
 use crate::clock::Clock;
 use crate::directory::{CheckpointFile, Checkpoints, Directory};
 use crate::dispatcher::Dispatcher;
@@ -56,15 +57,12 @@ async fn serve(
     security: Option<Security>,
     credentials: Option<Credentials>,
 ) -> Result<(), NodeError> {
-    let certificate_expiry = config.certificate_expiry()?;
     let listener =
         Listener::bind(config.listen).map_err(NodeError::doing(format!("listen on {}", config.listen)))?;
     let address = config.address(listener.local_addr().map_err(NodeError::doing("listen"))?);
-    let http = config
-        .http
-        .map(|http| Http::start(http).map_err(NodeError::doing(format!("serve HTTP on {}", http.listen))));
-    let http = http.transpose()?;
     let catalog = Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials.as_ref())?;
+    let certificates = Certificates::follow(&config, security.as_ref(), &catalog)?;
+    let http = config.http.as_ref().map(|http| Http::start(http, &certificates)).transpose()?;
     let is_back = membership::is_known(&catalog, &config.name).await;
     let arena = arena(config.memory_bytes, is_back).map_err(NodeError::doing("allocate the arena"))?;
     let memory = Memory::new(arena.clone(), config.release_wait);
@@ -134,8 +132,8 @@ async fn serve(
     );
 
     let admin = Rc::new(Admin {
-        url: http.as_ref().map(|http| format!("http://{}", http.address)),
-        certificate_expiry,
+        url: http.as_ref().map(|http| http.url.clone()),
+        certificates,
         allow_faults: config.allow_faults,
         damaged_chunks,
         clock,

@@ -4,6 +4,7 @@
 
 mod admin;
 mod assembly;
+mod certificates;
 mod clock;
 mod config;
 mod directory;
@@ -21,6 +22,7 @@ mod membership;
 mod peer_calls;
 mod prefixes;
 mod processors;
+mod reload;
 mod saves;
 mod scrubber;
 mod session_lock;

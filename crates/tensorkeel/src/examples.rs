@@ -28,6 +28,7 @@ const EXAMPLES: &[&str] = &[
     "policy off sessions",
     "forget gpu-17 --etcd-endpoints etcd-0:2379",
     "certs certs --etcd etcd-0,etcd-1,etcd-2",
+    "certs certs --revoke certs/nodes/gpu-17/tls.crt",
     "metadata backup catalog.backup --etcd-endpoints etcd-0:2379",
     "metadata restore catalog.backup --etcd-endpoints etcd-0:2379",
     "metadata rejoin etcd-1 --peer-url https://etcd-1:2380 --data-dir /var/lib/etcd --etcd-endpoints etcd-0:2379",

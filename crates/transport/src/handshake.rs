@@ -105,6 +105,11 @@ impl Refusal {
         refusal.is_some_and(|refusal| refusal.reason.starts_with(LATER_LIFE))
     }
 
+    /// For a caller whose certificate no longer counts.
+    pub(crate) fn revoked() -> Self {
+        Self { gone: false, reason: "the caller's certificate has been revoked".into() }
+    }
+
     /// For a caller whose first bytes show that it disagrees with `endpoint` about using certificates.
     pub(crate) fn of_opening(opening: &[u8], endpoint: &Endpoint) -> Option<Self> {
         let reason = match (opening, &endpoint.security) {

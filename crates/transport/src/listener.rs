@@ -10,6 +10,7 @@ use std::time::Duration;
 use tensorkeel_core::{ClusterId, Member, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
@@ -91,8 +92,19 @@ impl Listener {
         let transport =
             Transport { links: Links::start(endpoint.clone()), streams: Streams::new(endpoint.clone()) };
         transport.links.set_member(member);
+        if let Some(security) = &endpoint.security {
+            spawn_local(end_withdrawn(security.reviews(), transport.clone()));
+        }
         spawn_local(accept(TcpListener::from_std(self.socket)?, endpoint, transport.clone()));
         Ok(transport)
+    }
+}
+
+/// A connection in use notices a withdrawn admission by itself. This is for the idle ones.
+async fn end_withdrawn(mut reviews: watch::Receiver<()>, transport: Transport) {
+    while reviews.changed().await.is_ok() {
+        transport.links.wake_connections();
+        transport.streams.end_withdrawn();
     }
 }
 
@@ -145,7 +157,9 @@ async fn greet(
             hello => hello?,
         },
     };
-    let (hello, protocol) = match Hello::admit(&hello, endpoint) {
+    let is_revoked = tls.as_ref().is_some_and(|tls| tls.is_withdrawn());
+    let admitted = if is_revoked { Err(Refusal::revoked()) } else { Hello::admit(&hello, endpoint) };
+    let (hello, protocol) = match admitted {
         Ok(admitted) => admitted,
         Err(refusal) => {
             seat.complain(&refusal);

@@ -8,20 +8,22 @@ use std::{fmt, fs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use crate::revocations::Revocations;
 use crate::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TrustError, at};
 
 /// The contents of a directory of credentials. Each part is known to be well-formed PEM.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Credentials {
     authorities: Vec<u8>,
     chain: Vec<u8>,
     key: Vec<u8>,
     expiry: SystemTime,
+    revocations: Revocations,
 }
 
 impl Credentials {
     /// Reads `dir`. A key that every user may read is refused, since it proves nothing, and so is a
-    /// certificate that has expired.
+    /// certificate that has expired or is revoked.
     pub fn load(dir: &Path) -> Result<Self, TrustError> {
         let path = dir.join(KEY_FILE);
         if fs::metadata(&path).map_err(at(&path))?.permissions().mode() & 0o004 != 0 {
@@ -35,7 +37,21 @@ impl Credentials {
         if expiry <= SystemTime::now() {
             return Err(at(&path)("it has expired: renew it with `tensorkeel certs`"));
         }
-        Ok(Self { authorities, chain, key, expiry })
+        let this = Self { authorities, chain, key, expiry, revocations: Revocations::load(dir)? };
+        if this.revokes(&this.chain()) {
+            return Err(at(&path)("it has been revoked: make a new one with `tensorkeel certs`"));
+        }
+        Ok(this)
+    }
+
+    /// Whether any certificate of `chain` has been revoked.
+    pub fn revokes(&self, chain: &[CertificateDer]) -> bool {
+        chain.iter().any(|certificate| self.revocations.lists(certificate))
+    }
+
+    /// How many certificates have been revoked.
+    pub fn revoked(&self) -> usize {
+        self.revocations.serials.len()
     }
 
     /// When the first certificate of the chain expires. From then on nobody accepts a new connection from the holder.
@@ -123,6 +139,23 @@ mod tests {
         Authority::open(dir.path()).unwrap().issue(Role::Node, Duration::ZERO, dir.path()).unwrap();
 
         assert!(Credentials::load(dir.path()).unwrap_err().to_string().contains("has expired"));
+    }
+
+    #[test]
+    fn revocations_add_up_and_spare_the_certificate_that_replaces_one() {
+        let (dir, mut revoked) = (issued(), Vec::new());
+        let authority = Authority::open(dir.path()).unwrap();
+        for _ in 0..20 {
+            revoked.push(Credentials::load(dir.path()).unwrap().chain());
+            authority.revoke(&dir.path().join(CERTIFICATE_FILE)).unwrap();
+            assert!(Credentials::load(dir.path()).unwrap_err().to_string().contains("has been revoked"));
+            authority.issue(Role::Node, Duration::from_secs(3600), dir.path()).unwrap();
+        }
+
+        let current = Credentials::load(dir.path()).unwrap();
+        assert!(revoked.iter().all(|chain| current.revokes(chain)));
+        assert!(authority.revoke(&dir.path().join(AUTHORITY_FILE)).is_err());
+        assert!(authority.revoke(&issued().path().join(CERTIFICATE_FILE)).is_err());
     }
 
     #[test]

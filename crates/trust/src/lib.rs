@@ -1,10 +1,12 @@
 //! A cluster's certificates: an [`Authority`] makes them, and [`Credentials`] are one holder's.
 //!
 //! Credentials are a directory with the three files that Kubernetes gives a TLS secret, so that settings and
-//! command lines hold only its path. No error and no `Debug` output here shows anything of a file's contents.
+//! command lines hold only its path. A list of revocations may lie beside them.
+//! No error and no `Debug` output here shows anything of a file's contents.
 
 mod authority;
 mod credentials;
+mod revocations;
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +19,8 @@ pub const AUTHORITY_FILE: &str = "ca.crt";
 pub const CERTIFICATE_FILE: &str = "tls.crt";
 /// The holder's private key.
 pub const KEY_FILE: &str = "tls.key";
+/// The certificates that no longer count, if any. It is DER, which is all that newer releases of etcd read.
+pub const REVOCATION_FILE: &str = "ca.crl";
 /// The DNS name that makes a certificate a node's. The same authority signs for operators and etcd without it.
 pub const MEMBER_NAME: &str = "node.tensorkeel.internal";
 

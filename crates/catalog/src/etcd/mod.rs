@@ -44,7 +44,8 @@ pub(crate) trait Rpc: prost::Message + Clone + 'static {
 
 /// The members of one etcd cluster. Connections are made when they are first needed.
 pub(crate) struct Etcd {
-    endpoints: Vec<(String, Channel)>,
+    /// Each channel is replaced when the credentials are.
+    endpoints: Vec<(String, Sender<Channel>)>,
     has_credentials: bool,
     /// The endpoint that answered last.
     preferred: Sender<usize>,
@@ -60,13 +61,20 @@ impl Etcd {
         Ok(Self {
             endpoints: endpoints
                 .iter()
-                .map(|url| Ok((url.clone(), channel(url, credentials)?)))
+                .map(|url| Ok((url.clone(), Sender::new(channel(url, credentials)?))))
                 .collect::<Result<_>>()?,
             has_credentials: credentials.is_some(),
             // Spreads a fleet's watches over the members.
             preferred: Sender::new(rand::random_range(0..endpoints.len())),
             cut_off: Sender::new(false),
             requests: AtomicU64::new(0),
+        })
+    }
+
+    /// Calls and watches that are under way keep their connections.
+    pub(crate) fn renew(&self, credentials: &Credentials) -> Result<()> {
+        self.endpoints.iter().try_for_each(|(url, slot)| {
+            channel(url, Some(credentials)).map(|new| drop(slot.send_replace(new)))
         })
     }
 
@@ -143,7 +151,7 @@ impl Etcd {
     async fn ready(&self, index: usize) -> Result<Grpc<Channel>, Status> {
         self.requests.fetch_add(1, Ordering::Relaxed);
         let mut grpc =
-            Grpc::new(self.endpoints[index].1.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
+            Grpc::new(self.endpoints[index].1.borrow().clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
         grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
         Ok(grpc)
     }

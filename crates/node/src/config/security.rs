@@ -38,7 +38,8 @@ impl Config {
     /// When the first of the node's certificates expires, if it has any.
     pub fn certificate_expiry(&self) -> Result<Option<SystemTime>, NodeError> {
         let expiry = |dir| Ok(Credentials::load(dir)?.expiry());
-        let dirs = [&self.certs, &self.etcd_certs].into_iter().filter_map(Option::as_deref);
+        let for_http = self.http.as_ref().map(|http| &http.certs);
+        let dirs = [&self.certs, &self.etcd_certs].into_iter().chain(for_http).filter_map(Option::as_deref);
         Ok(dirs.map(expiry).collect::<Result<Vec<_>, NodeError>>()?.into_iter().min())
     }
 

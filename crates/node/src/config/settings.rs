@@ -53,6 +53,12 @@ pub struct Settings {
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub http_public: Option<String>,
+    /// A directory like that of --certs, or that very one. With it, --http serves only HTTPS
+    #[arg(long, env = "TENSORKEEL_HTTP_CERTS", value_name = "DIR")]
+    pub http_certs: Option<PathBuf>,
+    /// A file with a token that --http then requires for all but /healthz and /readyz
+    #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]
+    pub http_token_file: Option<PathBuf>,
     /// Where engines connect [default: tensorkeel/node.sock in /run, or in the user's runtime directory]
     #[arg(long, env = SOCKET_VARIABLE, value_name = "PATH")]
     pub socket: Option<PathBuf>,
@@ -218,7 +224,12 @@ impl Settings {
         let has_disk = cache_disk.capacity_bytes > 0;
 
         Ok(Config {
-            http: http.map(|listen| HttpConfig { listen, public }),
+            http: http.map(|listen| HttpConfig {
+                listen,
+                public,
+                certs: self.http_certs.or(file.http_certs),
+                token_file: self.http_token_file.or(file.http_token_file),
+            }),
             host: setting!(host, "1 to 512 bytes of text", |text| Name::new(text).ok()).unwrap_or(machine),
             rack: setting!(rack, "1 to 512 bytes of text", |text| Name::new(text).ok()),
             listen: setting!(listen, "an IP address and port, such as 0.0.0.0:7420", parsed)

@@ -10,6 +10,7 @@ use hyper::http::uri::Authority;
 use hyper::{Method, Response, StatusCode, header};
 use tensorkeel_core::{Name, Namespace, SessionId};
 
+use super::access::Token;
 use super::bridge::{Bridge, Silence};
 use super::metrics;
 
@@ -30,6 +31,7 @@ const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors
 pub(super) struct Routes {
     pub(super) bridge: Arc<Bridge>,
     pub(super) public: bool,
+    pub(super) token: Option<Token>,
 }
 
 /// A content type and a body.
@@ -43,7 +45,12 @@ impl Routes {
             Ok(content) => (StatusCode::OK, content),
             Err(Refusal(status, reason)) => (status, (TEXT, (reason + "\n").into())),
         };
-        Response::builder()
+        let mut response = Response::builder();
+        if status == StatusCode::UNAUTHORIZED {
+            // It makes a browser ask.
+            response = response.header(header::WWW_AUTHENTICATE, r#"Basic realm="tensorkeel""#);
+        }
+        response
             .status(status)
             .header(header::CONTENT_TYPE, content_type)
             .header(header::ALLOW, "GET, HEAD")
@@ -74,6 +81,10 @@ impl Routes {
                     Some(reason) => refuse(StatusCode::SERVICE_UNAVAILABLE, reason),
                 },
             },
+            _ if self.token.as_ref().is_some_and(|token| !token.is_in(&request.headers)) => refuse(
+                StatusCode::UNAUTHORIZED,
+                "give the token of --http-token-file, as a bearer token or as a password",
+            ),
             "/metrics" => Ok((metrics::CONTENT_TYPE, metrics::render(&*self.bridge.figures().await?).into())),
             _ if !self.public && !is_local(request, client) => refuse(
                 StatusCode::FORBIDDEN,
@@ -118,7 +129,7 @@ mod tests {
 
     async fn status(public: bool, client: &str, host: &str, path: &str) -> u16 {
         let (request, ()) = hyper::Request::get(path).header("host", host).body(()).unwrap().into_parts();
-        let routes = Routes { bridge: Arc::default(), public };
+        let routes = Routes { bridge: Arc::default(), public, token: None };
         routes.respond(&request, client.parse().unwrap()).await.status().as_u16()
     }
 

@@ -57,6 +57,7 @@ pub(crate) struct Figures {
     pub(crate) exposed_shards: usize,
     pub(crate) metadata_failures: u64,
     pub(crate) certificate_expiry: Option<SystemTime>,
+    pub(crate) revoked_certificates: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,7 +112,8 @@ impl Inspector {
             shards: topology.shards().len(),
             exposed_shards: topology.shards().filter(is_exposed).count(),
             metadata_failures: self.admin.catalog.failures(),
-            certificate_expiry: self.admin.certificate_expiry,
+            certificate_expiry: self.admin.certificates.expiry(),
+            revoked_certificates: self.admin.certificates.revoked(),
         }
     }
 

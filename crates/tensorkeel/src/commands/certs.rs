@@ -1,12 +1,15 @@
 //! `tensorkeel certs`: a cluster's authority, and what it signs for nodes, operators and etcd.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::ensure;
 use serde::Serialize;
 use tensorkeel_catalog::COMPACTION_FLAGS;
-use tensorkeel_trust::{AUTHORITY_FILE, Authority, CERTIFICATE_FILE, ETCD_NAME, KEY_FILE, Role};
+use tensorkeel_trust::{
+    AUTHORITY_FILE, Authority, CERTIFICATE_FILE, ETCD_NAME, KEY_FILE, REVOCATION_FILE, Role,
+};
 
 use crate::output::Output;
 
@@ -23,9 +26,15 @@ pub(crate) struct Args {
     /// How long they are valid
     #[arg(long, value_name = "DURATION", default_value = "2years", value_parser = humantime::parse_duration)]
     valid_for: Duration,
+    /// Makes nothing new, but revokes the certificate in this file, such as certs/nodes/gpu-17/tls.crt
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["etcd", "nodes", "valid_for"])]
+    revoke: Vec<PathBuf>,
 }
 
 pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    if !args.revoke.is_empty() {
+        return revoke(&args.dir, args.revoke, output);
+    }
     let (authority, dir) = (Authority::open(&args.dir)?, &args.dir);
     let mut nodes: Vec<_> = args.nodes.iter().map(|name| dir.join("nodes").join(name)).collect();
     if nodes.is_empty() {
@@ -36,6 +45,19 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     authority.issue(Role::Operator, args.valid_for, &operator)?;
     nodes.iter().try_for_each(|dir| authority.issue(Role::Node, args.valid_for, dir))?;
     output.print(&Report { authority: args.dir, nodes, operator, etcd });
+    Ok(())
+}
+
+fn revoke(dir: &Path, revoked: Vec<PathBuf>, output: Output) -> anyhow::Result<()> {
+    ensure!(dir.join(AUTHORITY_FILE).exists(), "there is no authority in {}", dir.display());
+    let authority = Authority::open(dir)?;
+    revoked.iter().try_for_each(|certificate| authority.revoke(certificate))?;
+    let entries =
+        [dir.to_owned(), dir.join("nodes")].into_iter().filter_map(|dir| dir.read_dir().ok()).flatten();
+    for holder in entries.flatten().map(|it| it.path()).filter(|it| it.join(CERTIFICATE_FILE).exists()) {
+        authority.give_revocations(&holder)?;
+    }
+    output.print(&Revocation { revoked, list: dir.join(REVOCATION_FILE) });
     Ok(())
 }
 
@@ -67,7 +89,31 @@ impl fmt::Display for Report {
                 "    --{side}cert-file={etcd}/{CERTIFICATE_FILE} --{side}key-file={etcd}/{KEY_FILE}"
             )?;
         }
+        writeln!(
+            f,
+            "    --client-crl-file={etcd}/{REVOCATION_FILE} --peer-crl-file={etcd}/{REVOCATION_FILE}"
+        )?;
         writeln!(f, "    --peer-cert-allowed-cn={ETCD_NAME}")?;
         writeln!(f, "    {COMPACTION_FLAGS}")
+    }
+}
+
+#[derive(Serialize)]
+struct Revocation {
+    revoked: Vec<PathBuf>,
+    list: PathBuf,
+}
+
+impl fmt::Display for Revocation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = self.list.display();
+        writeln!(
+            f,
+            "Copy {list} into the certificates' directory of every node and of every member of etcd."
+        )?;
+        writeln!(
+            f,
+            "Nodes then end the holder's connections. etcd refuses only new ones: restart its members in turn."
+        )
     }
 }

@@ -1,6 +1,7 @@
 //! Tests on real processes, as modules of one binary so that it is linked once.
 
 mod admission;
+mod agents;
 mod bench;
 mod check;
 mod command;

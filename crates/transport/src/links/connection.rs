@@ -23,7 +23,7 @@ use super::{Down, Links, MAX_MESSAGE_BYTES};
 use crate::endpoint::Whereabouts;
 use crate::handshake::{self, Answer, Hello, Purpose, Serial, invalid_data};
 use crate::socket::CONNECT_TIMEOUT;
-use crate::tls::Tls;
+use crate::tls::{Tls, withdrawn};
 
 /// Left alone, TCP backs off for minutes, and a link would stay dead long after a partition had healed.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -175,6 +175,9 @@ impl Connection {
     /// Does all that can be done now. Reading comes first, so that replies leave in the same wake-up.
     fn advance(&mut self, socket: &mut TcpStream, cx: &mut Context) -> io::Result<()> {
         self.check_current()?;
+        if self.tls.as_ref().is_some_and(|tls| tls.is_withdrawn()) {
+            return Err(withdrawn());
+        }
         while self.poll_read(socket, cx)?.is_ready() {}
         self.watch(cx)?;
         while self.has_unsent() && self.poll_write(socket, cx)?.is_ready() {}

@@ -264,6 +264,10 @@ impl Links {
         self.address_learned.notify_waiters();
     }
 
+    pub(crate) fn wake_connections(&self) {
+        self.peers.borrow().values().for_each(|peer| peer.wake());
+    }
+
     /// Takes over a connection that `from` dialled, perhaps `via` a helper.
     pub(crate) fn accept(
         &self,

@@ -97,6 +97,11 @@ impl Peer {
         self.receiving.set(false);
         self.queue.take();
         self.socket.take();
+        self.wake();
+    }
+
+    /// Has the connections look at their state.
+    pub(super) fn wake(&self) {
         [self.sender.take(), self.receiver.take()].into_iter().flatten().for_each(Waker::wake);
     }
 

@@ -217,11 +217,13 @@ impl Streams {
         };
         let (endpoint, workers, threads) =
             (self.0.endpoint.clone(), self.0.workers.clone(), self.0.threads.clone());
+        let admission = tls.as_ref().and_then(|tls| tls.admission());
         let (share, sealed) = (self.share_of(peer), tls.filter(|tls| tls.covers_payloads()).map(Sealed::new));
         tokio::task::spawn_local(async move {
-            if let Err(error) = (Served { endpoint, peer, via, service, handler, workers, threads, share })
-                .run(socket, sealed)
-                .await
+            if let Err(error) =
+                (Served { endpoint, peer, via, service, handler, workers, threads, share, admission })
+                    .run(socket, sealed)
+                    .await
             {
                 match error.kind() {
                     io::ErrorKind::InvalidData => warn!(?peer, ?service, %error, "closed a stream"),
@@ -229,6 +231,11 @@ impl Streams {
                 }
             }
         });
+    }
+
+    /// Closes the pooled streams to peers whose certificates have ceased to count.
+    pub(crate) fn end_withdrawn(&self) {
+        self.0.pool.lock().retain(|(_, stream)| !stream.is_withdrawn());
     }
 
     fn share_of(&self, peer: NodeId) -> Arc<Semaphore> {

@@ -3,10 +3,11 @@
 use std::io::{self, IoSlice, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
 use rustix::io::pread;
 
-use crate::tls::Tls;
+use crate::tls::{Admission, Tls};
 
 /// How much passes through the cipher at a time. Every copy of it stays in the processor's cache.
 const BATCH_BYTES: usize = 64 << 10;
@@ -27,6 +28,10 @@ impl Sealed {
 
     pub(super) fn covers_payloads(&self) -> bool {
         self.tls.covers_payloads()
+    }
+
+    pub(super) fn admission(&self) -> Option<Arc<Admission>> {
+        self.tls.admission()
     }
 
     /// Whether something has arrived that the socket no longer shows.

@@ -13,6 +13,7 @@ use super::sealed::Sealed;
 use super::workers::Workers;
 use super::{Service, Stream};
 use crate::endpoint::Endpoint;
+use crate::tls::{Admission, withdrawn};
 
 /// Further exchanges wait until a thread is free.
 pub(super) const MAX_SERVING_THREADS: usize = 256;
@@ -35,18 +36,20 @@ pub(super) struct Served {
     pub(super) workers: Workers,
     pub(super) threads: Arc<Semaphore>,
     pub(super) share: Arc<Semaphore>,
+    pub(super) admission: Option<Arc<Admission>>,
 }
 
 impl Served {
     /// Serves `socket` until the caller closes it, it fails, or it has been idle for long.
     pub(super) async fn run(self, mut socket: TcpStream, mut sealed: Option<Sealed>) -> io::Result<()> {
-        while timeout(IDLE_TIMEOUT, socket.peek(&mut [0])).await?? > 0 {
+        while self.has_more(&socket).await? {
             let share = self.share.acquire().await.map_err(io::Error::other)?;
             let permit = self.threads.acquire().await.map_err(io::Error::other)?;
             let (busy, this) = (socket.into_std()?, self.clone());
             busy.set_nonblocking(false)?;
             let mut stream =
                 Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, busy, sealed)?;
+            stream.admission = self.admission.clone();
             let (hand_back, handed_back) = oneshot::channel();
             self.workers.run(move || drop(hand_back.send((this.serve_while_busy(&mut stream), stream))))?;
             let (outcome, stream) = handed_back.await.map_err(io::Error::other)?;
@@ -61,6 +64,21 @@ impl Served {
             socket = TcpStream::from_std(idle)?;
         }
         Ok(())
+    }
+
+    /// Waits for the next exchange, or for the caller to hang up.
+    async fn has_more(&self, socket: &TcpStream) -> io::Result<bool> {
+        let withdrawal = async {
+            let (admission, mut reviews) =
+                (self.admission.as_ref()?, self.endpoint.security.as_ref()?.reviews());
+            reviews.wait_for(|()| admission.is_withdrawn()).await.ok().map(drop)
+        };
+        let mut first = [0];
+        tokio::select! {
+            biased;
+            Some(()) = withdrawal => Err(withdrawn()),
+            count = timeout(IDLE_TIMEOUT, socket.peek(&mut first)) => Ok(count?? > 0),
+        }
     }
 
     fn serve_while_busy(&self, stream: &mut Stream) -> io::Result<()> {

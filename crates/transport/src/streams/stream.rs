@@ -24,6 +24,7 @@ use super::Service;
 use super::sealed::Sealed;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
+use crate::tls::{Admission, withdrawn};
 use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -49,6 +50,8 @@ pub struct Stream {
     stage: Stage,
     /// Outlasts the greeting only if payloads are encrypted.
     sealed: Option<RefCell<Sealed>>,
+    /// The peer's, if it has shown a certificate.
+    pub(super) admission: Option<Arc<Admission>>,
     /// The owners of file pages to which the kernel may still refer.
     lent: Vec<Arc<dyn Send + Sync>>,
 }
@@ -92,6 +95,7 @@ impl Stream {
             packs: OnceCell::new(),
             stage,
             sealed,
+            admission: None,
             lent: Vec::new(),
         };
         stream.set_timeout(DEFAULT_TIMEOUT)?;
@@ -122,7 +126,8 @@ impl Stream {
         if self.stage == Stage::OwesHandshake {
             let hello = Hello::encode(&self.endpoint, self.peer, purpose(self.service, self.via));
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
-            self.hear(|sealed, socket| sealed.introduce(socket, &hello))?;
+            self.admission =
+                self.hear(|sealed, socket| sealed.introduce(socket, &hello).map(|()| sealed.admission()))?;
             self.stage = Stage::AwaitsAnswer;
         }
         Ok(())
@@ -337,7 +342,11 @@ impl Stream {
 
     /// Whether an idle stream is still good: the callee has neither closed it nor sent anything more.
     pub(super) fn is_quiet(&self) -> bool {
-        matches!(self.becomes_readable(Duration::ZERO), Ok(false))
+        !self.is_withdrawn() && matches!(self.becomes_readable(Duration::ZERO), Ok(false))
+    }
+
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.admission.as_ref().is_some_and(|it| it.is_withdrawn())
     }
 
     pub(super) fn becomes_readable(&self, within: Duration) -> io::Result<bool> {
@@ -410,7 +419,7 @@ impl Stream {
         if self.wire.cancelled.load(Ordering::Relaxed) {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the stream was cancelled"));
         }
-        Ok(())
+        if self.is_withdrawn() { Err(withdrawn()) } else { Ok(()) }
     }
 }
 

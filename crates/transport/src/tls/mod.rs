@@ -4,34 +4,52 @@
 //! follows in the `Hello`, on its word. Whether a stream stays encrypted after its greeting is agreed through
 //! ALPN, where nobody can tamper with it: it does if either end wants that.
 
+mod admissions;
 mod greeting;
 mod session;
 
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, UnbufferedClientConnection, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::{ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, UnbufferedServerConnection, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tensorkeel_trust::{Credentials, MEMBER_NAME};
+use tokio::sync::watch;
 
+pub(crate) use self::admissions::Admission;
+use self::admissions::Admissions;
 pub(crate) use self::greeting::{Handshakes, Queue};
 use self::session::Side;
-pub(crate) use self::session::Tls;
+pub(crate) use self::session::{Tls, withdrawn};
 use crate::handshake::invalid_data;
 
 const CLEAR_PAYLOADS: &[u8] = b"tensorkeel-clear";
 const ENCRYPTED_PAYLOADS: &[u8] = b"tensorkeel";
 
-/// What a node needs to prove its membership, and to check that of others.
+/// What a node needs to prove its membership, and to check that of others. Clones share it.
 #[derive(Clone)]
-pub struct Security {
+pub struct Security(Arc<Shared>);
+
+struct Shared {
+    payloads: Payloads,
+    /// Under one lock, so that a peer is either judged by the new credentials or reviewed with the others.
+    state: Mutex<(Arc<Configs>, Admissions)>,
+    reviewed: watch::Sender<()>,
+}
+
+/// What one set of credentials makes of TLS.
+struct Configs {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    credentials: Credentials,
 }
 
 /// What a node wants for the bytes on its streams.
@@ -46,10 +64,62 @@ pub enum Payloads {
 impl Security {
     /// Fails unless peers that trust the same authorities would accept `credentials` now.
     pub fn new(credentials: &Credentials, payloads: Payloads) -> io::Result<Self> {
-        Self::configure(credentials, payloads).map_err(invalid_data)
+        let configs = Arc::new(Configs::new(credentials, payloads).map_err(invalid_data)?);
+        let state = Mutex::new((configs, Admissions::default()));
+        Ok(Self(Arc::new(Shared { payloads, state, reviewed: watch::Sender::new(()) })))
     }
 
-    fn configure(
+    /// Uses `credentials` for new connections, and ends those of peers that they no longer trust.
+    ///
+    /// It fails as [`Self::new`] does, and then changes nothing. It verifies a signature for each peer, so keep it
+    /// off the control thread.
+    pub fn renew(&self, credentials: &Credentials) -> io::Result<()> {
+        let configs = Arc::new(Configs::new(credentials, self.0.payloads).map_err(invalid_data)?);
+        let held = {
+            let (current, admissions) = &mut *self.0.state.lock();
+            *current = configs.clone();
+            admissions.held()
+        };
+        for (chain, admission) in held {
+            admission.review(|since| !credentials.revokes(&chain) && configs.trusts(&chain, since));
+        }
+        self.0.reviewed.send_replace(());
+        Ok(())
+    }
+
+    /// Changes whenever admissions may have been withdrawn.
+    pub(crate) fn reviews(&self) -> watch::Receiver<()> {
+        self.0.reviewed.subscribe()
+    }
+
+    /// A session whose first record is ready to be sent.
+    pub(crate) fn caller(&self) -> io::Result<Box<Tls>> {
+        let configs = self.0.state.lock().0.clone();
+        let side = UnbufferedClientConnection::new(configs.client.clone(), member_name());
+        Tls::start(Side::Caller(side.map_err(invalid_data)?), (self.clone(), configs), &[])
+    }
+
+    /// A session for a caller that has sent `opening` so far.
+    pub(crate) fn callee(&self, opening: &[u8]) -> io::Result<Box<Tls>> {
+        let configs = self.0.state.lock().0.clone();
+        let side = UnbufferedServerConnection::new(configs.server.clone());
+        Tls::start(Side::Callee(side.map_err(invalid_data)?), (self.clone(), configs), opening)
+    }
+
+    /// Records a peer whose `chain` has just been verified by `used`. A revoked one is withdrawn from the start.
+    fn admit(&self, chain: &[CertificateDer<'static>], used: &Arc<Configs>) -> Arc<Admission> {
+        let (current, admissions) = &mut *self.0.state.lock();
+        let admission = admissions.admit(chain);
+        admission.review(|since| {
+            !current.credentials.revokes(chain)
+                && (Arc::ptr_eq(current, used) || current.trusts(chain, since))
+        });
+        admission
+    }
+}
+
+impl Configs {
+    fn new(
         credentials: &Credentials,
         payloads: Payloads,
     ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
@@ -77,7 +147,7 @@ impl Security {
             .with_client_auth_cert(chain.clone(), credentials.key())?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(of_callers)
+            .with_client_cert_verifier(of_callers.clone())
             .with_single_cert(chain, credentials.key())?;
         // Connections are kept for long, so a ticket would hardly ever be used.
         client.resumption = Resumption::disabled();
@@ -88,19 +158,13 @@ impl Security {
             Payloads::Encrypted => vec![ENCRYPTED_PAYLOADS.into()],
         };
         client.alpn_protocols = server.alpn_protocols.clone();
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Self { client, server, verifier: of_callers, credentials: credentials.clone() })
     }
 
-    /// A session whose first record is ready to be sent.
-    pub(crate) fn caller(&self) -> io::Result<Box<Tls>> {
-        let side = UnbufferedClientConnection::new(self.client.clone(), member_name());
-        Tls::start(Side::Caller(side.map_err(invalid_data)?), &[])
-    }
-
-    /// A session for a caller that has sent `opening` so far.
-    pub(crate) fn callee(&self, opening: &[u8]) -> io::Result<Box<Tls>> {
-        let side = UnbufferedServerConnection::new(self.server.clone());
-        Tls::start(Side::Callee(side.map_err(invalid_data)?), opening)
+    /// Whether `chain` was signed by one of the authorities, and was valid `at` that time.
+    fn trusts(&self, chain: &[CertificateDer], at: UnixTime) -> bool {
+        self.verifier.verify_client_cert(&chain[0], &chain[1..], at).is_ok()
     }
 }
 

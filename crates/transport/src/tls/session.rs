@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::take;
+use std::sync::Arc;
 
 use rustls::CommonState;
 use rustls::client::{UnbufferedClientConnection, verify_server_name};
@@ -9,7 +10,7 @@ use rustls::server::{ParsedCertificate, UnbufferedServerConnection};
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 
 use super::greeting::Cursor;
-use super::{CLEAR_PAYLOADS, member_name};
+use super::{Admission, CLEAR_PAYLOADS, Configs, Security, member_name};
 use crate::handshake::invalid_data;
 
 /// Room for the headers and tags of 64 KiB of records. Where that is not enough, rustls says how much is.
@@ -22,6 +23,9 @@ pub(crate) struct Tls {
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
     pub(super) cursor: Cursor,
+    /// Who will admit the peer, and what verifies it. Then `admission` takes its place.
+    judge: Option<(Security, Arc<Configs>)>,
+    admission: Option<Arc<Admission>>,
 }
 
 pub(super) enum Side {
@@ -38,12 +42,18 @@ enum Progress {
 }
 
 impl Tls {
-    pub(super) fn start(side: Side, opening: &[u8]) -> io::Result<Box<Self>> {
+    pub(super) fn start(
+        side: Side,
+        judge: (Security, Arc<Configs>),
+        opening: &[u8],
+    ) -> io::Result<Box<Self>> {
         let mut tls = Box::new(Self {
             side,
             incoming: opening.to_vec(),
             outgoing: Vec::new(),
             cursor: Cursor::default(),
+            judge: Some(judge),
+            admission: None,
         });
         tls.cursor.advance(opening)?;
         tls.open(&mut [], &mut Vec::new()).map(|()| tls)
@@ -72,7 +82,27 @@ impl Tls {
                 }
             }
         }
-        Ok(())
+        self.admit_peer()
+    }
+
+    /// The peer's, once the handshake is over.
+    pub(crate) fn admission(&self) -> Option<Arc<Admission>> {
+        self.admission.clone()
+    }
+
+    /// Whether the peer's certificate has ceased to count.
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.admission.as_ref().is_some_and(|it| it.is_withdrawn())
+    }
+
+    fn admit_peer(&mut self) -> io::Result<()> {
+        if !self.is_handshaking()
+            && let Some((security, used)) = self.judge.take()
+        {
+            self.admission = self.state().peer_certificates().map(|chain| security.admit(chain, &used));
+        }
+        // A callee goes on until it can tell the caller why it is refused.
+        if matches!(self.side, Side::Caller(_)) && self.is_withdrawn() { Err(withdrawn()) } else { Ok(()) }
     }
 
     /// Encrypts `clear`, and adds it to what is unsent. The handshake must be over.
@@ -151,6 +181,11 @@ impl Tls {
             }
         }
     }
+}
+
+/// The error that ends a connection whose peer's admission has been withdrawn.
+pub(crate) fn withdrawn() -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, "the peer's certificate is no longer trusted")
 }
 
 fn follow<Data>(

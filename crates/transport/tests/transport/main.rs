@@ -2,6 +2,7 @@
 
 mod links;
 mod relays;
+mod renewals;
 mod security;
 mod streams;
 mod versions;
