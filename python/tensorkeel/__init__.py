@@ -19,6 +19,7 @@ from tensorkeel.cluster import LocalCluster
 from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retryable, Unavailable, Unconfirmed
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream
+from tensorkeel.turn import Turn
 from tensorkeel.weights import Tensor, Weights
 
 __all__ = [
@@ -38,6 +39,7 @@ __all__ = [
     "Session",
     "Stream",
     "Tensor",
+    "Turn",
     "Unavailable",
     "Unconfirmed",
     "Weights",

@@ -48,3 +48,24 @@ class SessionHandle:
 
     def __repr__(self) -> str:
         return f"<Session {self.name!r} of {len(self)} blocks>"
+
+
+class TurnHandle:
+    def __init__(self, native: _native.Turn) -> None:
+        self._native = native
+
+    @property
+    def name(self) -> str:
+        """The session's name."""
+        return self._native.name
+
+    @property
+    def fell_back(self) -> bool:
+        """Whether the turn has gone on without its session's shard.
+
+        From then on its blocks are stale, and new ones are put instead of appended.
+        """
+        return self._native.fell_back
+
+    def __repr__(self) -> str:
+        return f"<Turn of {self.name!r}{', fallen back' if self.fell_back else ''}>"

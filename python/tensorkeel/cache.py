@@ -8,10 +8,19 @@ from tensorkeel._types import Buffer
 from tensorkeel.blocks import Blocks
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream
+from tensorkeel.turn import Turn
 
 
 class Cache(CacheHandle):
     """The caches of one namespace."""
+
+    def turn(self, name: str, *, timeout: float | None = None) -> Turn:
+        """Begins a turn of the session, which it opens.
+
+        If the session's shard has no quorum, or has been silent for a second, the turn goes on by its keys
+        instead of failing. `Turn.fell_back` says so. No other call does that.
+        """
+        return Turn(self._native.turn(name, timeout).wait())
 
     def open(self, name: str, *, timeout: float | None = None) -> Session:
         """Creates the session, or brings it to this host. Earlier handles, on any host, are superseded."""

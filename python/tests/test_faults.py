@@ -102,3 +102,20 @@ def test_a_client_goes_on_after_its_whole_cluster_was_stopped_and_started() -> N
 
         retried(lambda: cache.open("agent")).append(*contents)
         assert holds(cluster.connect(1).cache("model").read("agent"), contents)
+
+
+def test_a_turn_goes_on_from_a_copy_when_no_shard_has_a_quorum(small_cluster: tk.LocalCluster) -> None:
+    cache, name, old = small_cluster.connect(0).cache("model"), owned_by(small_cluster, 1), fresh(3)
+    first = cache.turn(name)
+    first.append(*old, at=0)
+    assert not first.fell_back
+
+    small_cluster.pause(1)
+    small_cluster.pause(2)
+    turn = cache.turn(name)
+
+    blocks = turn.resolve(old.keys)
+    assert (turn.fell_back, blocks.stale) == (True, True)
+    assert holds(blocks, old)
+    with pytest.raises(tk.Unconfirmed):
+        turn.append(*fresh(1), at=3)

@@ -3,9 +3,10 @@
 //! Blocks written together have consecutive serial numbers, so a block costs only its version.
 
 use bytes::Bytes;
-use tensorkeel_core::{Key, Version};
+use tensorkeel_client::Prompt;
+use tensorkeel_core::{Key, Namespace, Version};
 
-use crate::contents::{BytesSerial, Contents, KeySerial};
+use crate::contents::{BytesSerial, Contents, KeySerial, NAMESPACE};
 use crate::verify::Expected;
 
 /// The replayer's model of one session's blocks.
@@ -37,6 +38,15 @@ struct Keys {
 pub(crate) struct Write {
     pub(crate) blocks: Vec<(Key, Bytes)>,
     bytes: BytesSerial,
+}
+
+impl Write {
+    /// Whether these are the versions of its own bytes.
+    pub(crate) fn has_versions(&self, versions: &[Version]) -> bool {
+        let namespace = Namespace::new(NAMESPACE).expect("it is well formed");
+        let own = self.blocks.iter().map(|(key, bytes)| Version::of(&namespace, key.as_bytes(), bytes));
+        own.eq(versions.iter().copied())
+    }
 }
 
 impl Context {
@@ -85,6 +95,13 @@ impl Context {
             }
         }
         self.owed.splice(..0, lost.into_iter().rev());
+    }
+
+    /// Gives new keys to the blocks that are owed.
+    pub(crate) fn rekey_owed(&mut self, contents: &Contents) {
+        let owed = self.len() - self.stored_len();
+        self.owed.clear();
+        self.extend(owed, contents);
     }
 
     /// Makes bytes that were never used before for the first `at_most` keys that are owed.
@@ -155,6 +172,23 @@ impl Context {
             bytes: BytesSerial(bytes),
             version: Some(version),
         })
+    }
+}
+
+/// The stored blocks of a context, as a turn asks for them.
+pub(crate) struct Stored<'a>(pub(crate) &'a Context, pub(crate) &'a Contents);
+
+impl Prompt for Stored<'_> {
+    fn blocks(&self) -> u32 {
+        self.0.stored_len()
+    }
+
+    fn keys_from(&self, position: u32) -> impl Iterator<Item = Key> {
+        self.0.expected(position).map(|block| Key::new(&self.1.key(block.key)).expect("it has 32 bytes"))
+    }
+
+    fn versions(&self) -> Option<&[Version]> {
+        Some(self.0.versions())
     }
 }
 

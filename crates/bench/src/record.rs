@@ -79,6 +79,10 @@ pub(crate) struct TurnRecord {
     /// Blocks that its host never held.
     pub(crate) never_held: u32,
     pub(crate) appended: u32,
+    /// Blocks that it could not store after it had fallen back.
+    pub(crate) unsaved: u32,
+    /// It went on without its session's shard.
+    pub(crate) fell_back: bool,
     pub(crate) failed: bool,
     pub(crate) bystander: bool,
 }

@@ -93,6 +93,10 @@ pub struct Waits {
     pub turns: usize,
     /// Those that never succeeded.
     pub failed_turns: usize,
+    /// Those that went on without their session's shard.
+    pub fallback_turns: usize,
+    /// Those of them that could not put their new blocks either.
+    pub unsaved_turns: usize,
     /// How late the replayer started turns: the mean of the latest 1%. Waits include it.
     pub replayer_lag_ms: Option<f64>,
     /// The most by which it was late.
@@ -192,6 +196,8 @@ impl Waits {
             tail_phases: tail_phases(turns),
             turns: turns.len(),
             failed_turns: turns.iter().filter(|turn| turn.failed).count(),
+            fallback_turns: turns.iter().filter(|turn| turn.fell_back).count(),
+            unsaved_turns: turns.iter().filter(|turn| turn.unsaved > 0).count(),
             replayer_lag_ms: lags.tail(),
             replayer_lag_max_ms: lags.quantile(1000),
             missed_blocks,

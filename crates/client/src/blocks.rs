@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{PinId, View};
+use tensorkeel_core::engine::{PinId, Span, View};
 use tensorkeel_core::{Error, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
 
@@ -27,16 +27,39 @@ struct Pinned {
     view: View,
     /// For each span, the position just after it.
     ends: Vec<u32>,
+    /// The views that it was joined from, if any. It then has no pin of its own.
+    parts: Vec<Blocks>,
 }
 
 impl Blocks {
     pub(crate) fn new(connection: Arc<Connection>, namespace: Namespace, view: View) -> Self {
+        Self::of_parts(connection, namespace, view, Vec::new())
+    }
+
+    /// The first `len` of these blocks and then `rest`, unless the node has restarted between the two.
+    pub(crate) fn joined(&self, mut len: u32, rest: &Self) -> Self {
+        let Pinned { connection, namespace, view, .. } = &*self.0;
+        let mut spans = Vec::from_iter(view.spans.iter().map_while(|&span| {
+            let blocks = span.blocks.min(len);
+            len -= blocks;
+            (blocks > 0).then_some(Span { blocks, ..span })
+        }));
+        let (mut missed, mut arriving) = (rest.missed(), rest.arriving());
+        match Arc::ptr_eq(connection, &rest.0.connection) {
+            true => spans.extend(&rest.0.view.spans),
+            false => missed += rest.len() + std::mem::take(&mut arriving),
+        }
+        let view = View { spans, missed, arriving, ..*view };
+        Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone(), rest.clone()])
+    }
+
+    fn of_parts(connection: Arc<Connection>, namespace: Namespace, view: View, parts: Vec<Self>) -> Self {
         let mut end = 0;
         let ends = view.spans.iter().map(|span| {
             end += span.blocks;
             end
         });
-        Self(Arc::new(Pinned { ends: ends.collect(), connection, namespace, view }))
+        Self(Arc::new(Pinned { ends: ends.collect(), connection, namespace, view, parts }))
     }
 
     /// The pin, and the connection on which it means something.
@@ -66,7 +89,7 @@ impl Blocks {
         self.0.view.arriving
     }
 
-    /// Whether this is a local copy that the directory could not confirm to be current.
+    /// Whether this is a copy that the directory could not confirm to be current.
     pub fn stale(&self) -> bool {
         self.0.view.stale
     }
@@ -87,9 +110,17 @@ impl Blocks {
 
     /// Every block, in order.
     pub fn iter(&self) -> impl Iterator<Item = Block<'_>> {
-        self.0.view.spans.iter().flat_map(|&span| {
-            let blocks = self.0.connection.mapping.span(span).expect(PINNED);
-            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED)))
+        self.iter_from(0)
+    }
+
+    /// The blocks from `position` on.
+    pub(crate) fn iter_from(&self, position: u32) -> impl Iterator<Item = Block<'_>> {
+        let Pinned { view, ends, connection, .. } = &*self.0;
+        let first = ends.partition_point(|&end| end <= position);
+        view.spans.iter().zip(ends).skip(first).flat_map(move |(&span, end)| {
+            let (blocks, skipped) =
+                (connection.mapping.span(span).expect(PINNED), position.saturating_sub(end - span.blocks));
+            (skipped..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED)))
         })
     }
 
@@ -132,7 +163,9 @@ impl fmt::Debug for Blocks {
 
 impl Drop for Pinned {
     fn drop(&mut self) {
-        self.connection.wire.release(&self.view);
+        if self.parts.is_empty() {
+            self.connection.wire.release(&self.view);
+        }
     }
 }
 

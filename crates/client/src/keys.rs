@@ -56,7 +56,7 @@ impl Cache {
         answered!(self.client.call(request, Effect::Reads).await?, Response::Count(blocks) => blocks)
     }
 
-    fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {
+    pub(crate) fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {
         check_count(keys)?;
         if let Some(versions) = versions.filter(|versions| versions.len() != keys.len()) {
             return Err(Error::Invalid(format!("{} versions for {} keys", versions.len(), keys.len())));

@@ -34,6 +34,7 @@ mod publish;
 mod session;
 mod stream;
 mod tensors;
+mod turn;
 mod weights;
 mod wire;
 
@@ -54,4 +55,5 @@ pub use tensorkeel_core::engine::{
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};
 pub use tensors::Tensor;
+pub use turn::{Prompt, Turn};
 pub use weights::{Shard, Weights};

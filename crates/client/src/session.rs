@@ -12,7 +12,7 @@ use tensorkeel_core::{Key, Name, Result, SessionId, Version};
 use crate::connection::{Effect, answered};
 use crate::keys::check_count;
 use crate::payload::Unsent;
-use crate::{Blocks, Client, Stream};
+use crate::{Blocks, Cache, Client, Stream, Turn};
 
 /// A handle on a session whose home is this host.
 ///
@@ -52,7 +52,19 @@ impl Session {
     /// The same handle with another timeout for each call.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { client: self.client.with_timeout(timeout), shared: self.shared.clone() }
+        self.with_client(self.client.with_timeout(timeout))
+    }
+
+    pub(crate) fn with_client(&self, client: Client) -> Self {
+        Self { client, shared: self.shared.clone() }
+    }
+
+    /// Begins another turn with this handle, which saves the commit of an open.
+    ///
+    /// If the session has been opened or moved since, the turn's append fails with `Moved`.
+    pub fn turn(&self) -> Turn {
+        let id = self.shared.id.clone();
+        Turn::new(Cache::new(self.client.clone(), id.namespace.clone()), id, Some(self.clone()))
     }
 
     /// The session's name.

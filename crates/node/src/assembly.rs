@@ -23,7 +23,7 @@ use crate::dispatcher::Dispatcher;
 use crate::engines::Engines;
 use crate::http::Http;
 use crate::inspect::Inspector;
-use crate::prefixes::Prefixes;
+use crate::prefixes::{Prefixes, StaleReads};
 use crate::saves::{Disk, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
@@ -151,8 +151,15 @@ async fn serve(
     if let Some(http) = &http {
         http.attach(inspector.clone());
     }
-    let turns =
-        Turns { sessions, moves, spares, prefixes: prefixes.clone(), gauges: steering.gauges.clone() };
+    let turns = Turns {
+        stale_reads: StaleReads::start(links.clone(), directory.clone(), store.clone(), sessions.clone()),
+        sessions,
+        moves,
+        spares,
+        prefixes: prefixes.clone(),
+        directory: directory.clone(),
+        gauges: steering.gauges.clone(),
+    };
     spawn_local(engines.serve(
         Welcome { node: me, name: config.name, protocol: Protocol::NEWEST },
         Rc::new(Dispatcher {

@@ -11,8 +11,9 @@ use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::copies::Role;
 use tokio::time::{Instant, timeout_at};
 
+use crate::directory::Directory;
 use crate::engines::Engine;
-use crate::prefixes::Prefixes;
+use crate::prefixes::{Prefixes, StaleReads};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::Gauges;
 
@@ -21,6 +22,8 @@ pub(crate) struct Turns {
     pub(crate) moves: Rc<Moves>,
     pub(crate) spares: Rc<Spares>,
     pub(crate) prefixes: Rc<Prefixes>,
+    pub(crate) directory: Rc<Directory>,
+    pub(crate) stale_reads: Rc<StaleReads>,
     pub(crate) gauges: Rc<Gauges>,
 }
 
@@ -68,6 +71,13 @@ impl Turns {
             }
             SessionRequest::Prefetch { session, to } => {
                 self.moves.prefetch(session, &to, deadline).await.map(done)
+            }
+            SessionRequest::IsDown(slot) => Ok(Response::Holds(self.directory.is_down(slot))),
+            SessionRequest::ResolveStale(name, query) => {
+                let session = SessionId { name, namespace: query.namespace.clone() };
+                Box::pin(self.stale_reads.resolve(engine, session, &query, deadline))
+                    .await
+                    .map(Response::View)
             }
         }
     }

@@ -13,6 +13,7 @@ use crate::errors::OrRaise;
 use crate::process::Local;
 use crate::session::Session;
 use crate::stream::Stream;
+use crate::turn::Turn;
 
 #[pyfunction]
 pub(crate) fn connect(socket: Option<PathBuf>, timeout: Timeout) -> Call {
@@ -65,6 +66,11 @@ impl Cache {
     fn open(&self, name: String, timeout: Timeout) -> PyResult<Call> {
         let cache = self.within(timeout)?;
         Ok(Call::new(async move { cache.open(&name).await.map(Session::new) }))
+    }
+
+    fn turn(&self, name: String, timeout: Timeout) -> PyResult<Call> {
+        let cache = self.within(timeout)?;
+        Ok(Call::new(async move { cache.turn(&name).await.map(Turn::new) }))
     }
 
     fn read(&self, name: String, verify: bool, timeout: Timeout) -> PyResult<Call> {

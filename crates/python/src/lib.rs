@@ -18,6 +18,7 @@ mod operator;
 mod process;
 mod session;
 mod stream;
+mod turn;
 mod weights;
 
 use pyo3::prelude::*;
@@ -39,6 +40,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<memory::Memory>()?;
     module.add_class::<session::Session>()?;
     module.add_class::<stream::Stream>()?;
+    module.add_class::<turn::Turn>()?;
     module.add_class::<weights::Weights>()?;
     Ok(())
 }

@@ -12,6 +12,7 @@ from tensorkeel.aio.cache import Cache
 from tensorkeel.aio.client import Client, connect
 from tensorkeel.aio.session import Session
 from tensorkeel.aio.stream import Stream
+from tensorkeel.aio.turn import Turn
 from tensorkeel.aio.weights import Weights
 
-__all__ = ["Cache", "Client", "Session", "Stream", "Weights", "connect"]
+__all__ = ["Cache", "Client", "Session", "Stream", "Turn", "Weights", "connect"]

@@ -8,11 +8,16 @@ from tensorkeel._types import Buffer
 from tensorkeel.aio._loop import complete
 from tensorkeel.aio.session import Session
 from tensorkeel.aio.stream import Stream
+from tensorkeel.aio.turn import Turn
 from tensorkeel.blocks import Blocks
 
 
 class Cache(CacheHandle):
     """See `tensorkeel.Cache`."""
+
+    async def turn(self, name: str, *, timeout: float | None = None) -> Turn:
+        """See `tensorkeel.Cache.turn`."""
+        return Turn(await complete(self._native.turn(name, timeout)))
 
     async def open(self, name: str, *, timeout: float | None = None) -> Session:
         """See `tensorkeel.Cache.open`."""

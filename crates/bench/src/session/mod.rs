@@ -41,6 +41,8 @@ struct Conversation {
     doubtful_from: Option<u32>,
     /// The greatest length that the layer can rightly give for the session.
     longest: u32,
+    /// A turn has fallen back since the last append, so the session may list other blocks than `context`.
+    is_behind: bool,
     /// How many of its first blocks another session made.
     inherited: u32,
     /// Present once the session has been forked.
@@ -58,6 +60,7 @@ struct Forks {
 struct Origin {
     source: SessionIndex,
     context: Context,
+    is_behind: bool,
     forks: Arc<Forks>,
     rewrites: u64,
     _loan: Loan,
@@ -176,6 +179,7 @@ impl Conversation {
             host: spare_host(stage, index),
             doubtful_from: None,
             longest: 0,
+            is_behind: false,
             inherited: 0,
             forks: None,
         }
@@ -189,7 +193,7 @@ impl Conversation {
         }
         let forks = self.forks.get_or_insert_default().clone();
         let (rewrites, _loan) = (forks.rewrites.load(Ordering::SeqCst), forks.under_way.lend());
-        Origin { source: self.index, context, forks, rewrites, _loan }
+        Origin { source: self.index, context, is_behind: self.is_behind, forks, rewrites, _loan }
     }
 
     /// Keeps the first `len` blocks, once no fork needs the others. The layer is told later.

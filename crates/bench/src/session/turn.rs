@@ -3,18 +3,21 @@
 //! An attempt can be given up at any point, and a write that it began may land later or never. So the
 //! next attempt trusts only the blocks before that write, and replaces all that follow with other bytes.
 //! Opening the session fences the old write: should it ever show, it is counted as wrong.
+//!
+//! A turn that falls back succeeds even if its blocks cannot be put. They are then missed by the next turn.
 
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use smallvec::SmallVec;
-use tensorkeel_client::{Cache, Session};
+use tensorkeel_client::{Cache, Session, Turn as Begun};
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::{Conversation, Origin, spare_host};
 use crate::BenchError;
+use crate::context::Stored;
 use crate::record::{Stopwatch, Timing, TurnRecord, add};
 use crate::router::Seat;
 use crate::stage::Stage;
@@ -54,6 +57,7 @@ impl Conversation {
         if let Some(origin) = &mut origin {
             self.context = std::mem::take(&mut origin.context);
             (self.inherited, self.longest) = (self.context.len(), self.context.stored_len());
+            self.is_behind = origin.is_behind;
         }
         if let Some(keep) = turn.keep {
             self.cut(stage, keep, timing).await;
@@ -170,29 +174,32 @@ impl Taking<'_> {
     }
 
     async fn serve(&mut self, seat: Seat, redirected: bool) -> Result<()> {
-        let handle = match self.session.handle.take() {
-            Some((held_at, handle)) if held_at == seat => handle,
+        let turn = match self.session.handle.take() {
+            Some((held_at, handle)) if held_at == seat => handle.turn(),
             _ => Box::pin(self.open(seat, redirected)).await?,
         };
         self.watch.lap(|phases| &mut phases.open_ms);
 
-        let found = self.resolve(seat, &handle).await?;
+        let found = self.resolve(seat, &turn).await?;
         let record = &mut self.watch.record;
         (record.found, record.missed) = (found.min(record.asked), record.asked.saturating_sub(found));
-        self.store_from(found, &handle).await?;
+        self.store_from(found, &turn).await?;
+        self.watch.record.fell_back = turn.fell_back();
         self.watch.lap(|phases| &mut phases.append_ms);
 
         self.session.visits.record(seat, found, &self.session.context, &self.stage.engines[seat.host].shared);
-        self.session.handle = Some((seat, handle));
+        self.session.handle = turn.session().map(|handle| (seat, handle));
         Ok(())
     }
 
-    async fn open(&mut self, seat: Seat, redirected: bool) -> Result<Session> {
+    async fn open(&mut self, seat: Seat, redirected: bool) -> Result<Begun> {
         let (cache, name) =
             (&self.stage.engines[seat.host].cache, self.stage.session_name(self.session.index));
-        let handle = match self.fork(cache, &name).await? {
-            Some(handle) => handle,
-            None => cache.open(&name).await?,
+        let turn = match self.fork(cache, &name).await {
+            Ok(Some(handle)) => handle.turn(),
+            // Either session's shard may be down. The turn then finds the shared blocks by their keys.
+            Ok(None) | Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => cache.turn(&name).await?,
+            Err(error) => return Err(error),
         };
         if let Some(origin) = self.origin.take()
             && self.forked_loosely
@@ -202,13 +209,14 @@ impl Taking<'_> {
             self.session.context.owe_from(0);
         }
         // Blocks that were cut, or never written, have appeared.
-        self.stage.checker.count_wrong(handle.len().saturating_sub(self.session.longest));
+        self.stage.checker.count_wrong(listed(&turn).saturating_sub(self.session.longest));
         let expected = self.session.context.stored_len();
-        if redirected && handle.len() > expected {
-            handle.truncate(expected).await?;
-            self.session.longest = expected;
+        if redirected && listed(&turn) > expected {
+            turn.append(expected, Vec::new()).await?;
+            self.session.longest = if turn.fell_back() { self.session.longest } else { expected };
         }
-        Ok(handle)
+        self.session.is_behind |= turn.fell_back();
+        Ok(turn)
     }
 
     /// Gives `None` if there is nothing to fork, or if an earlier attempt has made the session.
@@ -232,8 +240,8 @@ impl Taking<'_> {
     }
 
     /// Gets the session's blocks into local memory and probes the new ones. Gives how many there are.
-    async fn resolve(&mut self, seat: Seat, handle: &Session) -> Result<u32> {
-        let Conversation { context, visits, .. } = &mut *self.session;
+    async fn resolve(&mut self, seat: Seat, turn: &Begun) -> Result<u32> {
+        let Conversation { context, visits, is_behind, .. } = &mut *self.session;
         let limit = context.stored_len();
         let seen = visits.seen(seat, context, &self.stage.engines[seat.host].shared);
         self.watch.record.never_held = self.watch.record.asked.saturating_sub(seen.held);
@@ -243,7 +251,7 @@ impl Taking<'_> {
         let answer = loop {
             // Half of what is left is probed while the other half arrives.
             let at_least = probed.saturating_add(least_step.max(limit.saturating_sub(probed) / 2));
-            let blocks = handle.resolve_early(limit, at_least).await?;
+            let blocks = turn.resolve_early(&Stored(context, &self.stage.contents), at_least).await?;
             self.watch.lap(|phases| &mut phases.resolve_ms);
             let (len, complete) = (blocks.len().min(limit), blocks.arriving() == 0);
             if len > probed {
@@ -256,6 +264,7 @@ impl Taking<'_> {
                 break answer;
             }
         };
+        self.stage.checker.count_wrong((turn.has_diverged() && !*is_behind).into());
         for probe in probes {
             answer.counted += probe.await;
         }
@@ -265,9 +274,9 @@ impl Taking<'_> {
     }
 
     /// Replaces everything from position `at` on with the blocks that should stand there.
-    async fn store_from(&mut self, mut at: u32, handle: &Session) -> Result<()> {
+    async fn store_from(&mut self, mut at: u32, turn: &Begun) -> Result<()> {
         let mut retries = self.stage.retries(self.deadline);
-        while at < self.session.context.len() || at < handle.len() {
+        while at < self.session.context.len() || at < listed(turn) {
             let session = &mut *self.session;
             // The model changes only when the write may have landed. A superseded handle can miss blocks
             // that the session still has, and its write is then refused.
@@ -284,8 +293,12 @@ impl Taking<'_> {
             (session.doubtful_from, session.longest) = (Some(at), session.longest.max(end));
             let mut unconfirmed = false;
             let versions = loop {
-                let error = match handle.replace_from(at, write.blocks.clone()).await {
+                let error = match turn.append(at, write.blocks.clone()).await {
                     Ok(versions) => break versions,
+                    Err(error) if turn.fell_back() => {
+                        self.stage.recorder.error(&error);
+                        break Vec::new();
+                    }
                     Err(error) => error,
                 };
                 unconfirmed |= matches!(error, Error::Unconfirmed(_));
@@ -299,13 +312,28 @@ impl Taking<'_> {
                 self.watch.lap(|phases| &mut phases.retry_ms);
             };
 
-            (session.doubtful_from, session.longest) = (None, end);
+            (session.doubtful_from, session.is_behind) = (None, turn.fell_back());
             session.context.owe_from(at);
             session.visits.cut(at);
+            if !turn.fell_back() {
+                session.longest = end;
+            } else if !write.has_versions(&versions) {
+                // An earlier put has won some of the keys, with bytes that are no longer known.
+                if !versions.is_empty() {
+                    session.context.rekey_owed(&self.stage.contents);
+                }
+                self.watch.record.unsaved = session.context.len() - at;
+                break;
+            }
             session.context.acknowledge(&write, &versions);
             add(&self.stage.recorder.counts.stored_blocks, end - at);
             at = end;
         }
         Ok(())
     }
+}
+
+/// How many blocks the turn's session has, unless it has fallen back.
+fn listed(turn: &Begun) -> u32 {
+    turn.session().map_or(0, |handle| handle.len())
 }

@@ -194,6 +194,8 @@ pub enum Response {
     Operator(OperatorResponse),
     /// What was looked at.
     Inspect(Box<InspectResponse>),
+    /// Whether what was asked is so.
+    Holds(bool),
 }
 
 /// New blocks on their way from an engine.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{NewBlocks, PinId};
-use crate::{Key, Name, SessionId, Stamp, Version};
+use super::{NewBlocks, PinId, Query};
+use crate::{Key, Name, SessionId, Slot, Stamp, Version};
 
 /// What an engine can ask about a session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,10 @@ pub enum SessionRequest {
         /// Each stands for all blocks up to its own.
         keys: Vec<Key>,
     },
+    /// Answers whether the shard of this slot has no quorum, or has long kept this node waiting.
+    IsDown(Slot),
+    /// Answers a stale view of the session of this name, from any copy, as far as it has what the query asks for.
+    ResolveStale(Name, Query),
 }
 
 impl SessionRequest {
@@ -76,6 +80,10 @@ impl SessionRequest {
                 let child = SessionId { name: child.clone(), namespace: parent.namespace.clone() };
                 [parent.clone(), child].into_iter().find(is_chain)
             }
+            Self::ResolveStale(name, query) => {
+                Some(SessionId { name: name.clone(), namespace: query.namespace.clone() }).filter(is_chain)
+            }
+            Self::IsDown(_) => None,
             Self::Open(session)
             | Self::Append(Append { session, .. })
             | Self::Resolve { session, .. }

@@ -61,6 +61,11 @@ impl Directory {
         Ok(())
     }
 
+    /// Whether a caller that can do without the shard of `slot` should. A takeover is over much sooner.
+    pub(crate) fn is_down(&self, slot: Slot) -> bool {
+        self.is_stranded(slot) || self.machine().stalled_for(self.clock.now(), slot) >= STALLED_TIMEOUT
+    }
+
     /// Whether the shard of `slot` can be neither sealed nor begun anew until a host returns.
     fn is_stranded(&self, slot: Slot) -> bool {
         let machine = self.machine();

@@ -49,6 +49,7 @@ pub(crate) enum Kind {
     Put,
     Lookup,
     Weights,
+    Fallback,
     Other,
 }
 
@@ -73,6 +74,7 @@ impl Activity {
             ) => (Kind::Resolve, Some(session)),
             Request::Session(SessionRequest::Append(append)) => (Kind::Append, Some(&append.session)),
             Request::Session(SessionRequest::Read(_)) => (Kind::Read, None),
+            Request::Session(SessionRequest::ResolveStale(..)) => (Kind::Fallback, None),
             Request::Session(SessionRequest::Move { .. } | SessionRequest::Prefetch { .. }) => {
                 (Kind::Move, None)
             }
@@ -128,8 +130,8 @@ impl Counts {
 }
 
 impl Kind {
-    pub(crate) const NAMES: [&str; 9] =
-        ["open", "resolve", "append", "read", "move", "put", "lookup", "weights", "other"];
+    pub(crate) const NAMES: [&str; 10] =
+        ["open", "resolve", "append", "read", "move", "put", "lookup", "weights", "fallback", "other"];
 }
 
 fn place_of(error: &Error) -> usize {

@@ -53,8 +53,9 @@ impl Search<'_> {
     pub(super) async fn follow_chains(&mut self) -> bool {
         let (start, leads) = (self.len, self.leads().await);
         let chain = |head| SessionId::chain(&self.query.namespace, head);
+        let answers = |chain: &SessionId| !self.prefixes.directory.is_down(chain.slot());
         let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));
-        let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
+        let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)).filter(answers));
         let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
         // If the shard does not answer, an earlier copy here may still do.
         join_all(unlisted.iter().map(|chain| self.prefixes.sessions.list(chain, deadline))).await;

@@ -80,6 +80,9 @@ impl Search<'_> {
         let deadline = Instant::now() + CONFIRM_PATIENCE;
         for Match { session, blocks } in matches.into_iter().take(MAX_CONFIRMATIONS) {
             let session = SessionId { name: session, namespace: self.query.namespace.clone() };
+            if self.prefixes.directory.is_down(session.slot()) {
+                continue;
+            }
             let record = match self.will_fetch {
                 true => self.prefixes.sessions.list(&session, deadline).await,
                 false => self.prefixes.sessions.look_up(&session, deadline).await,

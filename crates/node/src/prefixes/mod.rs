@@ -20,6 +20,7 @@ mod prefix_index;
 mod put;
 mod recent;
 mod search;
+mod stale;
 mod sweep;
 
 use std::cell::{Cell, RefCell};
@@ -34,6 +35,7 @@ use message::{Answer, Listing, Question};
 use peers::Peers;
 use prefix_index::PrefixIndex;
 use recent::RecentResolves;
+pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
 use tensorkeel_core::{KeyId, Namespace, NodeId, Result, SessionId};
 use tensorkeel_transport::Links;

@@ -24,8 +24,8 @@ use std::time::Duration;
 
 pub(crate) use by_key::{LocalCopy, Part};
 pub(crate) use chains::Lineage;
-pub(crate) use holdings::InUse;
 use holdings::{Holdings, resident};
+pub(crate) use holdings::{InUse, MAX_SOURCES};
 pub(crate) use moves::Moves;
 use prefix::Prefix;
 pub use spares::SpareCopies;

@@ -10,6 +10,7 @@ mod disks;
 mod drains;
 mod explain;
 mod failover;
+mod fallback;
 mod fixture;
 mod forwarding;
 mod local_clusters;

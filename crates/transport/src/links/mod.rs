@@ -112,6 +112,8 @@ pub enum Channel {
     Manifests,
     /// Which chains still exist.
     Chains,
+    /// What a node lists for a session whose shard is down.
+    Lists,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

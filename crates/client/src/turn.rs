@@ -1,0 +1,288 @@
+//! One turn of a conversation: by its session while that session's shard answers, and otherwise by its keys.
+//!
+//! This is the only call that falls back. It is made of the others, and changes nothing about them: it watches the
+//! shard while an open or an append is under way, and stops waiting once the node says that the shard is down.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tensorkeel_core::engine::{MAX_CALL_BLOCKS, Request, Response, SessionRequest};
+use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
+use tokio::time::{Instant, sleep};
+
+use crate::connection::Effect;
+use crate::{Block, Blocks, Cache, Session};
+
+/// How often the node is asked about a shard that keeps a call waiting.
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// A put whose first key's shard is down is begun at another key, but not after this long.
+const PUT_RETRY_WINDOW: Duration = Duration::from_millis(500);
+
+/// The keys of a turn's context, in order. A slice of keys is one.
+///
+/// They are made only as they are needed, because a context has thousands and most turns only compare them.
+pub trait Prompt: Sync {
+    /// How many blocks it has.
+    fn blocks(&self) -> u32;
+
+    /// Its keys from `position` on.
+    fn keys_from(&self, position: u32) -> impl Iterator<Item = Key>;
+
+    /// One version for each key, if no other will do.
+    fn versions(&self) -> Option<&[Version]> {
+        None
+    }
+}
+
+impl Prompt for [Key] {
+    fn blocks(&self) -> u32 {
+        self.len().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn keys_from(&self, position: u32) -> impl Iterator<Item = Key> {
+        self.iter().skip(position as usize).cloned()
+    }
+}
+
+/// A turn that has begun. Resolve its context, and then append its new blocks.
+///
+/// Clones are the same turn, for one caller at a time.
+#[derive(Clone)]
+pub struct Turn {
+    cache: Cache,
+    id: SessionId,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// `None` once the turn has fallen back.
+    session: Option<Session>,
+    /// How many blocks an early answer has given. They need not be compared with the prompt again.
+    early: u32,
+    has_diverged: bool,
+    /// The blocks that were found by their keys, and from where on. The session gets them with its next append.
+    by_keys: Option<(u32, Blocks)>,
+    /// Where the blocks that were found or stored end, and the key of the last.
+    end: Option<(u32, Key)>,
+}
+
+impl Cache {
+    /// Begins a turn of the session `name`, which it opens.
+    ///
+    /// If the session's shard has no quorum, or has been silent for a second, the turn [falls back](Turn::fell_back)
+    /// instead of failing.
+    pub async fn turn(&self, name: &str) -> Result<Turn> {
+        let id = self.session_id(name)?;
+        let session = self.unless_down(id.slot(), self.open(name)).await?;
+        Ok(Turn::new(self.clone(), id, session))
+    }
+
+    /// The outcome of `call`, or `None` if it waits for the shard of `slot` and that is down. It may still take effect then.
+    async fn unless_down<T>(&self, slot: Slot, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        let is_down = async || {
+            let request = Request::Session(SessionRequest::IsDown(slot));
+            matches!(self.client.call(request, Effect::Reads).await, Ok(Response::Holds(true)))
+        };
+        let watch = async {
+            sleep(WATCH_INTERVAL).await;
+            while !Box::pin(is_down()).await {
+                sleep(WATCH_INTERVAL).await;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = call => outcome,
+            () = watch => return Ok(None),
+        };
+        match outcome {
+            Err(Error::Unavailable(_) | Error::Unconfirmed(_)) if Box::pin(is_down()).await => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+}
+
+impl Turn {
+    pub(crate) fn new(cache: Cache, id: SessionId, session: Option<Session>) -> Self {
+        Self { cache, id, state: Arc::new(Mutex::new(State { session, ..State::default() })) }
+    }
+
+    /// The same turn with another timeout for each call.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { cache: self.cache.with_timeout(timeout), ..self.clone() }
+    }
+
+    /// The session's name.
+    pub fn name(&self) -> &Name {
+        &self.id.name
+    }
+
+    /// Whether the turn has gone on without its session's shard.
+    ///
+    /// From then on its blocks are [stale](Blocks::stale), and new ones are put instead of appended.
+    pub fn fell_back(&self) -> bool {
+        self.state.lock().session.is_none()
+    }
+
+    /// Whether the last resolve found a block in the session where the prompt has another.
+    pub fn has_diverged(&self) -> bool {
+        self.state.lock().has_diverged
+    }
+
+    /// The session's handle, unless the turn has fallen back.
+    pub fn session(&self) -> Option<Session> {
+        let session = self.state.lock().session.clone();
+        session.map(|session| session.with_client(self.cache.client.clone()))
+    }
+
+    /// The longest prefix of `prompt` that can be had, pinned in local memory.
+    ///
+    /// It comes from the session, as far as that agrees with the prompt, and then from whatever has those keys.
+    pub async fn resolve(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
+        self.resolve_early(prompt, u32::MAX).await
+    }
+
+    /// As [`Self::resolve`], but may return once `at_least` blocks are local. See [`Blocks::arriving`].
+    ///
+    /// To get the rest, call it again with the same prompt.
+    pub async fn resolve_early(&self, prompt: &(impl Prompt + ?Sized), at_least: u32) -> Result<Blocks> {
+        let wanted = prompt.blocks();
+        let listed = match self.session() {
+            Some(session) => session.resolve_early(wanted, at_least).await?,
+            None => Box::pin(self.resolve_stale(prompt)).await?,
+        };
+        let agreed = agreeing(&listed, prompt, self.state.lock().early);
+        let has_diverged = agreed < listed.len();
+        // Keys would lead back to the holders that have just failed the session.
+        let is_exhausted = listed.stale() || listed.arriving() + listed.missed() == 0;
+        let by_keys = match agreed < wanted && (has_diverged || is_exhausted) {
+            true => Some(Box::pin(self.resolve_keys(prompt, agreed)).await?),
+            false => None,
+        };
+        let blocks = match &by_keys {
+            Some(rest) => listed.joined(agreed, rest),
+            None => listed,
+        };
+        let last = blocks.len().checked_sub(1).and_then(|last| prompt.keys_from(last).next());
+        let mut state = self.state.lock();
+        state.by_keys = by_keys.filter(|_| state.session.is_some()).map(|rest| (agreed, rest));
+        (state.early, state.has_diverged) = (if blocks.arriving() > 0 { agreed } else { 0 }, has_diverged);
+        state.end = last.map(|key| (blocks.len(), key));
+        Ok(blocks)
+    }
+
+    /// Stores blocks from position `at` on, and returns the version that each key then has.
+    ///
+    /// They replace whatever the session has from there. Blocks before `at` that [`Self::resolve`] found by their keys
+    /// join the session in the same commit.
+    ///
+    /// If the turn has [fallen back](Self::fell_back) when this returns, the blocks were put and not appended.
+    pub async fn append(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        let end = blocks.last().map(|(key, _)| (at.saturating_add(blocks.len() as u32), key.clone()));
+        let appended = match self.session() {
+            Some(session) => self.append_to(&session, at, &blocks).await?,
+            None => None,
+        };
+        let versions = match appended {
+            Some(versions) => versions,
+            None => {
+                self.state.lock().session = None;
+                Box::pin(self.put(at, blocks)).await?
+            }
+        };
+        let mut state = self.state.lock();
+        (state.early, state.by_keys, state.end) = (0, None, end);
+        Ok(versions)
+    }
+
+    async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
+        let (keys, versions) = stretch(prompt, 0);
+        let request = SessionRequest::ResolveStale(self.id.name.clone(), self.cache.query(&keys, versions)?);
+        self.cache.client.view(&self.id.namespace, Request::Session(request)).await
+    }
+
+    async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32) -> Result<Blocks> {
+        match stretch(prompt, from) {
+            (keys, Some(versions)) => self.cache.resolve_exact(&keys, versions).await,
+            (keys, None) => self.cache.resolve(&keys).await,
+        }
+    }
+
+    /// `None` if the session's shard is down.
+    async fn append_to(
+        &self,
+        session: &Session,
+        at: u32,
+        new: &[(Key, Bytes)],
+    ) -> Result<Option<Vec<Version>>> {
+        let mut blocks = self.found_by_keys_before(at)?;
+        let rejoining = blocks.len();
+        blocks.extend_from_slice(new);
+        let append = session.replace_from(at - rejoining as u32, blocks);
+        let versions = self.cache.unless_down(self.id.slot(), append).await?;
+        Ok(versions.map(|mut versions| versions.split_off(rejoining)))
+    }
+
+    fn found_by_keys_before(&self, at: u32) -> Result<Vec<(Key, Bytes)>> {
+        let state = self.state.lock();
+        let Some((start, found)) = &state.by_keys else { return Ok(Vec::new()) };
+        let count = at.saturating_sub(*start);
+        if count > found.len() {
+            let len = start + found.len();
+            return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of this turn")));
+        }
+        let blocks = (0..count).zip(found.iter());
+        blocks
+            .map(|(at, block)| Ok((Key::new(block.key())?, found.bytes(at).expect("it is there"))))
+            .collect()
+    }
+
+    /// A put needs the shard of its first key, which may be down too. Every later turn would then stop at that key, so
+    /// another key is put first. A key is found wherever it stands in its put.
+    async fn put(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let after = self.state.lock().end.clone().filter(|(end, _)| *end == at).map(|(_, key)| key);
+        let start = Instant::now();
+        for first in (0..blocks.len()).take_while(|_| start.elapsed() < PUT_RETRY_WINDOW) {
+            let mut reordered = blocks.clone();
+            reordered[..=first].rotate_right(1);
+            let slot = KeyId::of(&self.id.namespace, reordered[0].0.as_bytes()).slot();
+            let put = self.cache.put_after(after.clone(), reordered);
+            if let Some(mut versions) = self.cache.unless_down(slot, put).await? {
+                versions[..=first].rotate_left(1);
+                return Ok(versions);
+            }
+        }
+        Err(Error::Unconfirmed(format!("the shards of {} and of its new keys are down", self.id)))
+    }
+}
+
+impl fmt::Debug for Turn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Turn").field("session", &self.id).field("fell_back", &self.fell_back()).finish()
+    }
+}
+
+/// How many of the first of `blocks` are what `prompt` asks for, given that the first `known` are.
+fn agreeing(blocks: &Blocks, prompt: &(impl Prompt + ?Sized), known: u32) -> u32 {
+    let known = known.min(blocks.len());
+    let (mut keys, versions) = (prompt.keys_from(known), prompt.versions());
+    let agrees = |(position, block): &(usize, Block)| {
+        keys.next().is_some_and(|key| key.as_bytes() == block.key())
+            && versions.is_none_or(|versions| versions.get(*position) == Some(&block.version()))
+    };
+    known + (known as usize..).zip(blocks.iter_from(known)).take_while(agrees).count() as u32
+}
+
+/// As much of `prompt` from `position` on as one call can name.
+fn stretch(prompt: &(impl Prompt + ?Sized), position: u32) -> (Vec<Key>, Option<&[Version]>) {
+    let keys = Vec::from_iter(prompt.keys_from(position).take(MAX_CALL_BLOCKS));
+    let range = position as usize..position as usize + keys.len();
+    (keys, prompt.versions().map(|versions| versions.get(range).unwrap_or_default()))
+}

@@ -1,0 +1,196 @@
+//! Turns whose session's shard has no quorum.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use tensorkeel_client::{Blocks, Error, Key, Turn};
+use tensorkeel_core::{KeyId, Namespace, ShardConfig};
+
+use crate::fixture::{BLOCK_BYTES, Fixture, NAMESPACE, blocks, eventually, numbers, options};
+
+const HOSTS: usize = 8;
+
+/// A session of four blocks, whose home and two more hosts are outside its shard's group.
+struct Story {
+    cluster: Fixture,
+    name: String,
+    /// The shard's owner and one backup.
+    victims: [usize; 2],
+    /// The first is the home.
+    others: Vec<usize>,
+    shards: Vec<(ShardConfig, Vec<usize>)>,
+}
+
+#[tokio::test]
+async fn turns_go_on_from_host_to_host_without_their_shard_and_then_rejoin_their_session() -> Result<()> {
+    let story = Story::begin().await?;
+    let (cluster, &[home, second, third, ..]) = (&story.cluster, &story.others[..]) else { unreachable!() };
+    let mut prompt = Vec::from_iter(0..4);
+    let handle = cluster.caches[home].open(&story.name).await?;
+    story.victims.iter().try_for_each(|&host| cluster.pause(host))?;
+
+    // This one learns of the outage only in its append, and the others in their open.
+    let mut begun = Some(handle.turn());
+    for host in [home, second, third, second] {
+        let turn = match begun.take() {
+            Some(turn) => turn,
+            None => cluster.caches[host].turn(&story.name).await?,
+        };
+        let found = resolve(&turn, &prompt).await?;
+        assert_eq!((numbers(&found), found.stale()), (prompt.clone(), host != home));
+        let new = story.numbers_after(&prompt, false)?;
+        turn.append(prompt.len() as u32, blocks(new.clone(), BLOCK_BYTES)).await?;
+        assert!(turn.fell_back());
+        prompt.extend(new);
+    }
+    assert!(matches!(cluster.caches[third].open(&story.name).await, Err(Error::Unavailable(_))));
+
+    for host in story.victims {
+        cluster.resume(host).await?;
+    }
+    eventually("the shard serves", async || Ok(cluster.caches[third].open(&story.name).await.is_ok()))
+        .await?;
+    let listed = numbers(&cluster.caches[third].read(&story.name).await?);
+    assert!(
+        listed == prompt[..4] || listed == prompt[..6],
+        "only the unconfirmed append may land: {listed:?}"
+    );
+
+    let turn = cluster.caches[third].turn(&story.name).await?;
+    let found = resolve(&turn, &prompt).await?;
+    assert_eq!((numbers(&found), found.stale()), (prompt.clone(), false));
+    turn.append(prompt.len() as u32, blocks(9000..9001, BLOCK_BYTES)).await?;
+    prompt.push(9000);
+    assert!(!turn.fell_back());
+    assert_eq!(numbers(&cluster.caches[home].read(&story.name).await?), prompt);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_turn_that_fell_back_gets_only_its_own_keys_and_shows_them_to_no_other_call() -> Result<()> {
+    let story = Story::begin().await?;
+    story.kill_victims().await?;
+    let cache = &story.cluster.caches[story.others[1]];
+
+    let turn = cache.turn(&story.name).await?;
+    let found = resolve(&turn, &[0, 1, 77, 3]).await?;
+
+    assert!(turn.fell_back());
+    assert_eq!((numbers(&found), found.missed(), found.stale()), (vec![0, 1], 2, true));
+    assert!(cache.resolve(&keys(&[0, 1])).await?.is_empty());
+    assert!(matches!(cache.read(&story.name).await, Err(Error::Unavailable(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn blocks_are_put_although_their_first_keys_shard_is_down_too() -> Result<()> {
+    let story = Story::begin().await?;
+    let new = story.numbers_after(&[3], true)?;
+    story.kill_victims().await?;
+    let cache = &story.cluster.caches[story.others[0]];
+    let prompt = Vec::from_iter((0..4).chain(new.clone()));
+
+    let turn = cache.turn(&story.name).await?;
+    // Only a put that fails quickly is begun again, and on a busy machine the first may not.
+    let mut versions = Vec::new();
+    eventually("they are put", async || {
+        versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await.unwrap_or_default();
+        Ok(!versions.is_empty())
+    })
+    .await?;
+
+    let found = resolve(&cache.turn(&story.name).await?, &prompt).await?;
+    assert_eq!(numbers(&found), prompt);
+    assert_eq!(Vec::from_iter(found.iter().skip(4).map(|block| block.version())), versions);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_superseded_turn_is_fenced_and_does_not_fall_back() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let turn = cluster.caches[0].turn("agent").await?;
+    cluster.caches[1].open("agent").await?;
+
+    assert!(matches!(turn.append(0, blocks(0..1, 64)).await, Err(Error::Moved(_))));
+    assert!(!turn.fell_back());
+    assert!(cluster.caches[0].resolve(&keys(&[0])).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_turn_takes_a_shared_prompt_by_its_keys_and_replaces_what_was_rewound() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    cluster.caches[0].put(blocks(0..3, BLOCK_BYTES)).await?;
+
+    for (prompt, found, new) in [([0, 1, 2, 3], 3, 3..5), ([0, 1, 7, 3], 2, 7..8)] {
+        let turn = cluster.caches[1].turn("agent").await?;
+        assert_eq!(numbers(&resolve(&turn, &prompt).await?), prompt[..found]);
+        assert!(matches!(turn.append(5, blocks(9..10, 64)).await, Err(Error::Invalid(_))));
+        assert_eq!(turn.append(found as u32, blocks(new.clone(), 64)).await?.len(), new.len());
+        let expected = Vec::from_iter(prompt[..found].iter().copied().chain(new));
+        assert_eq!(numbers(&cluster.caches[2].read("agent").await?), expected);
+    }
+    Ok(())
+}
+
+impl Story {
+    async fn begin() -> Result<Self> {
+        let cluster = Fixture::without_spares(options(HOSTS)).await?;
+        let name = cluster.name_owned_by(0, "agent").await?;
+        let shards = groups(&cluster).await?;
+        let (_, group) = shards.iter().find(|(_, group)| group[0] == 0).context("host 0 owns no shard")?;
+        let others = Vec::from_iter((0..HOSTS).filter(|host| !group.contains(host)));
+        cluster.caches[others[0]].open(&name).await?.append(blocks(0..4, BLOCK_BYTES)).await?;
+        // One backup is sent its entries in batches, and it may be the one that survives.
+        for _ in 0..200 {
+            cluster.caches[others[0]].home(&name).await?;
+        }
+        Ok(Self { victims: [group[0], group[1]], cluster, name, others, shards })
+    }
+
+    async fn kill_victims(&self) -> Result<()> {
+        // Paused first, so that no group is mended between one death and the next.
+        self.victims.iter().try_for_each(|&host| self.cluster.pause(host))?;
+        for host in self.victims {
+            self.cluster.kill(host).await?;
+        }
+        Ok(())
+    }
+
+    /// Two new numbers. The shard of the second one's key has no victim, and that of the first has both or none.
+    fn numbers_after(&self, prompt: &[u32], first_is_down: bool) -> Result<Range<u32>> {
+        let (shards, namespace) = (&self.shards, Namespace::new(NAMESPACE)?);
+        let group_of = |number: u32| {
+            let slot = KeyId::of(&namespace, &number.to_le_bytes()).slot();
+            &shards.iter().find(|(config, _)| config.covers(slot)).expect("every slot has a shard").1
+        };
+        let is_safe = |number| !group_of(number).iter().any(|host| self.victims.contains(host));
+        let is_down = |number| group_of(number)[..2] == self.victims;
+        let fits =
+            |&first: &u32| is_safe(first + 1) && if first_is_down { is_down(first) } else { is_safe(first) };
+        let first = (prompt[prompt.len() - 1] + 1..9000).find(fits).context("no key fits")?;
+        Ok(first..first + 2)
+    }
+}
+
+/// Each shard with its hosts, the owner first.
+async fn groups(cluster: &Fixture) -> Result<Vec<(ShardConfig, Vec<usize>)>> {
+    let map = cluster.clients[0].map().await?;
+    let host_of = |node| {
+        let member = map.members.iter().find(|member| member.id == node)?;
+        (0..HOSTS).find(|&host| cluster.name(host) == member.name.as_str())
+    };
+    Ok(map
+        .shards
+        .iter()
+        .map(|config| (config.clone(), config.members().filter_map(host_of).collect()))
+        .collect())
+}
+
+async fn resolve(turn: &Turn, prompt: &[u32]) -> Result<Blocks> {
+    Ok(turn.resolve(&keys(prompt)[..]).await?)
+}
+
+fn keys(numbers: &[u32]) -> Vec<Key> {
+    numbers.iter().map(|number| Key::new(&number.to_le_bytes()).unwrap()).collect()
+}

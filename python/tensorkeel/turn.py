@@ -1,0 +1,36 @@
+"""One turn of a conversation."""
+
+from collections.abc import Iterable
+
+from tensorkeel._handles import TurnHandle
+from tensorkeel._types import Buffer
+from tensorkeel.blocks import Blocks
+
+
+class Turn(TurnHandle):
+    """A turn that `Cache.turn` has begun. Resolve its context, and then append its new blocks."""
+
+    def resolve(
+        self,
+        keys: Iterable[bytes],
+        *,
+        at_least: int | None = None,
+        verify: bool = False,
+        timeout: float | None = None,
+    ) -> Blocks:
+        """The longest prefix of ``keys`` that can be had, pinned in local memory.
+
+        It comes from the session, as far as that has these keys, and then from whatever else has them.
+        With ``at_least`` it may return once that many are local. For the rest, repeat the call.
+        """
+        return Blocks(self._native.resolve(keys, at_least, verify, timeout).wait())
+
+    def append(
+        self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, at: int, timeout: float | None = None
+    ) -> list[bytes]:
+        """Stores blocks from position ``at`` on, and returns the version that each key then has.
+
+        They replace whatever the session has from there. Earlier blocks that `resolve` found by their keys
+        join the session in the same commit. If `fell_back` is true afterwards, the blocks were put instead.
+        """
+        return self._native.append(keys, buffers, at, timeout).wait()
