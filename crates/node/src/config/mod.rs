@@ -12,8 +12,8 @@ use tensorkeel_protocol::disk::Layout;
 use tensorkeel_transport::Packing;
 
 pub use self::settings::{ConfigError, Settings};
+use crate::HttpConfig;
 use crate::engines::Access;
-use crate::{HttpConfig, SpareCopies};
 
 /// Everything that a node needs to start, checked. [`Settings`] describes each field.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,8 +64,8 @@ pub struct Config {
     pub processors: usize,
     /// When bf16 numbers are sent packed.
     pub packing: Packing,
-    /// When spare copies are fetched unasked.
-    pub spare_copies: SpareCopies,
+    /// The limit on what it fetches as a standby. Without one it neither is a standby nor has any.
+    pub spare_bytes_per_s: Option<u64>,
     /// How long a session of which nothing is left stays in the directory.
     pub forget_lost_after: Duration,
     /// How long a reservation waits for the release of views whose sessions are gone.

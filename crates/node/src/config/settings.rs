@@ -15,9 +15,9 @@ use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
 use tensorkeel_transport::Packing;
 
 use super::{CacheDisk, Config, Upkeep, machine_name};
+use crate::HttpConfig;
 use crate::engines::Access;
 use crate::store::Memory;
-use crate::{HttpConfig, SpareCopies};
 
 /// The kernel's limit on the path of a Unix socket, less the suffix of the publishers' socket.
 const MAX_SOCKET_PATH_BYTES: usize = 103;
@@ -151,10 +151,14 @@ pub struct Settings {
     /// How long an interrupted publish can be resumed before its files are deleted [default: 1day]
     #[arg(long, env = "TENSORKEEL_ABANDON_AFTER", value_name = "DURATION")]
     pub abandon_after: Option<String>,
-    /// When to fetch spare copies into idle memory: never, when-idle or always [default: when-idle, or never with a cache on disk]
+    /// Whether sessions get standby copies in other hosts' idle memory: always or never [default: always, or never with a cache on disk]
     #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
     #[serde(deserialize_with = "text")]
     pub spare_copies: Option<String>,
+    /// Limits what a node fetches for standby copies to this many bytes a second [default: 200MB]
+    #[arg(long, env = "TENSORKEEL_SPARE_RATE", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub spare_rate: Option<String>,
     /// How long a session that died with its hosts is still reported as missed [default: 10min]
     #[arg(long, env = "TENSORKEEL_FORGET_LOST_AFTER", value_name = "DURATION")]
     pub forget_lost_after: Option<String>,
@@ -222,6 +226,10 @@ impl Settings {
             ),
         };
         let has_disk = cache_disk.capacity_bytes > 0;
+        let has_spares = setting!(spare_copies, "always or never", |text| {
+            ["always", "never"].contains(&text).then_some(text == "always")
+        });
+        let spare_rate = setting!(spare_rate, "at least 1KB a second, such as 200MB", rate);
 
         Ok(Config {
             http: http.map(|listen| HttpConfig {
@@ -272,8 +280,7 @@ impl Settings {
             })
             .unwrap_or_else(Config::default_processors),
             packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
-            spare_copies: setting!(spare_copies, "never, when-idle or always", SpareCopies::parse)
-                .unwrap_or(if has_disk { SpareCopies::Never } else { SpareCopies::WhenIdle }),
+            spare_bytes_per_s: has_spares.unwrap_or(!has_disk).then_some(spare_rate.unwrap_or(200_000_000)),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
                 .unwrap_or(Duration::from_mins(10)),
             allow_faults: setting!(allow_faults, "true or false", parsed).unwrap_or(false),
@@ -410,8 +417,9 @@ mod tests {
         let plain = CacheDisk { capacity_bytes, dirs, bytes_per_s: None, write_budget_bytes_per_s: None };
 
         assert_eq!([disk("cache_dirs = ['/a']"), disk("cache_disk = 0")], [None, None]);
-        let spares = |file| with_file(file, Settings::default()).unwrap().spare_copies;
-        assert_eq!([spares(""), spares("cache_disk = '1GiB'")], [SpareCopies::WhenIdle, SpareCopies::Never]);
+        let spares = |file| with_file(file, Settings::default()).unwrap().spare_bytes_per_s;
+        assert_eq!([spares(""), spares("cache_disk = '1GiB'")], [Some(200_000_000), None]);
+        assert_eq!(spares("cache_disk = '1GiB'\nspare_copies = 'always'\nspare_rate = 5000"), Some(5000));
         assert_eq!(disk("data_dir = '/data'\ncache_disk = '1GiB'"), Some(plain));
         assert_eq!(
             disk(

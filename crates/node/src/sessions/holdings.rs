@@ -4,7 +4,7 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
@@ -33,8 +33,8 @@ pub(crate) struct Holdings {
     pub(super) watcher: OnceCell<Watcher>,
     /// Some copy has changed.
     pub(super) change: Notify,
-    /// How many first chunks of each spare are kept on purpose, and not just left over.
-    replicas: RefCell<HashMap<SessionId, usize>>,
+    /// The spares that are kept on purpose, and not just left over.
+    replicas: RefCell<HashSet<SessionId>>,
     users: RefCell<HashMap<SessionId, usize>>,
 }
 
@@ -177,9 +177,9 @@ impl Holdings {
             }
             if !wants.is_empty() {
                 sources = copy.holders().to_vec();
-                let (owner, class) = (Arc::new(session.clone()), self.classes(session, copy));
+                let (owner, class) = (Arc::new(session.clone()), self.class(session, copy));
                 for (index, chunk) in unreferenced {
-                    copy.set_bytes(index, Some(self.store.memory().refer(&owner, chunk, class(index))));
+                    copy.set_bytes(index, Some(self.store.memory().refer(&owner, chunk, class)));
                 }
             }
         });
@@ -199,16 +199,10 @@ impl Holdings {
         });
     }
 
-    /// Replaces the spares that are kept on purpose, each with how many of its first bytes.
-    pub(super) fn keep_replicas(&self, replicas: Vec<(SessionId, u64)>) {
-        let copies = self.copies.borrow();
-        let counted = replicas.into_iter().filter_map(|(session, bytes)| {
-            let count = covering(copies.get(&session)?.chunks().iter().map(|held| held.chunk), bytes).count();
-            Some((session, count))
-        });
-        let old = self.replicas.replace(counted.collect());
-        let new = self.replicas.borrow();
-        for session in old.keys().chain(new.keys()).filter(|session| old.get(session) != new.get(session)) {
+    /// Replaces the spares that are kept on purpose.
+    pub(super) fn keep_replicas(&self, replicas: Vec<SessionId>) {
+        let (copies, old) = (self.copies.borrow(), self.replicas.replace(replicas.into_iter().collect()));
+        for session in old.symmetric_difference(&self.replicas.borrow()) {
             copies.get(session).into_iter().for_each(|copy| self.classify(session, copy));
         }
     }
@@ -230,21 +224,19 @@ impl Holdings {
         own.iter().chain(inherited).any(|held| self.may_have(held))
     }
 
-    /// Tells the store why each chunk of `copy` is wanted.
+    /// Tells the store why the chunks of `copy` are wanted.
     fn classify(&self, session: &SessionId, copy: &SessionCopy<Cached>) {
-        let class = self.classes(session, copy);
-        for (index, held) in copy.chunks().iter().enumerate() {
-            held.bytes.iter().for_each(|bytes| bytes.set_class(class(index)));
-        }
+        let class = self.class(session, copy);
+        copy.chunks().iter().flat_map(|held| &held.bytes).for_each(|bytes| bytes.set_class(class));
     }
 
-    fn classes(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> impl Fn(usize) -> Class + use<> {
-        let (replicas, rest) = match (copy.role(), copy.retention()) {
-            (Role::Spare, _) => (self.replicas.borrow().get(session).copied().unwrap_or(0), Class::Spare),
-            (_, Retention::Pinned) => (0, Class::Pinned),
-            _ => (0, Class::Primary),
-        };
-        move |index| if index < replicas { Class::Replica } else { rest }
+    fn class(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> Class {
+        match (copy.role(), copy.retention()) {
+            (Role::Spare, _) if self.replicas.borrow().contains(session) => Class::Replica,
+            (Role::Spare, _) => Class::Spare,
+            (_, Retention::Pinned) => Class::Pinned,
+            _ => Class::Primary,
+        }
     }
 }
 

@@ -28,7 +28,6 @@ use holdings::{Holdings, resident};
 pub(crate) use holdings::{InUse, MAX_SOURCES};
 pub(crate) use moves::Moves;
 use prefix::Prefix;
-pub use spares::SpareCopies;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Version};

@@ -245,7 +245,12 @@ impl<P: Payload, T> Table<P, T> {
 
     /// The memory of spares and replicas.
     pub fn spare_bytes(&self) -> u64 {
-        self.queued_bytes[Queue::Spare as usize] + self.queued_bytes[Queue::Replica as usize]
+        self.queued_bytes[Queue::Spare as usize] + self.replica_bytes()
+    }
+
+    /// The memory of replicas.
+    pub fn replica_bytes(&self) -> u64 {
+        self.queued_bytes[Queue::Replica as usize]
     }
 
     /// Whether an only copy would be evicted next, once spares and replicas have gone.

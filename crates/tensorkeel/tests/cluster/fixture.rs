@@ -51,7 +51,7 @@ impl Fixture {
         Ok(())
     }
 
-    /// The default configuration as it behaves on an idle machine, however busy this one is.
+    /// A cluster whose sessions have standbys, even if it has disks.
     pub(crate) async fn with_spares(options: ClusterOptions) -> Result<Self> {
         Self::with(ClusterOptions { node_args: vec!["--spare-copies=always".into()], ..options }).await
     }

@@ -79,13 +79,11 @@ async fn a_standby_that_is_behind_gives_a_miss_and_never_the_blocks_that_were_re
 }
 
 #[tokio::test]
-async fn every_host_keeps_the_head_of_a_large_session_until_it_needs_the_room() -> Result<()> {
-    // On this link, 8 MiB is a quick fetch.
+async fn a_standby_gives_way_to_its_hosts_own_sessions() -> Result<()> {
     let cluster = start(Some(400 << 20)).await?;
     let session = cluster.caches[0].open("large").await?;
     session.append(blocks(0..24, MIB)).await?;
-    eventually("the heads are spread", async || Ok(mebibytes_held(&cluster).await? == [16, 16, 24, 24]))
-        .await?;
+    eventually("it has one standby", async || Ok(mebibytes_held(&cluster).await? == [0, 0, 24, 24])).await?;
 
     for host in 1..4 {
         cluster.caches[host].open(&format!("own-{host}")).await?.append(blocks(100..130, MIB)).await?;
@@ -96,4 +94,46 @@ async fn every_host_keeps_the_head_of_a_large_session_until_it_needs_the_room() 
         cluster.caches[0].free(name).await?;
     }
     cluster.nothing_is_left().await
+}
+
+#[tokio::test]
+async fn a_former_home_is_the_standby_and_fetches_only_what_is_new() -> Result<()> {
+    let cluster = start(None).await?;
+    let fetched = async |host| anyhow::Ok(cluster.status(host).await?.fetched_bytes >> 20);
+    cluster.caches[0].open("agent").await?.append(blocks(0..8, MIB)).await?;
+    eventually("it has a standby", async || Ok(mebibytes_held(&cluster).await? == [0, 0, 8, 8])).await?;
+
+    let session = cluster.caches[1].open("agent").await?;
+    session.resolve().await?;
+    session.append(blocks(8..12, MIB)).await?;
+    eventually("the former home has caught up", async || Ok(fetched(0).await? == 4)).await?;
+    cluster.kill(1).await?;
+
+    assert_eq!(numbers(&cluster.caches[0].open("agent").await?.resolve().await?), Vec::from_iter(0..12));
+    assert_eq!(fetched(0).await?, 4);
+    Ok(())
+}
+
+#[tokio::test]
+async fn standbys_outlast_the_rack_of_their_homes() -> Result<()> {
+    let racks = ["east", "east", "west", "west"].map(String::from).into();
+    let cluster =
+        Fixture::with_spares(ClusterOptions { memory_bytes: 32 << 20, racks, ..options(4) }).await?;
+    let own = |number: u32| blocks(2 * number..2 * number + 2, MIB);
+    for number in 0..10 {
+        cluster.caches[0].open(&format!("agent-{number}")).await?.append(own(number)).await?;
+    }
+    eventually("the other rack has them all", async || {
+        Ok(cluster.status(2).await?.fetched_bytes + cluster.status(3).await?.fetched_bytes == 20 << 20)
+    })
+    .await?;
+
+    cluster.kill(0).await?;
+    cluster.kill(1).await?;
+
+    for number in 0..10 {
+        let session = cluster.caches[2].open(&format!("agent-{number}")).await?;
+        assert_eq!(numbers(&session.resolve().await?), [2 * number, 2 * number + 1]);
+    }
+    Ok(())
 }

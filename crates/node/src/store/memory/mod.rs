@@ -136,6 +136,11 @@ impl Memory {
         self.residency.borrow().available_bytes()
     }
 
+    /// What replicas take.
+    pub(crate) fn replica_bytes(&self) -> u64 {
+        self.residency.borrow().table.replica_bytes()
+    }
+
     pub(crate) fn figures(&self) -> Figures {
         self.residency.borrow().figures()
     }

@@ -44,7 +44,7 @@ use tracing::warn;
 
 use self::forwarding::{Forwarding, Offers};
 pub(super) use self::manifests::Manifests;
-use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId};
+use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId, WIDE_BYTES};
 use self::preconnect::Preconnector;
 use self::referrals::Referrals;
 use self::wire::{Description, Message, Question};
@@ -142,8 +142,11 @@ impl Fetcher {
         arrivals
     }
 
-    /// Gets ready for a large fetch from `source`. It is cheap to repeat.
-    pub fn expect_from(&self, source: NodeId) {
+    /// Gets ready for a fetch of `bytes` from `source`, if that is large. It is cheap to repeat.
+    pub fn expect_from(&self, source: NodeId, bytes: u64) {
+        if bytes < WIDE_BYTES {
+            return;
+        }
         let limits = self.plan.borrow().limits();
         self.preconnector.connect(&self.streams, source, limits.lanes);
         if limits.wide_bytes.is_some() {

@@ -13,6 +13,8 @@ use tracing::debug;
 
 /// How often the streams to one source are counted. The pool keeps them for longer.
 const INTERVAL: Duration = Duration::from_secs(30);
+/// Among more peers, the next fetch is unlikely to be from any given one.
+const MAX_SOURCES: usize = 16;
 
 /// The sources that streams have been opened to lately.
 #[derive(Default)]
@@ -23,6 +25,9 @@ impl Preconnector {
     pub(super) fn connect(&self, streams: &Streams, source: NodeId, lanes: usize) {
         let mut connected = self.0.borrow_mut();
         connected.retain(|_, at| at.elapsed() < INTERVAL);
+        if connected.len() >= MAX_SOURCES {
+            return;
+        }
         connected.entry(source).or_insert_with(|| {
             let streams = streams.clone();
             let stock = move || {

@@ -17,8 +17,8 @@ use tensorkeel_transport::{Down, Urgency};
 use tracing::{debug, warn};
 
 use self::forwarders::Forwarders;
-pub(super) use self::schedule::Limits;
 use self::schedule::Schedule;
+pub(super) use self::schedule::{Limits, WIDE_BYTES};
 pub(super) use self::sources::TICK;
 use self::sources::{Sources, Verdict};
 pub(super) use self::wanted::TransferId;

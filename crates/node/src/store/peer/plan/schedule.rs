@@ -28,7 +28,7 @@ const ASSUMED_BYTES_PER_S: u64 = 1_250_000_000;
 /// A transfer takes chunks until it has a size in this range: large while much is left, then small.
 const MIN_TRANSFER_BYTES: u64 = 1 << 20;
 const MAX_TRANSFER_BYTES: u64 = 8 << 20;
-const WIDE_BYTES: u64 = 128 << 20;
+pub(in crate::store::peer) const WIDE_BYTES: u64 = 128 << 20;
 
 /// The fetches in progress, and their transfers.
 pub(super) struct Schedule {
