@@ -172,6 +172,7 @@ mod tests {
                     draining: false,
                     stopping: false,
                     rack,
+                    protocols: None,
                 });
             }
             Vec::from_iter(candidates(&topology, node(0)).iter().map(|it| it.key.0))
