@@ -9,7 +9,7 @@ IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
 AT_HAND := $(if $(wildcard target/release/tensorkeel),build,quick)
 
 .PHONY: engines test-engines demo-llm bench-llm
-.PHONY: test-page test-deploy fuzz
+.PHONY: docs test-page test-deploy fuzz
 .PHONY: build quick wheel test demo bench lint test-rust test-python etcd clean
 .NOTPARALLEL:
 
@@ -26,7 +26,7 @@ wheel: build
 	install -D --strip target/release/tensorkeel tensorkeel._native.data/scripts/tensorkeel
 	trap 'rm -r tensorkeel._native.data' EXIT; $(IN_VENV) maturin build --release --locked --strip
 
-test: lint test-rust test-python
+test: lint test-rust test-python docs
 
 demo: $(AT_HAND)
 	@[ $< = build ] || printf '\nThis build is not optimised. After `make build`, turns take about a fifth as long.\n\n'
@@ -63,6 +63,10 @@ test-python: $(AT_HAND) .venv/dev-installed
 	.venv/bin/ruff format --check . && .venv/bin/ruff check .
 	.venv/bin/mypy
 	.venv/bin/pytest
+
+# The site, in target/docs/site. It fails on a broken link.
+docs: $(AT_HAND) .venv/dev-installed
+	$(IN_VENV) tools/build-docs
 
 # The live page in Chromium, which must be installed. PAGE_HOSTS=400 tries a large cluster.
 test-page: $(AT_HAND) .venv/dev-installed

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-PAGES = (ROOT / "README.md").read_text() + (ROOT / "docs/python.md").read_text()
+PAGES = "".join((ROOT / page).read_text() for page in ["README.md", "docs/quick-start.md", "docs/python.md"])
 EXAMPLES = re.findall(r"```python\n(.*?)```", PAGES, re.DOTALL)
 
 
