@@ -26,6 +26,7 @@ pub(crate) struct Faults {
     stage: Arc<Stage>,
     cluster: Arc<LocalCluster>,
     meter: Arc<Meter>,
+    announce_stops: bool,
     conditions: Mutex<HashMap<Victim, Condition>>,
     tasks: Mutex<JoinSet<()>>,
     /// Held from an orderly stop until the node is back, since an operator would wait for that.
@@ -61,9 +62,14 @@ enum Change {
 }
 
 impl Faults {
-    pub(crate) fn new(stage: Arc<Stage>, cluster: Arc<LocalCluster>, meter: Arc<Meter>) -> Self {
+    pub(crate) fn new(
+        stage: Arc<Stage>,
+        cluster: Arc<LocalCluster>,
+        meter: Arc<Meter>,
+        announce_stops: bool,
+    ) -> Self {
         let (conditions, tasks, rolling, failed_recoveries) = Default::default();
-        Self { stage, cluster, meter, conditions, tasks, rolling, failed_recoveries }
+        Self { stage, cluster, meter, announce_stops, conditions, tasks, rolling, failed_recoveries }
     }
 
     /// Starts `fault`. The replay need not wait for its end, so `unfinished` is dropped once it has hit.
@@ -101,7 +107,10 @@ impl Faults {
         let mut outage = None;
         if let Victim::Host(host) = victim {
             self.meter.read(stage, cluster, host, LAST_READING).await;
-            outage = Some(stage.router.hit(host));
+            let outage = outage.insert(stage.router.hit(host));
+            if self.announce_stops && fault.kind == FaultKind::Stop {
+                outage.notice();
+            }
         }
         let change = self.conditions.lock().entry(victim).or_default().begin(fault.kind);
         self.apply(victim, change).await?;

@@ -60,6 +60,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// Does not tell the layer which key a request's new ones follow.
     pub withhold_after: bool,
+    /// Redirects a host's turns from its SIGTERM until it is ready again, and not only once it has been gone for a second.
+    pub announce_stops: bool,
     /// Shows progress on standard error, if that is a terminal.
     pub progress: bool,
 }

@@ -46,7 +46,12 @@ impl Replay {
         Arc::new(Self {
             sessions: Arc::new(Sessions::new(stage.clone())),
             requests: Arc::new(Requests::new(stage.clone(), options.withhold_after)),
-            faults: Arc::new(Faults::new(stage.clone(), cluster.clone(), meter.clone())),
+            faults: Arc::new(Faults::new(
+                stage.clone(),
+                cluster.clone(),
+                meter.clone(),
+                options.announce_stops,
+            )),
             models: Arc::new(Models::new(stage.clone(), cluster.clone(), meter.clone())),
             unfinished: Arc::default(),
             runtime: Handle::current(),

@@ -99,10 +99,16 @@ impl Outage<'_> {
         let hit = tokio::time::Instant::now();
         if lasts > DETECTION {
             tokio::time::sleep_until(hit + DETECTION).await;
-            self.noticed = true;
-            self.health.send_modify(|health| health.noticed += 1);
+            self.notice();
         }
         tokio::time::sleep_until(hit + lasts).await;
+    }
+
+    /// Turns are redirected from now on.
+    pub(crate) fn notice(&mut self) {
+        if !std::mem::replace(&mut self.noticed, true) {
+            self.health.send_modify(|health| health.noticed += 1);
+        }
     }
 }
 
@@ -143,6 +149,19 @@ mod tests {
         // Host 3 is skipped while it is faulty itself, and counting wraps around.
         assert_eq!(hosts, [1, 0, 3, 1]);
         assert_eq!([0, 1, 2, 3].map(|host| router.was_hit(host)), [false, true, false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_announced_fault_redirects_at_once_and_only_until_it_ends() {
+        let router = Router::new(2);
+        let mut outage = router.hit(0);
+
+        outage.notice();
+        assert_eq!(router.route(0, 0).host, 1);
+        outage.last(Duration::from_secs(2)).await;
+        drop(outage);
+
+        assert_eq!(router.route(0, 0).host, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -31,6 +31,9 @@ pub(crate) struct Args {
     /// Does not tell the layer which key a request's new ones follow
     #[arg(long)]
     no_after: bool,
+    /// Redirects a host's turns from its SIGTERM until it is ready again [default: once it has been gone for 1 s]
+    #[arg(long)]
+    announce_stops: bool,
     /// Limits what each host writes to its cache on disk, averaged over the long run
     #[arg(long, value_name = "BYTES_PER_S")]
     write_budget: Option<ByteSize>,
@@ -84,6 +87,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
         threads,
         turns_file: args.turns_file,
         withhold_after: args.no_after,
+        announce_stops: args.announce_stops,
         progress: true,
     };
 
