@@ -89,8 +89,8 @@ impl Sessions {
         })
     }
 
-    /// The new home of `session` has all that this node has. It says so itself only if that is the whole, and the
-    /// copy then stays as a spare.
+    /// The new home of `session`, or a stand-in, has all that this node has. The home says so itself only if that
+    /// is the whole, and the copy then stays as a spare.
     pub(crate) async fn relinquish(&self, session: &SessionId, handoff: Handoff) {
         let released = async {
             while self.role(session).is_some_and(|role| role != Role::Spare) {

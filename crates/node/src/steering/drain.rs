@@ -207,7 +207,8 @@ impl Drain {
         }
         // The terms must be as old as the record that orders the targets.
         let handoff = self.sessions.handoff(&id);
-        // Whoever has a copy fetches the least. A new home that is still fetching is asked to finish.
+        // Whoever has a copy fetches the least. A new home that is still fetching is asked to finish,
+        // and if it cannot, another node stands in for this one.
         let held = |node: &NodeId| {
             let holder = session.holders.iter().find(|holder| holder.node == *node);
             (*node == session.home, holder.map(|holder| holder.blocks))

@@ -45,7 +45,7 @@ pub enum Role {
     Spare,
     /// The session is at home here.
     Home,
-    /// The session was at home here, and its new home is still fetching.
+    /// The session was at home here, or on a node that has left, and its new home is still fetching.
     Needed,
 }
 

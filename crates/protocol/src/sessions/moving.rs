@@ -59,7 +59,7 @@ pub enum MoveStep {
     },
     /// This node has become the home, in place of that one.
     Moved(NodeId),
-    /// The session was not to move, and this node has a copy.
+    /// The session was not to move. This node has a copy, and keeps it for as long as the home may lack blocks.
     Stayed,
     /// It has not moved.
     Failed(MoveFailure),
@@ -100,6 +100,8 @@ enum Phase {
 enum Task {
     /// The only copy of a session that stays where it is, which has this length.
     Copy(u32),
+    /// Has that copy count as the sender's did.
+    StandIn,
     /// One of the rounds during which appends go on.
     Round {
         number: u8,
@@ -145,6 +147,7 @@ impl Moving {
                 self.phase = Phase::Committed;
                 MoveStep::Moved(from)
             }
+            Task::StandIn => MoveStep::Stayed,
             Task::Copy(_) | Task::Round { .. } | Task::LastCopy(_) => unreachable!("nothing was asked"),
         }
     }
@@ -162,14 +165,19 @@ impl Moving {
     /// The first `blocks` blocks are here, and the next, if any, cannot be had.
     pub fn copied(&mut self, now: Time, blocks: u32) -> MoveStep {
         let enough = self.handoff.map_or(u32::MAX, |handoff| handoff.enough);
-        let Phase::Begun { id, task, .. } = &mut self.phase else { unreachable!("nothing was copied") };
+        let Phase::Begun { id, from, task } = &mut self.phase else { unreachable!("nothing was copied") };
         match *task {
             Task::Copy(of) | Task::LastCopy(of)
                 if blocks < of.min(enough) && Safeguard::CopyBeforeCommit.is_on() =>
             {
                 MoveStep::Failed(MoveFailure::Lacking { blocks, of })
             }
-            Task::Copy(_) => MoveStep::Stayed,
+            Task::Copy(_) if *from == self.me => MoveStep::Stayed,
+            // The sender is about to drop what the home may lack, and a spare could be evicted at any moment.
+            Task::Copy(_) => {
+                *task = Task::StandIn;
+                MoveStep::Ask(SessionOp::StandIn)
+            }
             Task::LastCopy(_) => {
                 *task = Task::Commit;
                 MoveStep::Ask(SessionOp::CommitMove(*id))
@@ -180,7 +188,7 @@ impl Moving {
                 *task = Task::List(number + 1);
                 MoveStep::Ask(SessionOp::Read { hold: true })
             }
-            Task::List(_) | Task::Freeze | Task::Commit => unreachable!("nothing was copied"),
+            Task::StandIn | Task::List(_) | Task::Freeze | Task::Commit => unreachable!("nothing was copied"),
         }
     }
 
@@ -199,7 +207,7 @@ impl Moving {
                 let task =
                     if stays { Task::Copy(session.len) } else { Task::Round { number: 0, began: now } };
                 self.phase = Phase::Begun { id, from, task };
-                // The sender would give its copy up for a spare here, while the new home still fetches from it.
+                // The new home is fetching from the sender, and should be asked first.
                 let is_outdated = |handoff: Handoff| handoff.was_home && from != self.me;
                 if stays && self.handoff.is_some_and(is_outdated) {
                     return MoveStep::Failed(MoveFailure::Overtaken);

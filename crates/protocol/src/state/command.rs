@@ -92,6 +92,8 @@ pub enum SessionOp {
     AbortMove(Stamp),
     /// The home of this epoch says for how long it is kept.
     Retain(Stamp, Retention),
+    /// The sender has copied what a former home had, and keeps it in its place until the home has settled.
+    StandIn,
 }
 
 impl SessionOp {

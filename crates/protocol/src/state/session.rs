@@ -38,7 +38,7 @@ pub struct Holder {
     pub node: NodeId,
     /// How many of the session's present blocks that copy listed.
     pub blocks: u32,
-    /// It was the home, and no home since has reported that it holds everything.
+    /// It was the home or stands in for one that was, and no home since has reported that it holds everything.
     pub needed: bool,
 }
 

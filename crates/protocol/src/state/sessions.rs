@@ -80,6 +80,7 @@ impl Edit<'_> {
             }
             SessionOp::Read { hold: true } => self.hold(),
             SessionOp::Read { hold: false } => {}
+            SessionOp::StandIn => self.stand_in(),
             SessionOp::Free(incarnation) if *incarnation == Some(session.incarnation) => self.announce_free(),
             SessionOp::Free(Some(_)) if !Safeguard::FreeNamesIncarnation.is_on() => self.announce_free(),
             SessionOp::Expire(epoch) if session.epoch == *epoch => self.announce_free(),
@@ -160,6 +161,14 @@ impl Edit<'_> {
     fn hold(&mut self) {
         if self.session.home != self.from {
             self.session.add_holder(self.from, false);
+        }
+    }
+
+    /// Once the home has settled nobody is needed, and nobody would be released again.
+    fn stand_in(&mut self) {
+        if self.session.home != self.from {
+            let is_needed = self.session.holders.iter().any(|holder| holder.needed);
+            self.session.add_holder(self.from, is_needed);
         }
     }
 

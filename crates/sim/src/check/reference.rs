@@ -96,7 +96,7 @@ impl Reference {
             SessionOp::Expire(epoch) if live.epoch == Label::Is(*epoch) => self.session = None,
             SessionOp::Settle(epoch) if is_home(epoch) => {}
             SessionOp::Retain(epoch, retention) if is_home(epoch) => live.retention = *retention,
-            SessionOp::Read { .. } => {}
+            SessionOp::Read { .. } | SessionOp::StandIn => {}
             SessionOp::BeginMove if live.moving.is_some() => return Verdict::Conflict,
             SessionOp::BeginMove => live.moving = Some((fresh, false)),
             SessionOp::Freeze(id) if is_move(id) => live.moving = Some((Label::Is(*id), true)),

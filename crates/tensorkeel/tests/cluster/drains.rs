@@ -208,3 +208,38 @@ async fn a_drain_waits_for_a_full_home_that_is_still_fetching_instead_of_trustin
     assert_eq!(numbers(&session.resolve().await?), Vec::from_iter(0..14));
     Ok(())
 }
+
+#[tokio::test]
+async fn what_a_silent_home_has_yet_to_fetch_outlasts_two_drains_and_is_released_once_it_has() -> Result<()> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 16 << 20, ..options(5) }).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..4, 1 << 20)).await?;
+    let ballast = cluster.caches[1].open("ballast").await?;
+    ballast.append(blocks(100..116, 1 << 20)).await?;
+    let pin = ballast.resolve().await?;
+    let session = cluster.caches[1].open("agent").await?;
+    assert!(matches!(session.resolve().await, Err(Error::Full(_))));
+    cluster.pause(1)?;
+    let holder_among = async |hosts: &[usize]| {
+        for &host in hosts {
+            if cluster.status(host).await?.used_bytes > 0 {
+                return Ok(host);
+            }
+        }
+        bail!("none of {hosts:?} has the blocks")
+    };
+
+    let (mut leaving, mut staying) = (0, vec![2, 3, 4]);
+    for _ in 0..2 {
+        assert_eq!(cluster.command(staying[0], &["drain", &cluster.name(leaving)]).await?["drained"], true);
+        cluster.kill(leaving).await?;
+        leaving = holder_among(&staying).await?;
+        staying.retain(|host| *host != leaving);
+    }
+    cluster.resume(1).await?;
+    drop(pin);
+    cluster.caches[1].free("ballast").await?;
+
+    eventually("it is whole", async || Ok(numbers(&session.resolve().await?) == [0, 1, 2, 3])).await?;
+    let remains = async || cluster.clients[leaving].remains(&cluster.name(leaving)).await;
+    eventually("the last copy is a spare", async || Ok(remains().await?.sessions == 0)).await
+}
