@@ -165,6 +165,7 @@ async fn serve(
         Rc::new(Dispatcher {
             turns,
             prefixes,
+            store: store.clone(),
             saves: saves.clone(),
             weights: weights.clone(),
             steering: steering.clone(),

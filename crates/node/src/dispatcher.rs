@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use tensorkeel_core::Result;
 use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
+use tensorkeel_core::{Error, Result};
 use tokio::time::Instant;
 
 use crate::admin::Admin;
@@ -12,12 +12,14 @@ use crate::inspect::{Activity, Inspector};
 use crate::prefixes::Prefixes;
 use crate::saves::Saves;
 use crate::steering::Steering;
+use crate::store::Store;
 use crate::turns::Turns;
 use crate::weights::Weights;
 
 pub(crate) struct Dispatcher {
     pub(crate) turns: Turns,
     pub(crate) prefixes: Rc<Prefixes>,
+    pub(crate) store: Rc<Store>,
     pub(crate) saves: Rc<Saves>,
     pub(crate) weights: Rc<Weights>,
     pub(crate) steering: Steering,
@@ -28,7 +30,20 @@ pub(crate) struct Dispatcher {
 impl Service for Dispatcher {
     async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let call = Activity::begin(&request);
-        let result = self.route(engine, request, deadline).await;
+        let stores_blocks = matches!(
+            request,
+            Request::Session(SessionRequest::Append(_) | SessionRequest::Fork(_)) | Request::Keys(KeyRequest::Put(..))
+        );
+        // A node that closes its files acknowledges no block, since it might end before that is written.
+        let unless_closing = |error: fn(String) -> Error| match stores_blocks && self.store.disks().is_closing() {
+            true => Err(error("this node is stopping: use another".into())),
+            false => Ok(()),
+        };
+        let result = match unless_closing(Error::Unavailable) {
+            Ok(()) => self.route(engine, request, deadline).await,
+            Err(refusal) => Err(refusal),
+        };
+        let result = result.and_then(|response| unless_closing(Error::Unconfirmed).map(|()| response));
         self.inspector.activity.end(call, &result);
         result
     }

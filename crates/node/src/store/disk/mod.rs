@@ -23,7 +23,7 @@ mod sweep;
 mod wire;
 mod writer;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -67,6 +67,7 @@ pub(crate) struct Disks {
     /// A quota of memory allows this many times as much on the drives.
     quota_factor: f64,
     quotas: RefCell<BTreeMap<Namespace, u64>>,
+    is_closing: Cell<bool>,
     holder: Arc<Holder>,
     exchange: Exchange,
     locator: Rc<Locator>,
@@ -115,6 +116,7 @@ impl Disks {
             stripe: own.map(|_| stripe_of(me.key)),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             quotas: RefCell::default(),
+            is_closing: Cell::new(false),
             holder: holder.clone(),
             exchange,
             locator,
@@ -220,8 +222,14 @@ impl Disks {
         // Holders that stop at the same time are still there at first.
         self.writer.hurry();
         leave.await;
+        self.is_closing.set(true);
         drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.written()).await);
         drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
+    }
+
+    /// Whether a chunk that is appended now may never be written, because the node is about to end.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.is_closing.get()
     }
 
     async fn written(&self) {

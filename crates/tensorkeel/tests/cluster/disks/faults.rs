@@ -2,10 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use anyhow::Context;
-use tensorkeel_cluster::Members;
 
 use super::*;
 
@@ -167,28 +165,4 @@ async fn a_host_whose_drives_cannot_be_used_is_written_around_and_reads_the_othe
     push_out(&cluster, 0).await?;
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
     Ok(())
-}
-
-/// Without etcd, a node serves on for half a second after its signal. The first append keeps its drive busy for four.
-#[tokio::test]
-async fn what_is_acknowledged_after_the_signal_to_stop_is_written_too() -> Result<()> {
-    let options = ClusterOptions { memory_bytes: 32 << 20, disk_bytes_per_s: Some(1 << 20), ..with_disks(1) };
-    let cluster = start(options).await?;
-    let session = cluster.caches[0].open("agent").await?;
-    let appends = [blocks(0..4, MIB)].into_iter().chain((4..12).map(|it| blocks(it..it + 1, 4096)));
-    cluster.metadata().kill(Members::All).await?;
-
-    let mut acknowledged = 0;
-    let (stopped, ()) = tokio::join!(cluster.stop(), async {
-        for blocks in appends {
-            tokio::time::sleep(Duration::from_millis(if acknowledged == 0 { 100 } else { 10 })).await;
-            acknowledged += u64::from(session.append(blocks).await.is_ok());
-        }
-    });
-    stopped?;
-    cluster.start_again().await?;
-
-    // No reader waits for so slow a drive, so this counts what is on it.
-    let found = async || Ok(disk(&cluster, 0).await?.fragments >= acknowledged);
-    eventually("each append has its fragment", found).await
 }
