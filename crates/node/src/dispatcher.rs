@@ -32,13 +32,15 @@ impl Service for Dispatcher {
         let call = Activity::begin(&request);
         let stores_blocks = matches!(
             request,
-            Request::Session(SessionRequest::Append(_) | SessionRequest::Fork(_)) | Request::Keys(KeyRequest::Put(..))
+            Request::Session(SessionRequest::Append(_) | SessionRequest::Fork(_))
+                | Request::Keys(KeyRequest::Put(..))
         );
         // A node that closes its files acknowledges no block, since it might end before that is written.
-        let unless_closing = |error: fn(String) -> Error| match stores_blocks && self.store.disks().is_closing() {
-            true => Err(error("this node is stopping: use another".into())),
-            false => Ok(()),
-        };
+        let unless_closing =
+            |error: fn(String) -> Error| match stores_blocks && self.store.disks().is_closing() {
+                true => Err(error("this node is stopping: use another".into())),
+                false => Ok(()),
+            };
         let result = match unless_closing(Error::Unavailable) {
             Ok(()) => self.route(engine, request, deadline).await,
             Err(refusal) => Err(refusal),

@@ -11,8 +11,10 @@
 //! | a holder | what it keeps, and what goes when it is full | [`References`] |
 //! | a holder | which lost fragments it makes again | [`Siblings`], [`to_rebuild`] |
 //! | a reader | whom to ask, and which fragments to read from whom | [`Search`], [`ReadPlan`] |
+//! | a reader | whom to wait for while the cluster starts | [`Latecomers`] |
 
 mod budget;
+mod latecomers;
 mod queue;
 mod reads;
 mod references;
@@ -25,6 +27,7 @@ mod tests;
 use std::time::Duration;
 
 pub use budget::WriteBudget;
+pub use latecomers::Latecomers;
 pub use queue::{Queued, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
 pub use references::{Listing, Reference, References, Released, Stored};

@@ -144,6 +144,12 @@ impl Search {
         })
     }
 
+    /// The members that have not answered, unless the others had enough.
+    pub fn missing_members(&self) -> impl Iterator<Item = NodeId> {
+        let members = if self.has_reached_goal() { &[] } else { &self.members[..] };
+        members.iter().filter(|member| member.standing != Standing::Answered).map(|member| member.node)
+    }
+
     /// What has been found of each chunk.
     pub fn into_found(self) -> Vec<Locations> {
         self.found

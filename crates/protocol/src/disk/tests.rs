@@ -330,6 +330,27 @@ mod searches {
     }
 
     #[test]
+    fn latecomers_are_expected_until_they_have_answered_or_nobody_starts_any_more() {
+        let (mut topology, mut latecomers) = (ring(&[("a", None)]), Latecomers::new(at(0.0)));
+        let mut start = |latecomers: &mut Latecomers, second: u64| {
+            topology.learn_member(member(NodeId { incarnation: Incarnation(second), ..node(1) }, "b", None));
+            latecomers.review(at(second as f64), &topology);
+        };
+        let expects =
+            |it: &Latecomers, seconds| [1, 2].map(|number| it.expects(at(seconds), node(number).key));
+
+        start(&mut latecomers, 8);
+        latecomers.heard(node(1).key);
+        assert_eq!([17.0, 18.0].map(|it| expects(&latecomers, it)), [[false, true], [false; 2]]);
+
+        let mut after_a_gap = latecomers.clone();
+        (9..70).for_each(|second| start(&mut latecomers, second));
+        assert_eq!([59.0, 60.0].map(|it| expects(&latecomers, it)[1]), [true, false]);
+        start(&mut after_a_gap, 70);
+        assert_eq!(expects(&after_a_gap, 71.0), [false; 2]);
+    }
+
+    #[test]
     fn a_holder_that_has_yet_to_confirm_is_asked_again() {
         let mut search = Search::new(Goal::Readable, Layout::default(), [node(0)], 1);
         asked(&mut search);

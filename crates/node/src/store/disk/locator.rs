@@ -4,29 +4,38 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
-use tensorkeel_protocol::disk::{Goal, Holdings, Layout, Locations, Reference, Search, TICK, members};
+use tensorkeel_protocol::disk::{
+    Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members,
+};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::holder::Holder;
 use super::wire::{MAX_ITEMS, Message};
-use crate::directory::Directory;
+use crate::clock::Clock;
+use crate::directory::{Directory, News};
+
+/// How often a search is repeated while it lacks the fragments of a member that has yet to start.
+const LATECOMER_POLL: Duration = Duration::from_millis(100);
 
 /// Tells a search of answers, and with `None` of nodes that are gone.
 type Inbox = mpsc::UnboundedSender<(NodeId, Option<Holdings>)>;
 
 /// This node's searches.
 pub(super) struct Locator {
+    clock: Clock,
     layout: Layout,
     links: Rc<Links>,
     directory: Rc<Directory>,
     last_id: Cell<u64>,
     searches: RefCell<HashMap<u64, Inbox>>,
+    latecomers: RefCell<Option<Latecomers>>,
 }
 
 /// What has been found of some chunks.
@@ -39,13 +48,23 @@ pub(super) struct Found {
 
 impl Locator {
     pub(super) fn start(
+        clock: Clock,
         layout: Layout,
         links: Rc<Links>,
         directory: Rc<Directory>,
         holder: Arc<Holder>,
     ) -> Rc<Self> {
-        let this =
-            Rc::new(Self { layout, links, directory, last_id: Cell::new(0), searches: RefCell::default() });
+        // A node that left a running cluster has handed its shards over, and saved none.
+        let has_saved_shards = directory.machine().checkpoints().next().is_some();
+        let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
+        let (last_id, searches) = Default::default();
+        let this = Rc::new(Self { clock, layout, links, directory, last_id, searches, latecomers });
+        let locator = this.clone();
+        this.directory.listen(move |news| {
+            if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
+                latecomers.review(clock.now(), locator.directory.machine().topology());
+            }
+        });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
             Message::Locate { search, chunks, references } => {
@@ -53,6 +72,11 @@ impl Locator {
                 locator.links.send(from, Channel::Fragments, &Message::Located { search, holdings });
             }
             Message::Located { search, holdings } => {
+                if let Some(latecomers) =
+                    locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
+                {
+                    latecomers.heard(from.key);
+                }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
         });
@@ -74,9 +98,15 @@ impl Locator {
         let parts =
             by_stripe.iter().flat_map(|(stripe, all)| all.chunks(MAX_ITEMS).map(|part| (*stripe, part)));
         let searches = parts.map(async |(stripe, indices): (_, &[usize])| {
-            let references = indices.iter().filter_map(|&index| references.get(index).cloned()).collect();
-            let chunks = indices.iter().map(|&index| chunks[index].id).collect();
-            (indices.to_vec(), self.search(stripe, chunks, references, goal).await)
+            loop {
+                let references = indices.iter().filter_map(|&index| references.get(index).cloned()).collect();
+                let chunks = indices.iter().map(|&index| chunks[index].id).collect();
+                let search = self.search(stripe, chunks, references, goal).await;
+                if goal == Goal::Whole || !search.missing_members().any(|node| self.is_late(node)) {
+                    return (indices.to_vec(), search);
+                }
+                sleep(LATECOMER_POLL).await;
+            }
         });
         let mut found = Found { locations: vec![Locations::default(); chunks.len()], is_all_lost: true };
         for (indices, search) in join_all(searches).await {
@@ -96,6 +126,13 @@ impl Locator {
     pub(super) fn ping(&self, node: NodeId) {
         let (chunks, references) = Default::default();
         self.links.send(node, Channel::Fragments, &Message::Locate { search: 0, chunks, references });
+    }
+
+    fn is_late(&self, node: NodeId) -> bool {
+        self.latecomers
+            .borrow()
+            .as_ref()
+            .is_some_and(|latecomers| latecomers.expects(self.clock.now(), node.key))
     }
 
     async fn search(

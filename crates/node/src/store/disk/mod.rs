@@ -98,7 +98,7 @@ impl Disks {
         });
         let holder = Holder::start(clock, options)?;
         let exchange = Exchange::start(me, holder.clone(), streams);
-        let locator = Locator::start(layout, links.clone(), directory.clone(), holder.clone());
+        let locator = Locator::start(clock, layout, links.clone(), directory.clone(), holder.clone());
         let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
         let sweep = Sweep::new(clock, directory.clone(), holder.clone());
         let placer = Rc::new(Placer {

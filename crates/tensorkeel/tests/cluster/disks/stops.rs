@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tensorkeel_client::{Blocks, Session};
+use tensorkeel_cluster::Members;
 
 use super::*;
+use crate::fixture::NAMESPACE;
 
 /// Host 0 writes to its own drive alone. It has a session that the others cannot take while the views are held.
 async fn with_full_neighbours(disk_bytes_per_s: u64) -> Result<(Fixture, Session, Vec<Blocks>)> {
@@ -71,4 +74,26 @@ async fn a_node_that_closes_its_files_acknowledges_no_block_that_it_does_not_wri
     assert!(acknowledged > 1);
     let has_all = async || Ok(disk(&cluster, 0).await?.fragments >= acknowledged.into());
     eventually("each append has its fragment", has_all).await
+}
+
+#[tokio::test]
+async fn a_read_waits_for_the_holders_that_start_later_after_a_stop_of_the_whole_cluster() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let name = cluster.name_owned_by(0, "agent").await?;
+    append(&cluster, 0, &name, 0..3).await?;
+    cluster.stop().await?;
+    cluster.metadata().restart(Members::All, false).await?;
+    try_join_all([0, 1].map(|host| cluster.restart(host, false))).await?;
+    let cache = cluster.connect(0).await?.cache(NAMESPACE)?;
+    eventually("its shard is back", async || Ok(cache.home(&name).await.is_ok())).await?;
+
+    let session = cache.open(&name).await?;
+    let (view, started) = tokio::join!(session.resolve(), async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.restart(2, false).await
+    });
+
+    started?;
+    assert_eq!(numbers(&view?), [0, 1, 2]);
+    Ok(())
 }
