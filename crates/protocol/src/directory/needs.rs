@@ -130,7 +130,10 @@ impl Situation<'_> {
         if config.backups == self.group.backups || !self.group.decided {
             return false;
         }
-        let working = config.backups.iter().filter(|backup| self.answers(**backup)).count();
+        // One that drains cannot exit before it has been replaced, and meanwhile it refuses its engines' turns.
+        let stays = |backup: NodeId| self.topology.member(backup.key).is_some_and(|member| !member.draining);
+        let working =
+            config.backups.iter().filter(|backup| self.answers(**backup) && stays(**backup)).count();
         working < self.group.backups.len() || self.group.steady_for >= self.terms(STEADY_TERMS)
     }
 

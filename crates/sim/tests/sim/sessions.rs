@@ -142,6 +142,18 @@ fn a_drained_node_can_die_without_a_takeover_or_a_miss() {
 }
 
 #[test]
+fn a_draining_backup_is_replaced_without_waiting_for_its_successor_to_prove_steady() {
+    let mut story = Story::begin();
+    let leaving = story.backups[0];
+
+    story.sim.drain(leaving, LONG);
+
+    let session = story.session.clone();
+    assert!(story.sim.run_until(MOMENT * 10, |sim| !sim.group_of(&session).contains(&leaving)));
+    story.end();
+}
+
+#[test]
 fn a_fork_outlives_its_parent() {
     let mut story = Story::begin();
     let child = session(1);
