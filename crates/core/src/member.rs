@@ -30,6 +30,13 @@ pub struct Member {
     pub protocols: Option<Protocols>,
 }
 
+impl Member {
+    /// Whether both are known to stand in one rack.
+    pub fn shares_rack_with(&self, other: &Self) -> bool {
+        self.rack.is_some() && self.rack == other.rack
+    }
+}
+
 /// One process. A restarted node has forgotten everything, so it is somebody else.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {

@@ -36,7 +36,7 @@ pub struct Settings {
     /// The failure domain: nodes that share it count as one copy [default: the machine's name]
     #[arg(long, env = "TENSORKEEL_HOST")]
     pub host: Option<String>,
-    /// The rack or zone: a shard of the directory gets its backups outside its owner's [default: none]
+    /// The rack or zone: backups, saved weights and stripes on disk are spread over several [default: none]
     #[arg(long, env = "TENSORKEEL_RACK")]
     pub rack: Option<String>,
     /// Where to listen for peers [default: 0.0.0.0:7420]

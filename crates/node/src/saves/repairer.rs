@@ -349,7 +349,9 @@ impl Repairer {
                 let is_short = unsettled || self.unmended.contains(&placement_group.id);
                 tally.unsettled_shards += u64::from(is_short) * placement_group.blobs.len() as u64;
             }
-            if unsettled && !self.suspect.contains(&placement_group.id) {
+            if (unsettled || hosts.could_spread(placement_group))
+                && !self.suspect.contains(&placement_group.id)
+            {
                 let is_first = placement_group.holders.iter().all(|id| me.key <= id.key);
                 if is_first { &mut forwards } else { &mut backwards }.push(placement_group.id);
             }
@@ -379,7 +381,8 @@ impl Repairer {
             return Some(job.boxed_local());
         };
         // Receipts for a record that may have changed would be wasted.
-        let unsettled = !self.uploads[&id.upload].outdated && hosts.is_unsettled(placement_group, me);
+        let unsettled = !self.uploads[&id.upload].outdated
+            && (hosts.is_unsettled(placement_group, me) || hosts.could_spread(placement_group));
         let (holders, suspect) =
             (unsettled.then(|| hosts.repair(placement_group, me.key)).flatten(), self.suspect.contains(&id));
         if holders.is_none() && !suspect {

@@ -53,8 +53,8 @@ impl WriteBudget {
         is_admitted
     }
 
-    /// What was admitted has cost this much less than it was charged.
-    pub fn refund(&mut self, bytes: u64) {
-        self.balance += bytes as f64;
+    /// What was admitted has cost less than it was charged because it was packed, or more because of a narrower stripe.
+    pub fn correct(&mut self, charged_bytes: u64, cost_bytes: u64) {
+        self.balance += charged_bytes as f64 - cost_bytes as f64;
     }
 }

@@ -47,7 +47,7 @@ pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
     let mut ranked = Vec::<(_, &Member)>::new();
     for member in topology.successors(just_before).take(HORIZON) {
         let on_host = ranked.iter().filter(|(_, other)| other.host == member.host).count();
-        let in_rack = ranked.iter().filter(|(_, other)| other.rack.is_some() && other.rack == member.rack);
+        let in_rack = ranked.iter().filter(|(_, other)| other.shares_rack_with(member));
         ranked.push(((on_host, in_rack.count()), member));
     }
     ranked.sort_by_key(|(rank, _)| *rank);
@@ -55,26 +55,40 @@ pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
 }
 
 /// Those of them that may be given a fragment: one on each host, apart from the hosts of those that `have` one.
+///
+/// The racks with the fewest fragments come first, counting those of `have` and of all who come earlier.
 pub fn writable(
     topology: &Topology,
     stripe: Stripe,
     have: &[NodeId],
     is_usable: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let mut hosts: Vec<_> = have.iter().filter_map(|id| topology.member(id.key)).map(|it| &it.host).collect();
-    let mut nodes = Vec::new();
+    let mut taken: Vec<_> = have.iter().filter_map(|id| topology.member(id.key)).collect();
+    let mut ranked = Vec::new();
     for member in members(topology, stripe) {
         // One that is only stopping keeps its disk, and takes what the others flush as they stop.
         let is_leaving = member.draining && !member.stopping;
-        if !is_leaving && !hosts.contains(&&member.host) && is_usable(member.id) {
-            hosts.push(&member.host);
-            nodes.push(member.id);
+        if !is_leaving && taken.iter().all(|other| other.host != member.host) && is_usable(member.id) {
+            ranked.push((taken.iter().filter(|other| other.shares_rack_with(member)).count(), member.id));
+            taken.push(member);
         }
     }
-    nodes
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, node)| node).collect()
 }
 
 impl Layout {
+    /// The same or a narrower one, for `holders` that are [`writable`].
+    ///
+    /// The parity makes up for one fragment, so a chunk outlasts a rack only if no rack has two. With a single rack,
+    /// or without parity, nothing is gained by that.
+    pub fn among(self, topology: &Topology, holders: &[NodeId]) -> Self {
+        let members = Vec::from_iter(holders.iter().filter_map(|id| topology.member(id.key)));
+        let is_first = |&at: &usize| members[..at].iter().all(|other| !other.shares_rack_with(members[at]));
+        let racks = (0..members.len()).filter(is_first).count();
+        self.on_hosts(if self.parity && racks > 1 { racks } else { holders.len() })
+    }
+
     /// The same or a narrower one, whose fragments fit on this many hosts. Parity is given up last.
     pub fn on_hosts(self, hosts: usize) -> Self {
         let parity = self.parity && hosts > 1;

@@ -87,6 +87,26 @@ mod stripes {
     }
 
     #[test]
+    fn no_rack_gets_two_fragments_unless_there_is_only_one() {
+        let placed = |racks: &str, usual: &str, unusable: &[u64]| {
+            let places =
+                racks.split(' ').zip(["a", "b", "c", "d", "e", "f"]).map(|(rack, host)| (host, Some(rack)));
+            let (topology, stripe) = (ring(&Vec::from_iter(places)), stripe_of(node(0).key));
+            let holders =
+                writable(&topology, stripe, &[], |it| unusable.iter().all(|other| node(*other) != it));
+            let layout = usual.parse::<Layout>().unwrap().among(&topology, &holders);
+            Vec::from_iter(holders.into_iter().take(layout.fragments().len()).map(|it| (it.key.0 >> 40) - 1))
+        };
+
+        assert_eq!(placed("w w x x y z", "3+1", &[]), [0, 2, 4, 5]);
+        assert_eq!(placed("w w x x y z", "3+1", &[2]), [0, 4, 5, 3]);
+        assert_eq!(placed("w w x x y z", "3+1", &[5]), [0, 2, 4]);
+        assert_eq!(placed("w w w x x x", "3+1", &[]), [0, 3]);
+        assert_eq!(placed("w w w x x x", "3+0", &[]), [0, 3, 1]);
+        assert_eq!(placed("w w w w w x", "3+1", &[5]), [0, 1, 2, 3]);
+    }
+
+    #[test]
     fn fewer_hosts_get_fewer_fragments_and_keep_the_parity_longest() {
         let layouts = [1, 2, 3, 4, 9].map(|hosts| Layout::default().on_hosts(hosts));
         assert_eq!(layouts, ["1+0", "1+1", "2+1", "3+1", "3+1"].map(|text| text.parse().unwrap()));

@@ -1,20 +1,25 @@
 //! Which copies of a placement group count, and who should hold it when too few do.
+//!
+//! Copies count by host. Racks only decide where they go, so a cluster that is down to one rack still saves and repairs.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tensorkeel_core::weights::PlacementGroup;
-use tensorkeel_core::{Digest, Member, NodeId, NodeKey};
+use tensorkeel_core::{Digest, Member, Name, NodeId, NodeKey};
 
 use super::Safeguard;
 
 /// How many hosts keep each shard.
 pub const COPIES: usize = 2;
+/// A rack is taken to be down once so many of its nodes are shunned. To try them all could outlast the shunning.
+const SHUNNED_PER_RACK: usize = 2;
 
 /// The nodes that may hold copies, as one node sees them at one moment.
 #[derive(Debug, Clone)]
 pub struct Hosts {
     usable: BTreeMap<NodeKey, Member>,
+    racks_down: BTreeSet<Name>,
 }
 
 impl Hosts {
@@ -22,8 +27,15 @@ impl Hosts {
     pub fn new(members: impl IntoIterator<Item = Member>, shunned: &BTreeSet<NodeId>) -> Self {
         // One that only stops will be back with its disk.
         let stays = |member: &Member| !member.draining || member.stopping;
-        let usable = members.into_iter().filter(|member| stays(member) && !shunned.contains(&member.id));
-        Self { usable: usable.map(|member| (member.id.key, member)).collect() }
+        let (unusable, usable): (Vec<_>, Vec<_>) =
+            members.into_iter().filter(stays).partition(|member| shunned.contains(&member.id));
+        let is_down = |member: &&Member| {
+            unusable.iter().filter(|other| other.shares_rack_with(member)).count() >= SHUNNED_PER_RACK
+        };
+        Self {
+            racks_down: unusable.iter().filter(is_down).filter_map(|member| member.rack.clone()).collect(),
+            usable: usable.into_iter().map(|member| (member.id.key, member)).collect(),
+        }
     }
 
     /// The holders whose copies count: usable, on different hosts, and still the very processes that vouched.
@@ -37,12 +49,17 @@ impl Hosts {
     }
 
     /// Holders on different hosts: first `preferred` in order, then others in an order that `seed` fixes.
-    /// `None` if there are too few hosts.
+    /// The second is in another rack than the first if it can be. `None` if there are too few hosts.
     pub fn choose(&self, preferred: impl IntoIterator<Item = NodeKey>, seed: u64) -> Option<Vec<Member>> {
         let mut others: Vec<_> = self.usable.values().collect();
-        others.sort_by_cached_key(|member| Reverse(mix(seed, member.id.key.0)));
-        let preferred = preferred.into_iter().filter_map(|key| self.usable.get(&key));
-        let chosen = on_different_hosts(preferred.chain(others));
+        others.sort_by_cached_key(|member| (self.is_rack_down(member), Reverse(mix(seed, member.id.key.0))));
+        let preferred = Vec::from_iter(preferred.into_iter().filter_map(|key| self.usable.get(&key)));
+        let first = *preferred.first().or(others.first())?;
+        // One that has the bytes already keeps them, however its neighbours fare.
+        let apart = preferred.iter().filter(|member| !member.shares_rack_with(first));
+        let apart = apart.chain(others.iter().filter(|member| self.is_apart(member, first)));
+        let chosen =
+            on_different_hosts([&first].into_iter().chain(apart).chain(&preferred).chain(&others).copied());
         (chosen.len() == COPIES).then(|| chosen.into_iter().cloned().collect())
     }
 
@@ -51,6 +68,13 @@ impl Hosts {
     pub fn is_unsettled(&self, placement_group: &PlacementGroup, me: NodeId) -> bool {
         let counted = self.counted(placement_group);
         counted.len() < COPIES || counted.iter().all(|member| member.id != me)
+    }
+
+    /// Whether the copies that count stand in one rack, although another could take one.
+    pub fn could_spread(&self, placement_group: &PlacementGroup) -> bool {
+        let [one, other] = self.counted(placement_group)[..] else { return false };
+        one.shares_rack_with(other)
+            && self.usable.values().any(|member| self.is_apart(member, one) && member.host != one.host)
     }
 
     /// The holders that `me`, which has files of `placement_group`, should bring about.
@@ -66,6 +90,14 @@ impl Hosts {
     pub fn preferred(&self, placement_group: &PlacementGroup, me: NodeKey) -> Vec<NodeKey> {
         let counted = self.counted(placement_group).into_iter().map(|member| &member.id);
         counted.chain(&placement_group.holders).map(|id| id.key).chain([me]).collect()
+    }
+
+    fn is_apart(&self, member: &Member, from: &Member) -> bool {
+        !member.shares_rack_with(from) && !self.is_rack_down(member)
+    }
+
+    fn is_rack_down(&self, member: &Member) -> bool {
+        member.rack.as_ref().is_some_and(|rack| self.racks_down.contains(rack))
     }
 }
 
@@ -83,8 +115,8 @@ fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<&'a 
 
 #[cfg(test)]
 mod tests {
+    use tensorkeel_core::Incarnation;
     use tensorkeel_core::weights::{PlacementGroupId, UploadId};
-    use tensorkeel_core::{Incarnation, Name};
 
     use super::*;
 
@@ -124,6 +156,36 @@ mod tests {
         Some(
             hosts.repair(placement_group, members[me].id.key)?.iter().map(|member| member.id.key.0).collect(),
         )
+    }
+
+    /// One host for each letter, which is its rack.
+    fn in_racks(racks: &str) -> Vec<Member> {
+        let place =
+            |(member, rack): (Member, char)| Member { rack: Name::new(&rack.to_string()).ok(), ..member };
+        members("abcdefghijkl").into_iter().zip(racks.chars()).map(place).collect()
+    }
+
+    #[test]
+    fn the_second_copy_goes_to_another_rack_and_with_only_one_to_another_host() {
+        let chosen = |racks, seed| {
+            let holders = Hosts::new(in_racks(racks), &BTreeSet::new()).choose([0, 1].map(NodeKey), seed);
+            Vec::from_iter(holders.unwrap().iter().map(|member| member.id.key.0))
+        };
+        assert!((0..20).all(|seed| chosen("xxxxxy", seed) == [0, 5] && chosen("xxxxxx", seed) == [0, 1]));
+    }
+
+    #[test]
+    fn a_rack_that_is_down_is_passed_over_and_gets_its_copy_when_it_is_back() {
+        let all = in_racks("xyyyyyyyyx");
+        assert!(matches!(repair(&all, &[1], &placement_group_on(&all[..2]), 0).unwrap()[..], [0, 2..9]));
+        assert_eq!(repair(&all, &[1, 2], &placement_group_on(&all[..2]), 0), Some(vec![0, 9]));
+
+        let crowded = placement_group_on(&[all[0].clone(), all[9].clone()]);
+        assert!(!Hosts::new(all.clone(), &[all[1].id, all[2].id].into()).could_spread(&crowded));
+        let hosts = Hosts::new(all.clone(), &BTreeSet::new());
+        assert!(hosts.could_spread(&crowded) && !hosts.is_unsettled(&crowded, all[0].id));
+        let [ours, theirs] = [0, 9].map(|me| hosts.repair(&crowded, NodeKey(me)).unwrap());
+        assert!(ours == theirs && !hosts.could_spread(&placement_group_on(&ours)));
     }
 
     #[test]

@@ -249,7 +249,7 @@ impl Tasks {
             self.queue.done(batch.iter().map(|it| u64::from(it.chunk.bytes)).sum());
             batch.retain(|it| context.host.sessions.held().any(|held| held == it.chunk.id));
             let mut holders = writable(context.topology(), stripe(), &[], |_| true);
-            let layout = self.layout.on_hosts(holders.len());
+            let layout = self.layout.among(context.topology(), &holders);
             let stand_ins = holders.split_off(layout.fragments().len().min(holders.len()));
             for (fragment, holder) in layout.fragments().zip(holders).filter(|_| !batch.is_empty()) {
                 let puts = batch.iter().map(|it| (stored(it.chunk.id, fragment), it.reference.clone()));

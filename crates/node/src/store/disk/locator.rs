@@ -148,7 +148,8 @@ impl Locator {
         let _close = Close(self, id);
         let nodes =
             Vec::from_iter(members(self.directory.machine().topology(), stripe).iter().map(|it| it.id));
-        let mut search = Search::new(goal, self.layout, nodes, chunks.len());
+        let layout = self.layout.among(self.directory.machine().topology(), &nodes);
+        let mut search = Search::new(goal, layout, nodes, chunks.len());
         let (question, mut next_tick) =
             (Message::Locate { search: id, chunks, references }, Instant::now() + TICK);
         loop {

@@ -1,9 +1,11 @@
 //! Makes lost fragments again, and hands this node's over while it is being drained. Both run in the background.
 //!
-//! Either goes through the sessions one by one. It tells the other holders of each reference as it asks what they
-//! have, so a fragment that several sessions share is moved once and kept for all of them.
+//! Either goes through the sessions a few at a time. It tells the other holders of each reference as it asks what they
+//! have, so a fragment that several sessions share is kept for all of them.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +32,8 @@ use crate::store::remote::Remote;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A member that has just restarted is given this long to find its files.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// A session has only a few fragments in the stripes that were hit, so alone it would mostly wait for answers.
+const SESSIONS_AT_ONCE: usize = 4;
 const FRAGMENTS_AT_ONCE: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -70,9 +74,13 @@ impl Repair {
                 self.each_session(async |session| self.hand_over(session).await).await;
             } else if !hit.is_empty() && self.layout.has_parity() {
                 sleep(SETTLING_TIME).await;
-                let mut rebuilt = 0;
-                self.each_session(async |session| rebuilt += self.repair(session, &hit).await).await;
-                info!(rebuilt, "has looked for fragments that were lost with a member");
+                let (rebuilt, start) = (Cell::new(0), self.clock.now());
+                self.each_session(async |session| {
+                    let made = self.repair(session, &hit).await;
+                    rebuilt.update(|count| count + made);
+                })
+                .await;
+                info!(rebuilt = rebuilt.get(), took = ?self.clock.now().since(start), "has looked for fragments that were lost with a member");
             }
             drop(timeout(INTERVAL, changed.notified()).await);
         }
@@ -85,15 +93,17 @@ impl Repair {
     }
 
     /// It ends early if a drain begins or ends.
-    async fn each_session(&self, mut visit: impl AsyncFnMut(&SessionId)) {
-        let (mut last, was_leaving) = (None, self.is_leaving());
-        while self.is_leaving() == was_leaving
-            && let Some(next) =
-                self.holder.look(|references| references.sessions(last.as_ref()).next().cloned())
-        {
-            visit(last.insert(next)).await;
-            yield_now().await;
-        }
+    async fn each_session(&self, visit: impl AsyncFn(&SessionId)) {
+        let after = |last: Option<&SessionId>| self.holder.look(|it| it.sessions(last).next().cloned());
+        let (sessions, was_leaving) =
+            (std::iter::successors(after(None), |last| after(Some(last))), self.is_leaving());
+        let sessions = stream::iter(sessions).take_while(|_| ready(self.is_leaving() == was_leaving));
+        sessions
+            .for_each_concurrent(SESSIONS_AT_ONCE, async |session| {
+                visit(&session).await;
+                yield_now().await;
+            })
+            .await;
     }
 
     /// What `session` refers to here in the stripes that are `wanted`, and who else has what of those chunks.

@@ -1,7 +1,6 @@
 //! Writes each chunk that this node appends, soon after its commit. [`WriteBudget`] and [`WriteQueue`] decide.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -181,27 +180,38 @@ impl Writer {
         if holders.is_empty() {
             return false;
         }
-        let layout = self.layout.on_hosts(holders.len());
+        let layout = self.layout.among(self.placer.directory.machine().topology(), &holders);
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
         else {
             return false;
         };
         let urgency = if self.queue.borrow().is_urgent() { Urgency::Turn } else { Urgency::Background };
-        let stand_ins = RefCell::new(VecDeque::from(holders.split_off(layout.fragments().len())));
+        let stand_ins = holders.split_off(layout.fragments().len()).len();
+        let chosen = &RefCell::new(holders.clone());
         let writes = layout.fragments().zip(holders).map(|(fragment, holder)| {
-            let others = std::iter::from_fn(|| stand_ins.borrow_mut().pop_front());
+            // Whoever has failed is no candidate for a while, and leaves its rack free.
+            let others = std::iter::from_fn(move || {
+                let mut siblings = chosen.borrow().clone();
+                siblings.remove(fragment.index());
+                let stand_in = *self.placer.candidates(stripe, &siblings).first()?;
+                chosen.borrow_mut()[fragment.index()] = stand_in;
+                Some(stand_in)
+            });
             self.placer.place(
                 Share { batch: batch.clone(), stripe, fragment },
-                [holder].into_iter().chain(others),
+                [holder].into_iter().chain(others.take(stand_ins)),
                 urgency,
             )
         });
         let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
         let is_written = refused <= layout.has_parity().into();
         if let Some(budget) = self.budget.as_ref().filter(|_| is_written) {
+            let bytes: u64 = batch.iter().map(|(_, chunk, _)| u64::from(chunk.bytes)).sum();
             let saved_bytes = batch.iter().map(|(encoded, ..)| encoded.saved_bytes()).sum();
-            budget.borrow_mut().refund(self.layout.cost(saved_bytes));
+            budget
+                .borrow_mut()
+                .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }
         is_written
     }

@@ -166,3 +166,28 @@ async fn a_host_whose_drives_cannot_be_used_is_written_around_and_reads_the_othe
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
     Ok(())
 }
+
+#[tokio::test]
+async fn what_is_only_on_disk_outlasts_a_whole_rack_even_one_of_two() -> Result<()> {
+    for racks in [["a", "a", "a", "b", "b", "b"], ["a", "a", "a", "b", "c", "d"]] {
+        let cluster =
+            start(ClusterOptions { racks: racks.map(String::from).into(), ..with_disks(6) }).await?;
+        for host in 0..6 {
+            append(&cluster, host, &format!("agent-{host}"), 2 * host as u32..2 * host as u32 + 2).await?;
+        }
+        for host in 3..6 {
+            push_out(&cluster, host).await?;
+        }
+
+        // Paused first, so that nothing is mended between one death and the next.
+        (0..3).try_for_each(|host| cluster.pause(host))?;
+        for host in 0..3 {
+            cluster.kill(host).await?;
+        }
+
+        for host in 0..6 {
+            assert_eq!(read(&cluster, 3, &format!("agent-{host}")).await?, [2 * host, 2 * host + 1]);
+        }
+    }
+    Ok(())
+}

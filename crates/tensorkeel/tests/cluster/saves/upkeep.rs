@@ -275,3 +275,42 @@ async fn a_drain_waits_for_a_copy_that_its_node_has_not_heard_is_saved() -> Resu
     assert_eq!(counted(&cluster, &client.locate(MODEL, "1").await?, &[holder]).await?.len(), 2);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_lie_in_two_racks_after_a_publish_a_drain_and_the_loss_and_return_of_a_rack() -> Result<()> {
+    let racks = ["a", "a", "a", "a", "b", "b"].map(String::from).into();
+    let cluster =
+        LocalCluster::start(ClusterOptions { racks, ..options(6, &["--repair-after=500ms"]) }).await?;
+    let (client, versions) =
+        (cluster.connect(0).await?, [0, 1, 2, 3].map(|it| (it.to_string(), Files::new([it]))));
+    let are_apart = |files: &Files| matches!(files.on_disks(&cluster)[..], [0..4, 4..6]);
+    for (version, files) in &versions {
+        files.publish(&client, version).await?;
+        assert!(are_apart(files), "{:?}", files.on_disks(&cluster));
+    }
+
+    client.set_draining("host-4", true).await?;
+    for (_, files) in &versions {
+        until("the drained copy stays in its rack", async || Ok(files.on_disks(&cluster) == [0, 5])).await?;
+    }
+    client.set_draining("host-4", false).await?;
+
+    for host in 4..6 {
+        cluster.kill(host).await?;
+    }
+    for (version, files) in &versions {
+        files.settled(&cluster, version, &[4, 5]).await?;
+    }
+    Files::new([9]).publish(&client, "meanwhile").await?;
+
+    for host in 4..6 {
+        cluster.restart(host, Disk::Empty).await?;
+    }
+    for files in versions.iter().map(|(_, files)| files).chain([&Files::new([9])]) {
+        until("they are apart again", async || {
+            Ok(at_least_two_copies(&cluster, files) == 2 && are_apart(files))
+        })
+        .await?;
+    }
+    Ok(())
+}
