@@ -122,6 +122,16 @@ struct Publisher<'a, F> {
     meter: Mutex<(Progress, F)>,
 }
 
+/// Hangs up when it is dropped. Closing alone would not while a child process has the descriptor, as each has until
+/// its `exec`, and the node would take a publisher that has given up for one that still waits.
+struct Connection(UnixStream);
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        _ = rustix::net::shutdown(&self.0, rustix::net::Shutdown::Both);
+    }
+}
+
 impl<F: FnMut(Progress)> Publisher<'_, F> {
     async fn hash(&self, entry: Entry) -> Result<Shard> {
         self.client.deadline().bound("reading the source", header::check(&entry)).await??;
@@ -149,12 +159,13 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
     ) -> Result<Published> {
         // The engines' socket may have been reached through a link, as that of `tensorkeel up` is.
         let engines = self.on_socket(tokio::fs::canonicalize(self.client.socket())).await?;
-        let mut socket = self.on_socket(UnixStream::connect(socket_beside(&engines))).await?;
-        self.send(&mut socket, offer.protocol, &offer).await?;
+        let mut connection = Connection(self.on_socket(UnixStream::connect(socket_beside(&engines))).await?);
+        let socket = &mut connection.0;
+        self.send(socket, offer.protocol, &offer).await?;
         self.advance(Stage::Saving, |_| 0);
         let (manifest, mut sent_bytes) = (Blob::of(&offer.manifest), 0);
         loop {
-            match self.on_socket(receive(&mut socket, offer.protocol)).await? {
+            match self.on_socket(receive(socket, offer.protocol)).await? {
                 Step::Send(blob) if blob == manifest => {
                     self.on_socket(socket.write_all(&offer.manifest)).await?
                 }
@@ -175,7 +186,7 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
                 Step::Confirm => {
                     self.advance(Stage::Committing, |_| u64::MAX);
                     *confirmed = true;
-                    self.send(&mut socket, offer.protocol, &()).await?;
+                    self.send(socket, offer.protocol, &()).await?;
                 }
                 Step::Done(outcome) => {
                     // The node knows whether it tried to commit, and has said so.
@@ -220,4 +231,23 @@ async fn receive(socket: &mut UnixStream, protocol: Protocol) -> io::Result<Step
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work).await.expect("reading and hashing do not panic")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_publisher_hangs_up_although_a_child_process_has_its_descriptor() -> io::Result<()> {
+        let (ours, nodes) = UnixStream::pair()?;
+        let _inherited = ours.as_fd().try_clone_to_owned()?;
+
+        drop(Connection(ours));
+
+        assert_eq!(nodes.into_std()?.read(&mut [0])?, 0);
+        Ok(())
+    }
 }
