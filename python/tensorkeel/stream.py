@@ -22,7 +22,7 @@ class Stream:
     def batches(self) -> Iterator[Blocks]:
         """All that has become local since the batch before, to be copied in one go.
 
-        Only the last batch can be empty. It has no `Blocks.arriving`, and counts the `Blocks.missed`.
+        A batch can be empty. The last has no `Blocks.arriving`, and counts the `Blocks.missed`.
         """
         while pin := self._native.next().wait():
             yield Blocks(pin)

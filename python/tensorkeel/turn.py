@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from tensorkeel._handles import TurnHandle
 from tensorkeel._types import Buffer
 from tensorkeel.blocks import Blocks
+from tensorkeel.stream import Stream
 
 
 class Turn(TurnHandle):
@@ -24,6 +25,21 @@ class Turn(TurnHandle):
         With ``at_least`` it may return once that many are local. For the rest, repeat the call.
         """
         return Blocks(self._native.resolve(keys, at_least, verify, timeout).wait())
+
+    def stream(self, keys: Iterable[bytes], *, timeout: float | None = None) -> Stream:
+        """The blocks of `resolve`, each as soon as it is local."""
+        return Stream(self._native.stream(keys, timeout))
+
+    def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
+        """How many blocks `stream` can be expected to give in all. It moves no payload and pins nothing.
+
+        Each key must stand for its whole prefix. If the turn has fallen back, ask after the first batch.
+        """
+        return self._native.prefix_len(keys, timeout).wait()
+
+    def adopt(self, *, timeout: float | None = None) -> None:
+        """Appends the blocks that were found by their keys, if any, without waiting for new ones."""
+        self._native.adopt(timeout).wait()
 
     def append(
         self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, at: int, timeout: float | None = None

@@ -5,10 +5,10 @@ from contextlib import suppress
 
 import pytest
 import tensorkeel as tk
-from support import KIB, MIB, Contents, fresh, until
+from support import KIB, MIB, Contents, fresh, holds, until
 
 CHUNKS, CHUNK_BLOCKS = 24, 8
-WAYS = ["session", "keys of puts", "keys of a session"]
+WAYS = ["session", "keys of puts", "keys of a session", "turn", "turn of a new session"]
 
 
 @pytest.fixture
@@ -22,10 +22,12 @@ def slow() -> Iterator[tk.LocalCluster]:
 def stream_to_host_0(cluster: tk.LocalCluster, way: str) -> tuple[tk.Stream, Contents]:
     here, there = (cluster.connect(host).cache("model") for host in (0, 1))
     contents = fresh(CHUNKS * CHUNK_BLOCKS, 4 * MIB // CHUNK_BLOCKS)
-    if way == "keys of puts":
+    if way in ("keys of puts", "turn of a new session"):
         there.put(*contents)
     else:
         there.open("agent").append(*contents)
+    if way.startswith("turn"):
+        return here.turn("agent").stream(contents.keys), contents
     return here.open("agent").stream() if way == "session" else here.stream(contents.keys), contents
 
 
@@ -51,7 +53,7 @@ def test_each_block_is_pinned_once_however_many_batches_there_are(slow: tk.Local
 def test_a_source_that_dies_leaves_a_prefix_and_the_rest_missed(slow: tk.LocalCluster, way: str) -> None:
     stream, contents = stream_to_host_0(slow, way)
     batches = stream.batches()
-    received = [next(batches)]
+    received = [next(filter(len, batches))]
 
     slow.kill(1)
     received += batches
@@ -65,7 +67,7 @@ def test_a_source_that_dies_leaves_a_prefix_and_the_rest_missed(slow: tk.LocalCl
 def test_a_stream_that_is_dropped_half_way_holds_nothing(slow: tk.LocalCluster, way: str) -> None:
     stream, _ = stream_to_host_0(slow, way)
     node = slow.connect(0)
-    assert next(stream.batches()).arriving > 0
+    assert next(filter(len, stream.batches())).arriving > 0
 
     del stream
     node.cache("model").drop()
@@ -102,6 +104,23 @@ def test_a_stream_of_a_node_that_has_restarted_fails_and_keeps_its_blocks(slow: 
     with pytest.raises(tk.Unavailable):
         list(batches)
     assert contents_of([first]) == contents.first(len(first))
+
+
+def test_a_turn_streams_by_keys_from_where_its_session_parts_and_its_append_joins_the_two(
+    cache: tk.Cache, remote: tk.Cache
+) -> None:
+    shared, dropped, by_keys, new = fresh(3), fresh(2), fresh(20, MIB), fresh(1)
+    remote.open("agent").append(*shared + dropped)
+    remote.put(*by_keys)
+    turn, prompt = cache.turn("agent"), shared + by_keys + new
+
+    assert turn.prefix_len(prompt.keys) == 23
+    batches = list(turn.stream(prompt.keys).batches())
+    turn.append(*new, at=23)
+
+    assert (contents_of(batches), batches[-1].missed) == (shared + by_keys, 1)
+    assert [batch.arriving > 0 for batch in batches] == [True] * (len(batches) - 1) + [False]
+    assert holds(remote.read("agent"), prompt)
 
 
 def test_a_session_tells_how_far_it_has_some_keys_before_its_blocks_are_here() -> None:

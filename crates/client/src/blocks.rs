@@ -37,13 +37,9 @@ impl Blocks {
     }
 
     /// The first `len` of these blocks and then `rest`, unless the node has restarted between the two.
-    pub(crate) fn joined(&self, mut len: u32, rest: &Self) -> Self {
+    pub(crate) fn joined(&self, len: u32, rest: &Self) -> Self {
         let Pinned { connection, namespace, view, .. } = &*self.0;
-        let mut spans = Vec::from_iter(view.spans.iter().map_while(|&span| {
-            let blocks = span.blocks.min(len);
-            len -= blocks;
-            (blocks > 0).then_some(Span { blocks, ..span })
-        }));
+        let mut spans = self.first_spans(len);
         let (mut missed, mut arriving) = (rest.missed(), rest.arriving());
         match Arc::ptr_eq(connection, &rest.0.connection) {
             true => spans.extend(&rest.0.view.spans),
@@ -51,6 +47,21 @@ impl Blocks {
         }
         let view = View { spans, missed, arriving, ..*view };
         Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone(), rest.clone()])
+    }
+
+    /// The first `len` of these blocks, with another account of what follows them.
+    pub(crate) fn cut(&self, len: u32, missed: u32, arriving: u32, stale: bool) -> Self {
+        let Pinned { connection, namespace, view, .. } = &*self.0;
+        let view = View { spans: self.first_spans(len), missed, arriving, stale, ..*view };
+        Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone()])
+    }
+
+    fn first_spans(&self, mut len: u32) -> Vec<Span> {
+        Vec::from_iter(self.0.view.spans.iter().map_while(|&span| {
+            let blocks = span.blocks.min(len);
+            len -= blocks;
+            (blocks > 0).then_some(Span { blocks, ..span })
+        }))
     }
 
     fn of_parts(connection: Arc<Connection>, namespace: Namespace, view: View, parts: Vec<Self>) -> Self {

@@ -55,5 +55,5 @@ pub use tensorkeel_core::engine::{
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};
 pub use tensors::Tensor;
-pub use turn::{Prompt, Turn};
+pub use turn::{Prompt, Turn, TurnStream};
 pub use weights::{Shard, Weights};

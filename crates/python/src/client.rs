@@ -12,7 +12,7 @@ use crate::call::Call;
 use crate::errors::OrRaise;
 use crate::process::Local;
 use crate::session::Session;
-use crate::stream::Stream;
+use crate::stream::{Source, Stream};
 use crate::turn::Turn;
 
 #[pyfunction]
@@ -137,7 +137,11 @@ impl Cache {
         timeout: Timeout,
     ) -> PyResult<Stream> {
         let (keys, versions) = (arguments::keys(keys)?, versions.map(arguments::versions).transpose()?);
-        self.within(timeout)?.stream(&keys, versions.as_deref()).or_raise().map(Stream::new)
+        self.within(timeout)?
+            .stream(&keys, versions.as_deref())
+            .or_raise()
+            .map(Source::Resolve)
+            .map(Stream::new)
     }
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {

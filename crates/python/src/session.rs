@@ -7,7 +7,7 @@ use crate::arguments::{self, Count, Timeout};
 use crate::blocks::{Pin, version_bytes};
 use crate::call::Call;
 use crate::process::Local;
-use crate::stream::Stream;
+use crate::stream::{Source, Stream};
 
 #[pyclass(module = "tensorkeel._native", frozen)]
 pub(crate) struct Session(Local<tensorkeel_client::Session>);
@@ -62,7 +62,9 @@ impl Session {
     }
 
     fn stream(&self, limit: Option<Count>, timeout: Timeout) -> PyResult<Stream> {
-        Ok(Stream::new(self.within(timeout)?.stream(limit.map_or(u32::MAX, |count| count.0))))
+        Ok(Stream::new(Source::Resolve(
+            self.within(timeout)?.stream(limit.map_or(u32::MAX, |count| count.0)),
+        )))
     }
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {

@@ -10,11 +10,16 @@ use crate::call::Call;
 use crate::process::Local;
 
 #[pyclass(module = "tensorkeel._native", frozen)]
-pub(crate) struct Stream(Local<Arc<Mutex<tensorkeel_client::Stream>>>);
+pub(crate) struct Stream(Local<Arc<Mutex<Source>>>);
+
+pub(crate) enum Source {
+    Resolve(tensorkeel_client::Stream),
+    Turn(tensorkeel_client::TurnStream),
+}
 
 impl Stream {
-    pub(crate) fn new(stream: tensorkeel_client::Stream) -> Self {
-        Self(Local::new(Arc::new(Mutex::new(stream))))
+    pub(crate) fn new(source: Source) -> Self {
+        Self(Local::new(Arc::new(Mutex::new(source))))
     }
 }
 
@@ -23,7 +28,11 @@ impl Stream {
     fn next(&self) -> PyResult<Call> {
         let stream = self.0.get()?.clone();
         Ok(Call::new(async move {
-            match stream.lock().await.next().await? {
+            let batch = match &mut *stream.lock().await {
+                Source::Resolve(stream) => stream.next().await?,
+                Source::Turn(stream) => stream.next().await?,
+            };
+            match batch {
                 Some(blocks) => Pin::new(blocks, false).await.map(Some),
                 None => Ok(None),
             }

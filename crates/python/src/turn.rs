@@ -6,6 +6,7 @@ use crate::arguments::{self, Count, Timeout};
 use crate::blocks::{Pin, version_bytes};
 use crate::call::Call;
 use crate::process::Local;
+use crate::stream::{Source, Stream};
 
 #[pyclass(module = "tensorkeel._native", frozen)]
 pub(crate) struct Turn(Local<tensorkeel_client::Turn>);
@@ -42,6 +43,20 @@ impl Turn {
         let (turn, keys) = (self.within(timeout)?, arguments::keys(keys)?);
         let at_least = at_least.map_or(u32::MAX, |count| count.0);
         Ok(Call::new(async move { Pin::new(turn.resolve_early(&keys[..], at_least).await?, verify).await }))
+    }
+
+    fn stream(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Stream> {
+        Ok(Stream::new(Source::Turn(self.within(timeout)?.stream(arguments::keys(keys)?))))
+    }
+
+    fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {
+        let (turn, keys) = (self.within(timeout)?, arguments::keys(keys)?);
+        Ok(Call::new(async move { turn.prefix_len(&keys).await }))
+    }
+
+    fn adopt(&self, timeout: Timeout) -> PyResult<Call> {
+        let turn = self.within(timeout)?;
+        Ok(Call::done(async move { turn.adopt().await }))
     }
 
     fn append(

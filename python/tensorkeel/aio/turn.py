@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from tensorkeel._handles import TurnHandle
 from tensorkeel._types import Buffer
 from tensorkeel.aio._loop import complete
+from tensorkeel.aio.stream import Stream
 from tensorkeel.blocks import Blocks
 
 
@@ -21,6 +22,18 @@ class Turn(TurnHandle):
     ) -> Blocks:
         """See `tensorkeel.Turn.resolve`."""
         return Blocks(await complete(self._native.resolve(keys, at_least, verify, timeout)))
+
+    def stream(self, keys: Iterable[bytes], *, timeout: float | None = None) -> Stream:
+        """See `tensorkeel.Turn.stream`."""
+        return Stream(self._native.stream(keys, timeout))
+
+    async def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
+        """See `tensorkeel.Turn.prefix_len`."""
+        return await complete(self._native.prefix_len(keys, timeout))
+
+    async def adopt(self, *, timeout: float | None = None) -> None:
+        """See `tensorkeel.Turn.adopt`."""
+        await complete(self._native.adopt(timeout))
 
     async def append(
         self, keys: Iterable[bytes], buffers: Iterable[Buffer], *, at: int, timeout: float | None = None

@@ -3,6 +3,8 @@
 //! This is the only call that falls back. It is made of the others, and changes nothing about them: it watches the
 //! shard while an open or an append is under way, and stops waiting once the node says that the shard is down.
 
+mod stream;
+
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use tensorkeel_core::engine::{MAX_CALL_BLOCKS, Request, Response, SessionRequest
 use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
 use tokio::time::{Instant, sleep};
 
+pub use self::stream::TurnStream;
 use crate::connection::Effect;
 use crate::{Block, Blocks, Cache, Session};
 
@@ -65,7 +68,7 @@ struct State {
     early: u32,
     has_diverged: bool,
     /// The blocks that were found by their keys, and from where on. The session gets them with its next append.
-    by_keys: Option<(u32, Blocks)>,
+    by_keys: Option<(u32, Vec<Blocks>)>,
     /// Where the blocks that were found or stored end, and the key of the last.
     end: Option<(u32, Key)>,
 }
@@ -157,9 +160,7 @@ impl Turn {
         };
         let agreed = agreeing(&listed, prompt, self.state.lock().early);
         let has_diverged = agreed < listed.len();
-        // Keys would lead back to the holders that have just failed the session.
-        let is_exhausted = listed.stale() || listed.arriving() + listed.missed() == 0;
-        let by_keys = match agreed < wanted && (has_diverged || is_exhausted) {
+        let by_keys = match agreed < wanted && (has_diverged || is_exhausted(&listed)) {
             true => Some(Box::pin(self.resolve_keys(prompt, agreed)).await?),
             false => None,
         };
@@ -169,7 +170,7 @@ impl Turn {
         };
         let last = blocks.len().checked_sub(1).and_then(|last| prompt.keys_from(last).next());
         let mut state = self.state.lock();
-        state.by_keys = by_keys.filter(|_| state.session.is_some()).map(|rest| (agreed, rest));
+        state.by_keys = by_keys.filter(|_| state.session.is_some()).map(|rest| (agreed, vec![rest]));
         (state.early, state.has_diverged) = (if blocks.arriving() > 0 { agreed } else { 0 }, has_diverged);
         state.end = last.map(|key| (blocks.len(), key));
         Ok(blocks)
@@ -197,6 +198,20 @@ impl Turn {
         let mut state = self.state.lock();
         (state.early, state.by_keys, state.end) = (0, None, end);
         Ok(versions)
+    }
+
+    /// Appends the blocks that were found by their keys, if there are any, without waiting for new ones.
+    pub async fn adopt(&self) -> Result<()> {
+        let end = {
+            let state = self.state.lock();
+            let has_any = state.by_keys.iter().flat_map(|(_, found)| found).any(|batch| !batch.is_empty());
+            state.end.clone().filter(|_| has_any)
+        };
+        if let Some((at, _)) = end {
+            self.append(at, Vec::new()).await?;
+            self.state.lock().end = end;
+        }
+        Ok(())
     }
 
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
@@ -231,13 +246,15 @@ impl Turn {
         let state = self.state.lock();
         let Some((start, found)) = &state.by_keys else { return Ok(Vec::new()) };
         let count = at.saturating_sub(*start);
-        if count > found.len() {
-            let len = start + found.len();
+        let len = start + found.iter().map(Blocks::len).sum::<u32>();
+        if at > len {
             return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of this turn")));
         }
-        let blocks = (0..count).zip(found.iter());
+        let blocks =
+            found.iter().flat_map(|batch| (0..).zip(batch.iter()).map(move |(at, block)| (batch, at, block)));
         blocks
-            .map(|(at, block)| Ok((Key::new(block.key())?, found.bytes(at).expect("it is there"))))
+            .take(count as usize)
+            .map(|(batch, at, block)| Ok((Key::new(block.key())?, batch.bytes(at).expect("it is there"))))
             .collect()
     }
 
@@ -267,6 +284,11 @@ impl fmt::Debug for Turn {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Turn").field("session", &self.id).field("fell_back", &self.fell_back()).finish()
     }
+}
+
+/// Whether keys may find what follows a session's blocks. After a miss they would lead back to the holders that have failed.
+fn is_exhausted(listed: &Blocks) -> bool {
+    listed.stale() || listed.arriving() + listed.missed() == 0
 }
 
 /// How many of the first of `blocks` are what `prompt` asks for, given that the first `known` are.

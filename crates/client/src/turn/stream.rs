@@ -1,0 +1,95 @@
+//! A turn's context in batches, each as soon as it is local.
+
+use tensorkeel_core::engine::MAX_CALL_BLOCKS;
+use tensorkeel_core::{Key, Result};
+
+use super::{Turn, agreeing};
+use crate::{Blocks, Stream};
+
+/// The blocks of [`Turn::resolve`], as a [`Stream`] gives them. The timeout bounds the session's part, and then the rest.
+#[derive(Debug)]
+pub struct TurnStream {
+    turn: Turn,
+    keys: Vec<Key>,
+    /// How many blocks it has given.
+    given: u32,
+    source: Source,
+}
+
+#[derive(Debug)]
+enum Source {
+    Session(Stream),
+    /// The turn has fallen back. What copies of its session have comes in one batch.
+    Copies,
+    Keys(Stream),
+    Ended,
+}
+
+impl Turn {
+    /// The blocks of [`Self::resolve`], each as soon as it is local. An append may follow any batch.
+    pub fn stream(&self, mut keys: Vec<Key>) -> TurnStream {
+        keys.truncate(MAX_CALL_BLOCKS);
+        let source = self
+            .session()
+            .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));
+        *self.state.lock() = super::State { session: self.session(), ..Default::default() };
+        TurnStream { turn: self.clone(), keys, given: 0, source }
+    }
+
+    /// How many blocks a stream of `keys` can be expected to give in all. It moves no payload and pins nothing.
+    ///
+    /// Each key must stand for its whole prefix. A turn that has fallen back counts its session's blocks only once its
+    /// stream has given them.
+    pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
+        let listed = match self.session() {
+            Some(session) => session.prefix_len(keys).await?,
+            None => self.state.lock().end.as_ref().map_or(0, |(end, _)| *end).min(keys.len() as u32),
+        };
+        Ok(listed + self.cache.prefix_len(&keys[listed as usize..]).await?)
+    }
+}
+
+impl TurnStream {
+    /// As [`Stream::next`], except that the last of the session's batches can be empty too.
+    pub async fn next(&mut self) -> Result<Option<Blocks>> {
+        let batch = match std::mem::replace(&mut self.source, Source::Ended) {
+            Source::Session(mut stream) => {
+                let Some(listed) = stream.next().await? else { return Ok(None) };
+                self.source = Source::Session(stream);
+                self.agreeing_part(&listed)?
+            }
+            Source::Copies => {
+                let listed = self.turn.resolve_stale(&self.keys[..]).await?;
+                self.agreeing_part(&listed)?
+            }
+            Source::Keys(mut stream) => {
+                let Some(found) = stream.next().await? else { return Ok(None) };
+                self.source = Source::Keys(stream);
+                let mut state = self.turn.state.lock();
+                let is_stale = state.session.is_none();
+                if !is_stale {
+                    state.by_keys.get_or_insert((self.given, Vec::new())).1.push(found.clone());
+                }
+                found.cut(found.len(), found.missed(), found.arriving(), is_stale)
+            }
+            Source::Ended => return Ok(None),
+        };
+        self.given += batch.len();
+        let last = self.given.checked_sub(1).map(|last| self.keys[last as usize].clone());
+        self.turn.state.lock().end = last.map(|key| (self.given, key));
+        Ok(Some(batch))
+    }
+
+    /// As much of the session's next blocks as has the next keys. Goes on by keys where the session is of no more use.
+    fn agreeing_part(&mut self, listed: &Blocks) -> Result<Blocks> {
+        let keys = &self.keys[self.given as usize..];
+        let agreed = agreeing(listed, keys, 0);
+        let (rest, has_diverged) = (&keys[agreed as usize..], agreed < listed.len());
+        self.turn.state.lock().has_diverged = has_diverged;
+        if rest.is_empty() || !(has_diverged || super::is_exhausted(listed)) {
+            return Ok(listed.clone());
+        }
+        self.source = Source::Keys(self.turn.cache.stream(rest, None)?);
+        Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
+    }
+}
