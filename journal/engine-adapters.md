@@ -13,6 +13,8 @@ Two designs were weighed. Only the second was built, so the comparison is reason
    round trip through the workers before each request is scheduled, hit or miss, which on a busy engine is a step or two. And blocks are pinned while their request
    queues, so only 16 requests are looked up at a time.
 
+This has since been loosened for long fetches: see [streaming](streaming.md).
+
 Loads are asynchronous too, so a request never runs on pages that are not there. The test of poisoning therefore has to break the copy itself. Its control hides that
 failure from vLLM, and does poison the next engine.
 

@@ -26,6 +26,28 @@ and checks each page's hash first. That also makes the count of cached tokens eq
 There is no index of checkpoints. The worker steps back from the end of the cached prefix, one small call a block, for at most `timeout`. Each step stands for a block that
 has to be computed again anyway. A mark in the blocks of full attention would save those calls, but a block is often stored before anyone knows that a prompt will end there.
 
+## What a session's move and free reach
+
+A move left the checkpoint behind, so the next turn fetched it after all. Only the first of these was built.
+
+1. **Put it as before, and also append it behind the session's blocks.** The two have the same chunks, so memory holds them once, and a move, a prefetch or a spare copy brings them.
+   Nothing changes for readers, and a request that is aborted half way loses nothing. The price is a second copy out of the engine, off the turn's path, and a second write to disk.
+   **A free still leaves the checkpoints** until they are evicted. Blocks after the last checkpoint are no longer saved in a session, since nobody could resume from them.
+2. The last few in the session only. A free would drop them all. But a longer rewind and every other session would find none, each turn would write them all again,
+   and a move would carry them all.
+3. All of them between the session's blocks. An open would fetch every one, and blocks would leave the positions at which their keys are found.
+
+For a free to reach them, the directory would have to know which chains belong to a session.
+
+## SGLang and transformers
+
+SGLang decides itself which pages of a window or state to back up, and asks for the longest prefix that has them. They are put by their keys, and found by the same stepping back.
+Its attention on the CPU writes a window at that pool's indices and reads it at the full pool's, so two engines disagreed even after a miss. The tests' shim corrects that.
+With Mamba or linear attention its prefix cache refuses to start on the CPU, so that pool shares the code but has never run.
+
+transformers has a state only for the last token that it has computed. A key for each token would make the search 32 times longer, so `restore` computes the prompt up to a block's
+end and takes the checkpoint there.
+
 ## Wrong guesses in the tests
 
 - **The control with an altered state passed unchanged tokens**, for both recurrent models. With transformers' initial weights such a layer forgets within a few tokens,

@@ -52,6 +52,21 @@ class Gated(TensorkeelConnector):
         self._worker._save = save_when_let
 
 
+class Watched(TensorkeelConnector):
+    """Logs how many blocks each copy takes to the pages."""
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+        pages = self._worker._pages
+        load = pages.load
+
+        def load_and_log(group, blocks, ids, after):
+            load(group, blocks, ids, after)
+            sys.stderr.write(f"copied {len(blocks)} blocks\n")
+
+        pages.load = load_and_log
+
+
 class Inspected(TensorkeelConnector):
     """Shares although prefix caching is off, and logs a digest of each page that a rank computes or loads."""
 

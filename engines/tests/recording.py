@@ -35,13 +35,13 @@ def chain(puts: list[Call], first: bytes) -> list[bytes]:
     return keys
 
 
-def _record(method: str) -> None:
+def _record(method: str, name: str) -> None:
     real = getattr(tk.Cache, method)
 
     def recorded(cache, keys, *arguments, **options):
         result, after = real(cache, keys, *arguments, **options), options.get("after")
         line = json.dumps([[key.hex() for key in keys], after and after.hex()])
-        sys.stderr.write(f"called {method} {line}\n")
+        sys.stderr.write(f"called {name} {line}\n")
         return result
 
     setattr(tk.Cache, method, recorded)
@@ -52,5 +52,6 @@ def __getattr__(name: str):
         raise AttributeError(name)
     if tk.Cache.put.__name__ == "put":
         for method in ("put", "resolve", "prefix_len"):
-            _record(method)
+            _record(method, method)
+        _record("stream", "resolve")
     return getattr(import_module(f"tensorkeel.engines.{_ADAPTERS[name]}"), name)

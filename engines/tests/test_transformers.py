@@ -1,8 +1,10 @@
 """Models and conversations in transformers."""
 
+from types import SimpleNamespace
+
 import pytest
 import torch
-from harness.models import LINEAR, MAMBA, TINY, TINY_RETRAINED, WINDOWED
+from harness.models import LINEAR, MAMBA, MLA, TINY, TINY_RETRAINED, WINDOWED
 from harness.process import TIMEOUT_S
 from launches import Launches
 from support import altered, cluster_of, prompt
@@ -80,10 +82,70 @@ def test_the_copies_of_a_turn_do_not_grow_with_its_blocks(sessions):
     assert counts[0] == counts[1]
 
 
-@pytest.mark.parametrize("folder", [WINDOWED, LINEAR, MAMBA], ids=lambda folder: folder.name)
-def test_a_hybrid_is_refused_with_our_reason(folder):
-    with pytest.raises(ValueError, match="every layer has full attention"):
-        Sessions(AutoModelForCausalLM.from_pretrained(folder), layer=None)
+@pytest.fixture(params=[WINDOWED, LINEAR, MAMBA], ids=lambda folder: folder.name)
+def hybrids(request, cluster):
+    """On hosts 0 and 1."""
+    model = AutoModelForCausalLM.from_pretrained(request.param, dtype=torch.float32)
+    layers = [Layer(cluster.socket(host), TIMEOUT_S) for host in (0, 1)]
+    yield [Sessions(model, layer) for layer in layers]
+    for layer in layers:
+        layer.close()
+
+
+@pytest.mark.parametrize("session", [None, "chat"])
+def test_a_hybrid_resumes_at_the_end_of_the_last_prompt_or_after_a_rewind_of_an_earlier_one(hybrids, session):
+    history = prompt("hybrid", 100)
+    for turn, cached in enumerate((0, 96, 256)):
+        expected = generate(hybrids[0].model, history)
+
+        assert take_turn(hybrids[turn % 2], history, session) == (expected, cached, True)
+        history = expected + prompt(f"turn {turn}", 150)
+
+    edited = history[:400] + prompt("the edit", 10)
+    assert take_turn(hybrids[1], edited, session) == (generate(hybrids[0].model, edited), 256, True)
+
+
+def test_a_move_takes_the_latest_checkpoint_along(cluster, hybrids):
+    history, node = prompt("moved", 100), cluster.connect(1)
+    for turn in range(2):
+        history = take_turn(hybrids[0], history)[0] + prompt(f"turn {turn}", 150)
+    node.cache(hybrids[0].namespace).move("chat", to="host-1")
+    before = node.status()["fetched_bytes"]
+
+    assert take_turn(hybrids[1], history) == (generate(hybrids[0].model, history), 256, True)
+    assert node.status()["fetched_bytes"] == before
+
+
+def test_control_an_altered_checkpoint_gives_other_tokens(cluster, hybrids):
+    tokens, cache = prompt("altered", 200), cluster.connect(2).cache(hybrids[0].namespace)
+    turn = hybrids[0].restore("chat", tokens)
+    expected = generate(hybrids[0].model, tokens, turn.cache)
+    keys = turn._checkpoint_keys(6)
+    # The first version of a key wins.
+    cache.put(*altered([SimpleNamespace(key=k, data=b) for k, b in zip(keys, turn._checkpoint, strict=True)]))
+    turn.save(expected)
+
+    wrong, cached, _ = take_turn(hybrids[1], tokens)
+
+    assert cached == 192
+    assert wrong != expected
+
+
+def test_mla_gives_the_tokens_of_a_cold_run_on_another_host(sessions):
+    model, tokens = AutoModelForCausalLM.from_pretrained(MLA), prompt("mla")
+    first, second = (Sessions(model, one.layer) for one in sessions)
+    take_turn(first, tokens)
+
+    assert take_turn(second, tokens) == (cold(tokens, MLA), 640, True)
+
+
+def test_a_model_that_we_cannot_serve_is_refused_with_our_reason():
+    model = AutoModelForCausalLM.from_pretrained(WINDOWED, layer_types=["sliding_attention"] * 6)
+
+    with pytest.raises(
+        ValueError, match="cannot share this model's cache: it has no layer with full attention"
+    ):
+        Sessions(model, layer=None)
 
 
 def test_control_altered_blocks_give_other_tokens(cluster, sessions):

@@ -87,6 +87,19 @@ def test_a_second_host_gives_the_tokens_of_a_cold_run_and_fetches_one_checkpoint
     assert 0 < fetched <= sum(len(block.data) for keys in puts for block in site.cache.resolve(keys))
 
 
+def test_a_move_takes_the_latest_checkpoint_along(site):
+    history = prompt("moved", 600)
+    for turn in range(2):
+        history += take_turn(site.first, history, "moved")[0] + prompt(f"turn {turn}", 475)
+    site.cache.move("moved", to="host-1")
+    before = site.node.status()["fetched_bytes"]
+
+    _, cached = take_turn(site.second, history, "moved")
+
+    assert cached == 1088
+    assert site.node.status()["fetched_bytes"] == before
+
+
 def test_a_hit_goes_on_from_what_the_engine_still_has_itself(site):
     tokens = prompt("partly", 1150)
     # The two windows overlap.

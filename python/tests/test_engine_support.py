@@ -117,6 +117,30 @@ def test_a_context_finds_what_another_host_saved_and_leaves_no_gap(
         assert Context(there, namespace, 8 * KIB, session).find(keys) == []
 
 
+def test_a_context_finds_its_session_while_no_shard_has_a_quorum(small_cluster: tk.LocalCluster) -> None:
+    keys, buffers = fresh(3)
+    with closing(Layer(small_cluster.socket(0), TIMEOUT_S)) as layer:
+        first = Context(layer, "model", 4 * KIB, "chat")
+        assert first.find(keys) == []
+        assert first.save(0, keys, buffers)
+        small_cluster.pause(1)
+        small_cluster.pause(2)
+
+        assert [block.data for block in Context(layer, "model", 4 * KIB, "chat").find(keys)] == buffers
+
+
+def test_a_context_whose_session_cannot_be_opened_still_finds_by_keys(
+    shared_cluster: tk.LocalCluster, cache: tk.Cache, namespace: str
+) -> None:
+    keys, buffers = fresh(2)
+    cache.put(keys, buffers)
+    with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:
+        context = Context(layer, namespace, 4 * KIB, "too long a name" * 100)
+
+        assert [block.data for block in context.find(keys)] == buffers
+        assert not context.accepts(2)
+
+
 def test_a_context_that_only_reads_fences_nobody_off(shared_cluster: tk.LocalCluster, namespace: str) -> None:
     keys, buffers = fresh(2)
     with (

@@ -1,16 +1,27 @@
 """One request's blocks in the layer: in its session if it names one, and otherwise by their keys alone."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from typing import NamedTuple
 
 import tensorkeel as tk
 from tensorkeel._types import Buffer
 from tensorkeel.engines.layer import Layer
 
 
+class Batch(NamedTuple):
+    """Blocks that continue a prefix, local and pinned. No fault can take them away again."""
+
+    blocks: list[tk.Block]
+    is_last: bool
+    """False if more may be on their way."""
+
+
 class Context:
     """Finds the prefix that exists, then saves what follows it, in order. For one thread at a time.
 
     Each key must cover all tokens up to the end of its block, so that equal keys mean an equal prefix.
+    It goes on by those keys where the session ends, and while the session's shard has no quorum.
     Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
     """
 
@@ -21,63 +32,97 @@ class Context:
         """How many blocks from the start need not be saved."""
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
         self._name, self._writes = session, writes
-        self._session: tk.Session | None = None
+        self._turn: tk.Turn | None = None
         self._keys: list[bytes] = []
+        self._carried = 0
 
     def find(self, keys: Sequence[bytes]) -> list[tk.Block]:
-        """The longest prefix of ``keys``, local and pinned. No fault can take it away again."""
-        found: list[tk.Block] = []
-        self._keys = list(keys)
-        if self._name is not None:
-            name = self._name
-            found = self._layer.attempt(self._namespace, lambda cache: self._resume(cache, name, keys)) or []
-            self.stored = len(found)
-        if keys and not found:
-            # A new session often begins as others did, with the same system prompt.
-            found = self._layer.attempt(self._namespace, lambda cache: self._look_up(cache, keys)) or []
-            self.stored = len(found) if self._name is None else 0
-        return found
+        """The longest prefix of ``keys``, all at once."""
+        return [block for batch in self.stream(keys) for block in batch.blocks]
+
+    def stream(self, keys: Sequence[bytes]) -> Iterator[Batch]:
+        """The longest prefix of ``keys``, as it arrives. A fault ends it. Save only after its end."""
+        self._keys, self.stored = list(keys), 0
+        if self._name is not None and self._writes:
+            self._turn = self._layer.attempt(self._namespace, self._open)
+        elif self._name is not None:
+            yield self._continue(self._layer.attempt(self._namespace, self._read) or (), is_last=False)
+        batches = iter(self._layer.attempt(self._namespace, self._begin) or ())
+        while (blocks := self._layer.attempt(self._namespace, lambda _: next(batches, None))) is not None:
+            batch = self._continue(blocks, is_last=not blocks.arriving)
+            yield batch
+            if batch.is_last or len(batch.blocks) < len(blocks):
+                return
+
+    def expected(self) -> int:
+        """How many blocks the stream under way will have given, unless something fails."""
+        keys, given, timeout = self._keys, self.stored, self._layer.timeout
+
+        def count(cache: tk.Cache) -> int:
+            if self._turn is not None:
+                return self._turn.prefix_len(keys, timeout=timeout)
+            start = 0 if self._name is None else given
+            return start + cache.prefix_len(keys[start:], timeout=timeout)
+
+        return self._layer.attempt(self._namespace, count) or 0
+
+    def adopt(self) -> None:
+        """Gives the session what the stream has found by keys. Otherwise the first save does."""
+        if (turn := self._turn) is not None:
+            self._layer.attempt(self._namespace, lambda _: turn.adopt(timeout=self._layer.timeout))
 
     def accepts(self, position: int) -> bool:
         """Whether saving from this block on is worth a try. Blocks after a gap could never be found."""
-        usable = self._layer.arena is not None and (self._name is None or self._session is not None)
+        usable = self._layer.arena is not None and (self._name is None or self._turn is not None)
         return self._writes and usable and position <= self.stored
 
     def save(self, position: int, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> bool:
         """Stores the blocks from ``position`` on. Whatever followed there in the session is dropped."""
-        session, timeout = self._session, self._layer.timeout
+        turn, timeout = self._turn, self._layer.timeout
 
         def store(cache: tk.Cache) -> list[bytes]:
-            if session is None:
+            if turn is None:
                 after = self._keys[position - 1] if position else None
                 return cache.put(keys, buffers, after=after, timeout=timeout)
-            return session.append(keys, buffers, at=position, truncate=True, timeout=timeout)
+            return turn.append(keys, buffers, at=position, timeout=timeout)
 
         if not self.accepts(position) or self._layer.attempt(self._namespace, store) is None:
             return False
         self._keys[position:] = keys
-        self.stored = len(self._keys)
+        self.stored, self._carried = len(self._keys), 0
         return True
 
-    def _resume(self, cache: tk.Cache, name: str, keys: Sequence[bytes]) -> list[tk.Block]:
-        if not self._writes:
-            try:
-                return self._matching(cache.read(name, timeout=self._layer.timeout), keys)
-            except tk.Miss:
-                return []
-        self._session = cache.open(name, timeout=self._layer.timeout)
-        if not keys or not len(self._session):
-            return []
-        return self._matching(self._session.resolve(limit=len(keys), timeout=self._layer.timeout), keys)
+    def carry(self, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> None:
+        """Adds part of a checkpoint behind the session's blocks, where it stays until the next save.
 
-    def _look_up(self, cache: tk.Cache, keys: Sequence[bytes]) -> list[tk.Block]:
-        return self._matching(cache.resolve(keys, timeout=self._layer.timeout), keys)
+        Wherever the session is moved or copied, those bytes are then local when their keys are resolved.
+        """
+        turn, at, timeout = self._turn, self.stored + self._carried, self._layer.timeout
+        if turn is not None and not turn.fell_back:
+            stored = self._layer.attempt(
+                self._namespace, lambda _: turn.append(keys, buffers, at=at, timeout=timeout)
+            )
+            self._carried += len(stored or ())
 
-    def _matching(self, blocks: tk.Blocks, keys: Sequence[bytes]) -> list[tk.Block]:
+    def _begin(self, cache: tk.Cache) -> Iterable[tk.Blocks]:
+        keys, timeout = self._keys[self.stored :], self._layer.timeout
+        return (self._turn or cache).stream(keys, timeout=timeout).batches() if keys else ()
+
+    def _open(self, cache: tk.Cache) -> tk.Turn:
+        return cache.turn(str(self._name), timeout=self._layer.timeout)
+
+    def _read(self, cache: tk.Cache) -> Iterable[tk.Block]:
+        try:
+            return cache.read(str(self._name), timeout=self._layer.timeout)
+        except tk.Miss:
+            return ()
+
+    def _continue(self, blocks: Iterable[tk.Block], is_last: bool) -> Batch:
+        """Those of ``blocks`` that are what was asked for next."""
         found = []
-        with blocks:
-            for block, key in zip(blocks, keys, strict=False):
-                if block.key != key or len(block.data) != self._block_bytes:
-                    break
-                found.append(block)
-        return found
+        for block in islice(blocks, len(self._keys) - self.stored):
+            if block.key != self._keys[self.stored] or len(block.data) != self._block_bytes:
+                break
+            found.append(block)
+            self.stored += 1
+        return Batch(found, is_last)

@@ -4,18 +4,34 @@ import hashlib
 from array import array
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
 import transformers
-from transformers.cache_utils import DynamicCache, DynamicLayer
+from transformers import cache_utils
+from transformers.cache_utils import (
+    DynamicCache,
+    DynamicLayer,
+    DynamicSlidingWindowLayer,
+    LinearAttentionLayer,
+)
 
 import tensorkeel as tk
 from tensorkeel.engines import identity
 from tensorkeel.engines.checkout import checkout, open_weights
+from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import copy_blocks
+
+# Not their other subclasses, which hold more than we would store.
+_KNOWN_LAYERS = (
+    DynamicLayer,
+    DynamicSlidingWindowLayer,
+    LinearAttentionLayer,
+    cache_utils.LinearAttentionAndFullAttentionLayer,
+    cache_utils.LinearAttentionAndSlidingWindowAttentionLayer,
+)
 
 
 def load(
@@ -39,7 +55,7 @@ def load(
 
 
 class Sessions:
-    """The conversations of one model with full attention, one sequence at a time.
+    """The conversations of one model, one sequence at a time.
 
     The namespace covers the parameters as they are now, which takes a second for each few gigabytes, unless
     ``weights`` names them. After changing them, make a new one.
@@ -51,15 +67,21 @@ class Sessions:
         self.model, self.layer, self.block_tokens = model, layer, block_tokens
         with torch.no_grad():
             sample = model(torch.zeros((1, 1), dtype=torch.long, device=model.device), use_cache=True)
-        layers = sample.past_key_values.layers
-        if any(type(one) is not DynamicLayer for one in layers):
-            raise ValueError("only models whose every layer has full attention are supported")
+        cache: Any = getattr(sample, "past_key_values", None)
+        if type(cache) is not DynamicCache:
+            _refuse("it does not keep its cache in a DynamicCache")
+        if unknown := {type(one).__name__ for one in cache.layers if type(one) not in _KNOWN_LAYERS}:
+            _refuse(f"it has layers of the kind {min(unknown)}")
+        if not (layers := _full_layers(cache)):
+            _refuse("it has no layer with full attention")
+        self.sample_cache = cache
+        self.is_hybrid = bool(_checkpoint_of(cache))
         # One token's keys and values, [1, heads, 1, width], layer after layer.
         self.samples = [tensor for one in layers for tensor in (one.keys, one.values)]
         self.sizes = [tensor.nbytes * block_tokens for tensor in self.samples]
         layout = {
             "model": identity.model_settings(model.config.to_dict()),
-            "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples],
+            "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
         self.namespace = identity.namespace(
             "transformers",
@@ -73,7 +95,8 @@ class Sessions:
     def restore(self, session: str | None, tokens: Sequence[int]) -> "Turn":
         """Begins a turn whose whole prompt is ``tokens``, with as much of its cache as can be had.
 
-        Without a ``session``, its blocks are shared by their keys alone.
+        Without a ``session``, its blocks are shared by their keys alone. With a hybrid model, this also
+        computes the prompt up to the end of its last whole block, to take a checkpoint there.
         """
         return Turn(self, session, tokens)
 
@@ -97,38 +120,127 @@ class Turn:
         self._context = Context(sessions.layer, sessions.namespace, sum(sessions.sizes), session)
         # The last token is always computed, for its logits.
         self._keys = _keys(tokens[:-1], sessions.block_tokens)
-        blocks = self._context.find(self._keys)
-        self.cached_tokens = len(blocks) * sessions.block_tokens
         self.cache = DynamicCache(config=sessions.model.config)
-        if blocks:
-            rows = sessions.rows(len(blocks))
-            copy_blocks(blocks, rows)
-            if rows.is_cuda:
-                torch.cuda.current_stream(rows.device).synchronize()  # The blocks are let go of below.
-            tensors = [
+        rows = sessions.rows(len(self._keys))
+        blocks: list[tk.Block] = []
+        for batch in self._context.stream(self._keys):
+            copy_blocks(batch.blocks, rows[len(blocks) : len(blocks) + len(batch.blocks)])
+            blocks += batch.blocks
+        if rows.is_cuda:
+            torch.cuda.current_stream(rows.device).synchronize()  # The blocks are let go of below.
+        count = self._restore_checkpoint(len(blocks)) if sessions.is_hybrid else len(blocks)
+        self.cached_tokens = count * sessions.block_tokens
+        if count:
+            tensors = (
                 column.flatten(1, 2).unsqueeze(0).to(like.device)
-                for column, like in zip(sessions.columns(rows), sessions.samples, strict=True)
-            ]
-            for index, (keys, values) in enumerate(zip(tensors[::2], tensors[1::2], strict=True)):
-                self.cache.update(keys, values, index)
+                for column, like in zip(sessions.columns(rows[:count]), sessions.samples, strict=True)
+            )
+            for layer in _full_layers(self.cache):
+                layer.update(next(tensors), next(tensors))
+        self._checkpoint = self._take_checkpoint(tokens) if sessions.is_hybrid else []
 
     def save(self, tokens: Sequence[int]) -> bool:
         """Appends the new whole blocks. ``tokens`` are the prompt and what was generated from it.
 
         False if the layer failed, or the session has been restored again since. Nothing is lost but time.
         """
-        size = self._sessions.block_tokens
-        keys = _keys(tokens[: self.cache.get_seq_length()], size)
-        tensors = [tensor for layer in self.cache.layers for tensor in (layer.keys, layer.values)]
+        keys = _keys(tokens[: self.cache.get_seq_length()], self._sessions.block_tokens)
+        tensors = [tensor for layer in _full_layers(self.cache) for tensor in (layer.keys, layer.values)]
         if keys[: len(self._keys)] != self._keys or any(len(tensor) != 1 for tensor in tensors):
             raise ValueError("the cache must hold one sequence, which continues the prompt")
-        first = self._context.stored
+        if self._sessions.is_hybrid:
+            keys = self._keys  # Nobody can resume from a block after the checkpoint.
+        return self._save_blocks(keys, tensors) and self._save_checkpoint()
+
+    def _save_blocks(self, keys: list[bytes], tensors: list[torch.Tensor]) -> bool:
+        first, size = self._context.stored, self._sessions.block_tokens
         if first >= len(keys):
+            self._context.adopt()
             return True
         rows = self._sessions.rows(len(keys) - first)
         for column, tensor in zip(self._sessions.columns(rows), tensors, strict=True):
             column.copy_(tensor.detach()[0, :, first * size : len(keys) * size].unflatten(1, (-1, size)))
         return self._context.save(first, keys[first:], list(rows.cpu().numpy()))
+
+    def _restore_checkpoint(self, blocks: int) -> int:
+        """Gives the cache the last checkpoint within so many blocks, and says after how many that is."""
+        sessions, layer = self._sessions, self._sessions.layer
+
+        def find(count: int) -> tk.Blocks | None:
+            keys = self._checkpoint_keys(count)
+            found = layer.attempt(
+                sessions.namespace, lambda cache: cache.resolve(keys, timeout=layer.timeout)
+            )
+            return None if found is None or found.missed else found
+
+        count, found = nearest(blocks, layer.timeout, find)
+        if found:
+            _put_checkpoint(self.cache, sessions.sample_cache, found, count * sessions.block_tokens)
+        return count
+
+    def _take_checkpoint(self, tokens: Sequence[int]) -> list[Any]:
+        """A window moves on and a state changes in place, so they are copied while they are at a boundary."""
+        model = self._sessions.model
+        if not len(new := tokens[self.cached_tokens : len(self._keys) * self._sessions.block_tokens]):
+            return []
+        with torch.no_grad():
+            new_ids = torch.as_tensor(new, device=model.device).unsqueeze(0)
+            model.base_model(input_ids=new_ids, past_key_values=self.cache, use_cache=True)
+        return [_as_bytes(tensor).clone().numpy() for tensor in _checkpoint_of(self.cache)]
+
+    def _save_checkpoint(self) -> bool:
+        if not self._checkpoint:
+            return True
+        layer, keys = self._sessions.layer, self._checkpoint_keys(len(self._keys))
+        stored = layer.attempt(
+            self._sessions.namespace, lambda cache: cache.put(keys, self._checkpoint, timeout=layer.timeout)
+        )
+        self._context.carry(keys, self._checkpoint)
+        return stored is not None
+
+    def _checkpoint_keys(self, blocks: int) -> list[bytes]:
+        tensors = len(_checkpoint_of(self._sessions.sample_cache))
+        return [b"%s/%d" % (self._keys[blocks - 1], index) for index in range(tensors)]
+
+
+def _full_layers(cache: DynamicCache) -> list[Any]:
+    return [layer for layer in cache.layers if isinstance(layer, DynamicLayer) and not layer.is_sliding]
+
+
+def _checkpoint_of(cache: DynamicCache) -> list[torch.Tensor]:
+    """All that the cache holds besides the keys and values of full attention."""
+    tensors = []
+    for layer in cache.layers:
+        if isinstance(layer, DynamicSlidingWindowLayer):
+            tensors += [layer.keys, layer.values]
+        if isinstance(layer, LinearAttentionLayer):
+            tensors += [*layer.conv_states.values(), *layer.recurrent_states.values()]
+    return [tensor for tensor in tensors if tensor is not None]
+
+
+def _put_checkpoint(cache: DynamicCache, sample: DynamicCache, blocks: tk.Blocks, tokens: int) -> None:
+    """The reverse, for an empty cache."""
+    tensors = (
+        torch.from_dlpack(block).clone().view(like.dtype).to(like.device)
+        for block, like in zip(blocks, _checkpoint_of(sample), strict=True)
+    )
+    for layer, like in zip(cache.layers, sample.layers, strict=True):
+        if isinstance(layer, DynamicSlidingWindowLayer):
+            shapes = [(*one.shape[:2], -1, one.shape[3]) for one in (like.keys, like.values)]
+            layer.update(*[next(tensors).view(shape) for shape in shapes])
+            layer.cumulative_length = tokens
+        if isinstance(layer, LinearAttentionLayer):
+            for update, states in [
+                (layer.update_conv_state, like.conv_states),
+                (layer.update_recurrent_state, like.recurrent_states),
+            ]:
+                for index, state in states.items():
+                    if state is not None:
+                        update(next(tensors).view(state.shape), index)
+
+
+def _refuse(reason: str) -> NoReturn:
+    raise ValueError(f"tensorkeel cannot share this model's cache: {reason}.")
 
 
 def _keys(tokens: Sequence[int], block_tokens: int) -> list[bytes]:

@@ -1,24 +1,32 @@
 """Brings to this host, and pins, the longest prefix from which a request can resume."""
 
 import time
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from functools import partial
 from threading import Event
+from typing import NamedTuple
 
 import tensorkeel as tk
+from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find
+from tensorkeel.engines.vllm.prefix import Prefix
 
 _POLL_INTERVAL_S = 0.01
+# A fetch that is over by then is not worth the calls that tell how far it will get.
+_SHORT_FETCH_S = 0.005
 
 
-@dataclass
-class Prefix:
-    """Blocks of full attention from the start, and for a hybrid the checkpoint after them, by group."""
+class Offer(NamedTuple):
+    """How many blocks a request can load."""
 
-    blocks: list[tk.Block] = field(default_factory=list)
-    checkpoint: dict[int, list[tk.Block]] = field(default_factory=dict)
+    blocks: int
+    stored: int
+    """How many need not be saved."""
+    is_pinned: bool
+    """Otherwise some are still on their way."""
 
 
 class Finder:
@@ -31,21 +39,46 @@ class Finder:
         """For the blocks of one group."""
         return Context(self._layer, self._namespace, self._block_bytes[group], session, writes=writes)
 
-    def find(self, context: Context, order: Find, ended: Event) -> Prefix:
-        """Carries out the order. ``context`` is left ready to save what follows."""
+    def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:
+        """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""
         # Opening a session would fence off the engine that is still writing it, so that comes second.
-        handed = self._await_prefill(order, ended) if order.handed_over else []
-        blocks = max(context.find(order.keys), handed, key=len)[: order.usable]
-        if not self._groups.reach:
-            return Prefix(blocks)
-        # Each step back is one small call, and stands for a block that must be computed again anyway.
-        deadline = time.monotonic() + self._layer.timeout
-        for count in range(len(blocks), 0, -1):
-            if checkpoint := self._checkpoint(order.keys, count):
-                return Prefix(blocks[:count], checkpoint)
-            if time.monotonic() > deadline:
-                break
-        return Prefix()
+        if order.handed_over:
+            prefix.extend(max(self._await_prefill(order, ended), context.find(order.keys), key=len))
+        else:
+            may_offer, start = not order.pinned_only, time.monotonic()
+            batches = context.stream(order.keys)
+            for batch in batches:
+                prefix.extend(batch.blocks)
+                if not may_offer or batch.is_last or time.monotonic() < start + _SHORT_FETCH_S:
+                    continue
+                may_offer = False
+                if offer := self._early_offer(context, order, len(prefix.blocks)):
+                    yield offer
+                    for rest in batches:
+                        prefix.extend(rest.blocks)
+                    prefix.checkpoint = self._checkpoint(order.keys, offer.blocks)
+                    return
+        blocks = min(len(prefix.blocks), order.usable)
+        if self._groups.reach:
+            blocks, prefix.checkpoint = nearest(
+                blocks, self._layer.timeout, partial(self._checkpoint, order.keys)
+            )
+        yield Offer(blocks, context.stored, is_pinned=True)
+
+    def _early_offer(self, context: Context, order: Find, held: int) -> Offer | None:
+        """What can be expected, if that is more than what is held."""
+        expected, timeout = context.expected(), self._layer.timeout
+
+        def has_checkpoint(blocks: int) -> bool:
+            wanted = self._groups.checkpoint_keys(order.keys, blocks).values()
+            stored = self._layer.attempt(
+                self._namespace,
+                lambda cache: all(cache.prefix_len(keys, timeout=timeout) == len(keys) for keys in wanted),
+            )
+            return bool(stored)
+
+        blocks, _ = nearest(min(expected, order.usable), timeout, has_checkpoint)
+        return Offer(blocks, expected, is_pinned=False) if blocks > held else None
 
     def _await_prefill(self, order: Find, ended: Event) -> list[tk.Block]:
         """Fetches blocks as another engine stores them, until all are here or none has come for too long."""

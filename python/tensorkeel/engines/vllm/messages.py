@@ -19,6 +19,8 @@ class Find(NamedTuple):
     """How many blocks the request could load at most."""
     handed_over: bool
     """Whether another engine is computing or saving those, so that they are worth waiting for."""
+    pinned_only: bool
+    """Whether to answer only once the blocks are all here."""
 
 
 class Load(NamedTuple):
@@ -41,6 +43,8 @@ class Save(NamedTuple):
     first: int
     keys: list[bytes]
     pages: list[int]
+    is_carried: bool = False
+    """Instead, the pages of a checkpoint that has been put also go behind the blocks of the session."""
 
 
 @dataclass
@@ -61,6 +65,8 @@ class Found(NamedTuple):
     held: int
     stored: int
     can_save: bool
+    is_pinned: bool
+    """Otherwise some of the blocks are still on their way, and the load fails if they do not arrive."""
 
 
 class Saved(NamedTuple):

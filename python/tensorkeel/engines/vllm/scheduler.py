@@ -1,8 +1,8 @@
 """The scheduler's half of the connector. It decides, and does no I/O.
 
-vLLM is promised only blocks that every worker already holds pinned, so no fault of the layer can fail a load,
-and the count of cached tokens is true. Loads are asynchronous, so a request never runs on pages that are not
-there yet, and nothing that was computed from a failed load can be saved.
+vLLM is promised the blocks that every worker holds or is receiving. If some do not arrive, the load fails,
+and vLLM asks again. It is then promised only what is pinned. Loads are asynchronous, so a request never runs
+on pages that are not there yet, and nothing that was computed from a failed load can be saved.
 """
 
 from collections.abc import Sequence
@@ -79,7 +79,12 @@ class Scheduler:
                 self._begin(request)
             return None
         if stay.ticket not in self._waiting:
-            return 0  # It is back because its load failed.
+            # It is back because its load failed.
+            if all(answer.is_pinned for answer in stay.answers):
+                return 0
+            if len(self._waiting) < MAX_WAITING_WITH_PINS:
+                self._begin(request, pinned_only=True)
+            return None
         if len(stay.answers) < self._workers:
             return None
         stay.saved = min(answer.stored for answer in stay.answers)
@@ -155,7 +160,7 @@ class Scheduler:
         if self._announcer:
             self._announcer.withdraw_all()
 
-    def _begin(self, request: Any) -> None:
+    def _begin(self, request: Any, pinned_only: bool = False) -> None:
         self._end(request.request_id)
         stay = _Stay(next(self._tickets), request, request.num_preemptions)
         self._stays[request.request_id] = self._waiting[stay.ticket] = stay
@@ -163,7 +168,7 @@ class Scheduler:
         usable = (request.num_tokens - 1) // self._block_tokens
         handed_over = (request.kv_transfer_params or {}).get("do_remote_prefill") and not stay.preemptions
         session, keys = request.session_id or None, list(request.block_hashes)
-        self._orders.finds.append(Find(stay.ticket, session, keys, usable, bool(handed_over)))
+        self._orders.finds.append(Find(stay.ticket, session, keys, usable, bool(handed_over), pinned_only))
 
     def _end(self, request_id: str) -> None:
         self._queued.pop(request_id, None)
@@ -177,15 +182,23 @@ class Scheduler:
         end = min(computed_tokens // self._block_tokens, len(request.block_hashes))
         if not self._saves:
             return
-        if self._groups.reach:
-            self._save_checkpoints(stay, end)
+        checkpoint = self._save_checkpoints(stay, end) if self._groups.reach else []
+        is_carried = bool(self._groups.reach and request.session_id)
+        if is_carried:
+            # Later blocks would replace the checkpoint at the session's end, and nobody can resume from them.
+            end = min(end, max(stay.checkpointed, (request.num_prompt_tokens - 1) // self._block_tokens))
         if end > first and (pages := self._pages(stay)[self._groups.full][first:end]):
             stay.saved = first + len(pages)
             self._order_save(stay, self._groups.full, first, request.block_hashes[first : stay.saved], pages)
+        for group, keys, pages in checkpoint if is_carried else ():
+            self._order_save(stay, group, 0, keys, pages, is_carried)
 
-    def _save_checkpoints(self, stay: _Stay, end: int) -> None:
-        """Those that vLLM keeps itself: at the prompt's end, where prompts part, and at its interval."""
-        request, size = stay.request, self._block_tokens
+    def _save_checkpoints(self, stay: _Stay, end: int) -> list[tuple[int, list[bytes], list[Any]]]:
+        """Those that vLLM keeps itself: at the prompt's end, where prompts part, and at its interval.
+
+        Gives the keys and pages of each group in the last of them.
+        """
+        request, size, last = stay.request, self._block_tokens, []
         places = {(request.num_prompt_tokens - 1) // size, request.shared_prefix_boundary // size}
         if interval := (self._manager.kv_cache_config.prefix_cache_retention_interval or 0) // size:
             places.update(range(end - end % interval, stay.checkpointed, -interval))
@@ -200,17 +213,27 @@ class Scheduler:
                 [page.block_hash_num_tokens for page in pages[group]] == [(at + 1) * size for at in positions]
                 for group, positions in self._groups.checkpoint(blocks).items()
             ):
-                for group, keys in self._groups.checkpoint_keys(request.block_hashes, blocks).items():
-                    self._order_save(stay, group, 0, keys, pages[group])
+                keys = self._groups.checkpoint_keys(request.block_hashes, blocks)
+                last = [(group, keys[group], pages[group]) for group in keys]
+                for group in keys:
+                    self._order_save(stay, group, 0, keys[group], pages[group])
+        return last
 
     def _pages(self, stay: _Stay) -> Any:
         return self._manager.get_blocks(stay.request.request_id).blocks
 
-    def _order_save(self, stay: _Stay, group: int, first: int, keys: list[bytes], pages: list[Any]) -> None:
+    def _order_save(
+        self,
+        stay: _Stay,
+        group: int,
+        first: int,
+        keys: list[bytes],
+        pages: list[Any],
+        is_carried: bool = False,
+    ) -> None:
         # A reference of our own keeps the pages through a preemption and past the request's end.
         self._manager.block_pool.touch(pages)
-        order = Save(
-            stay.ticket, next(self._save_numbers), group, first, keys, [page.block_id for page in pages]
-        )
+        ids = [page.block_id for page in pages]
+        order = Save(stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried)
         self._saving[order.number] = _Saving(stay, order, pages)
         self._orders.saves.append(order)

@@ -10,9 +10,10 @@ from typing import Any, TypeVar
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import Pages
-from tensorkeel.engines.vllm.finder import Finder, Prefix
+from tensorkeel.engines.vllm.finder import Finder, Offer
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Node, Orders, Reports, Save, Saved
+from tensorkeel.engines.vllm.prefix import Prefix
 from tensorkeel.engines.vllm.scheduler import MAX_WAITING_WITH_PINS
 
 T = TypeVar("T")
@@ -29,6 +30,8 @@ class _Stay:
     context: Context
     held: Prefix = field(default_factory=Prefix)
     ended: Event = field(default_factory=Event)
+    fetched: Event = field(default_factory=Event)
+    """From then on the context is free for saves."""
 
 
 class Worker:
@@ -46,7 +49,8 @@ class Worker:
         self._stays: dict[int, _Stay] = {}
         self._node: Node | None = None
         self._finders = ThreadPoolExecutor(MAX_WAITING_WITH_PINS, "tensorkeel-find")
-        self._loader = ThreadPoolExecutor(1, "tensorkeel-load")
+        # Each find may keep one load waiting for its blocks.
+        self._loader = ThreadPoolExecutor(MAX_WAITING_WITH_PINS + 1, "tensorkeel-load")
         # A ticket keeps to one lane, so that its blocks are appended in order.
         self._lanes = [ThreadPoolExecutor(1, "tensorkeel-save") for _ in range(_SAVE_LANES)]
         self._found: SimpleQueue[Found] = SimpleQueue()
@@ -57,8 +61,9 @@ class Worker:
     def start(self, orders: Orders) -> None:
         """Starts finds and loads, which need not wait for the step."""
         for find in orders.finds:
-            self._stays[find.ticket] = _Stay(self._finder.context(self._full, find.session, self._writes))
-            self._finders.submit(self._find, self._stays[find.ticket], find).add_done_callback(_log_failure)
+            stay = _Stay(self._finder.context(self._full, find.session, self._writes))
+            self._stays[find.ticket] = stay
+            self._finders.submit(self._find, stay, find, stay.held).add_done_callback(_log_failure)
         for load in orders.loads:
             stay = self._stays[load.ticket]
             held, stay.held = stay.held, Prefix()
@@ -73,9 +78,13 @@ class Worker:
             if not self._writes:
                 self._saved.put(Saved(save.number, confirmed=True))
                 continue
-            lane, context = self._lanes[save.ticket % _SAVE_LANES], self._stays[save.ticket].context
-            if save.group != self._full:
+            lane, stay = self._lanes[save.ticket % _SAVE_LANES], self._stays[save.ticket]
+            context = stay.context
+            if save.group != self._full and not save.is_carried:
                 context = self._finder.context(save.group)
+            # A request runs before its fetch is over if vLLM had those blocks itself.
+            if not stay.fetched.is_set():
+                lane.submit(stay.fetched.wait)
             lane.submit(self._save, context, save, self._pages.mark()).add_done_callback(_log_failure)
         for ticket in orders.ended:
             self._stays.pop(ticket).ended.set()
@@ -104,21 +113,34 @@ class Worker:
         self._pages.close()
         self._layer.close()
 
-    def _find(self, stay: _Stay, find: Find) -> None:
-        try:
-            stay.held = self._finder.find(stay.context, find, stay.ended)
-        finally:
+    def _find(self, stay: _Stay, find: Find, prefix: Prefix) -> None:
+        def answer(offer: Offer) -> None:
             can_save = stay.context.accepts(0) or not self._writes
-            self._found.put(Found(find.ticket, len(stay.held.blocks), stay.context.stored, can_save))
+            self._found.put(Found(find.ticket, offer.blocks, offer.stored, can_save, offer.is_pinned))
+
+        offer = None
+        try:
+            for offer in self._finder.find(stay.context, find, prefix, stay.ended):
+                answer(offer)
+        finally:
+            if offer is None:
+                answer(Offer(0, stay.context.stored, is_pinned=True))
+            prefix.end()
+            try:
+                stay.context.adopt()
+            finally:
+                stay.fetched.set()
 
     def _load(self, load: Load, held: Prefix, after: Any) -> None:
         succeeded = False
         try:
             self._pages.expect_blocks_from(self._layer.arena)
-            blocks = held.blocks[load.first : load.first + len(load.pages)]
-            self._pages.load(self._full, blocks, load.pages, after)
+            loaded = 0
+            for blocks in held.batches(load.first, load.first + len(load.pages)):
+                self._pages.load(self._full, blocks, load.pages[loaded : loaded + len(blocks)], after)
+                loaded += len(blocks)
             for group, pages in load.checkpoint.items():
-                self._pages.load(group, held.checkpoint[group][-len(pages) :], pages, after)
+                self._pages.load(group, held.pages_of_checkpoint(group)[-len(pages) :], pages, after)
             succeeded = True
         finally:
             self._loaded.put((load, succeeded))
@@ -127,15 +149,16 @@ class Worker:
         confirmed = False
         try:
             step = max(1, _SAVE_BATCH_BYTES // self._pages.block_bytes[save.group])
-            confirmed = all(
-                context.accepts(save.first + at)
-                and context.save(
-                    save.first + at,
-                    save.keys[at : at + step],
-                    self._pages.read(save.group, save.pages[at : at + step], after),
-                )
-                for at in range(0, len(save.pages), step)
-            )
+            for at in range(0, len(save.pages), step):
+                if not save.is_carried and not context.accepts(save.first + at):
+                    return
+                keys = save.keys[at : at + step]
+                buffers = self._pages.read(save.group, save.pages[at : at + step], after)
+                if save.is_carried:
+                    context.carry(keys, buffers)
+                elif not context.save(save.first + at, keys, buffers):
+                    return
+            confirmed = True
         finally:
             self._saved.put(Saved(save.number, confirmed))
 
