@@ -7,6 +7,7 @@ this module again, which gives them the shim too.
 import contextlib
 import functools
 import runpy
+from types import SimpleNamespace
 
 import torch
 
@@ -35,6 +36,26 @@ def _unpinned(make):
     return lambda *arguments, pin_memory=False, **options: make(*arguments, **options)
 
 
+def _reading_windows(forward):
+    """Attention on the CPU writes a window's pool at that pool's indices, but reads at the full one's."""
+
+    def translated(backend, q, k, v, layer, *arguments, **options):
+        requests = backend.req_to_token_pool
+        if backend.use_sliding_window_kv_pool and (layer.sliding_window_size or -1) > -1:
+            from sglang.srt.layers.attention.torch_native_backend import IdSpaceKind
+
+            table = backend.runner_ids.ids_in(
+                IdSpaceKind.SLIDING_WINDOW, requests.req_to_token.flatten().long()
+            )
+            backend.req_to_token_pool = SimpleNamespace(req_to_token=table.view_as(requests.req_to_token))
+        try:
+            return forward(backend, q, k, v, layer, *arguments, **options)
+        finally:
+            backend.req_to_token_pool = requests
+
+    return translated
+
+
 def _install():
     torch.cpu.Event = torch.cpu.Stream = _Done
     torch.cpu.current_stream = _Done
@@ -43,8 +64,11 @@ def _install():
     torch.tensor, torch.zeros = _unpinned(torch.tensor), _unpinned(torch.zeros)
     torch.Tensor.pin_memory = lambda tensor: tensor
 
+    from sglang.srt.layers.attention.torch_native_backend import TorchNativeAttnBackend as Attention
     from sglang.srt.mem_cache.pool_host import mha
 
+    Attention.forward_extend = _reading_windows(Attention.forward_extend)
+    Attention.forward_decode = _reading_windows(Attention.forward_decode)
     mha.transfer_kv_direct = _copy_tokens
     pool = mha.MHATokenToKVPoolHost
     pool.__init__ = functools.partialmethod(pool.__init__, pin_memory=False)

@@ -2,11 +2,13 @@
 
 import json
 
+import pytest
 from harness.models import MLA, WINDOWED
 from harness.process import running, until
-from harness.sglang_server import Sglang
 from harness.vllm_server import Vllm, connector
+from sglang.srt.mem_cache.hicache_storage import PoolName
 from support import cluster_of, prompt
+from tensorkeel.engines.sglang import TensorkeelStorage
 
 
 def test_nothing_is_shared_where_vllm_has_turned_prefix_caching_off():
@@ -40,7 +42,10 @@ def test_vllm_with_a_model_that_we_cannot_serve_ends_with_our_reason():
     assert "tensorkeel cannot share this model's cache: it has no layer with full attention" in log
 
 
-def test_sglang_with_a_model_that_we_cannot_serve_ends_with_our_reason(tmp_path):
-    log = last_words(Sglang(WINDOWED, tmp_path / "no node"))
+def test_sglang_with_a_pool_that_we_do_not_store_is_told_our_reason():
+    storage = TensorkeelStorage.__new__(TensorkeelStorage)
 
-    assert "tensorkeel cannot share this model's cache: it needs the pool 'swa'" in log
+    with pytest.raises(
+        ValueError, match="tensorkeel cannot share this model's cache: it needs the pool 'indexer'"
+    ):
+        storage.register_mem_host_pool_v2(None, PoolName.INDEXER)

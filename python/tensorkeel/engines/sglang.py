@@ -9,32 +9,47 @@ the node can keep a conversation together and find it from its start.
 
 import ctypes
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from importlib.metadata import version
-from typing import Any
+from itertools import islice
+from typing import Any, TypeVar
 
 import torch
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, PoolName
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorage,
+    PoolHitPolicy,
+    PoolName,
+    PoolTransferResult,
+    l3_page_span,
+)
 from sglang.srt.runtime_context import get_lora, get_model, get_serving
 
 import tensorkeel as tk
 from tensorkeel.engines import identity
+from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
+
+T = TypeVar("T")
 
 logger = logging.getLogger("tensorkeel")
 
 # Where a page's bytes are, or are to go: one or more flat tensors of uint8.
 Page = Sequence[torch.Tensor]
 
+# Besides the KV pool. A request needs only their last pages.
+_CHECKPOINT_POOLS = (PoolName.SWA, PoolName.MAMBA)
+
 
 class TensorkeelStorage(HiCacheStorage):
-    """Its options are ``socket``, ``timeout`` and ``weights``. Only the KV pool is stored."""
+    """Its options are ``socket``, ``timeout`` and ``weights``."""
 
     def __init__(self, config: Any, kwargs: Any = None) -> None:
         self._config = config
         self._options = config.extra_config or {}
         self._layer = Layer.from_options(self._options)
         self._weights_at_start = _weights_in_use()
+        self._suffixes: dict[str, str] = {}
 
     def register_mem_pool_host(self, pool: Any) -> None:
         super().register_mem_pool_host(pool)
@@ -44,12 +59,63 @@ class TensorkeelStorage(HiCacheStorage):
         logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: Any) -> None:
-        if host_pool_name != PoolName.KV:
+        name = str(host_pool_name)
+        if name not in (PoolName.KV, *_CHECKPOINT_POOLS):
             raise ValueError(
-                f"tensorkeel cannot share this model's cache: it needs the pool '{host_pool_name}', and only "
-                "the KV pool is stored. Start SGLang without this storage backend."
+                f"tensorkeel cannot share this model's cache: it needs the pool '{name}', and only those for "
+                "KV, windows and Mamba's states are stored. Start SGLang without this storage backend."
             )
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
+        # Each rank has states of its own, even where all have the same KV pool.
+        rank = self._config.tp_rank if name == PoolName.MAMBA else None
+        layout = [type(host_pool).__name__, host_pool.layout, host_pool.size_per_token, rank]
+        self._suffixes[name] = f"{name}/{identity.digest(layout)}"
+
+    def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
+        """The longest prefix after which each further pool has the pages that it needs."""
+        transfers, timeout = pool_transfers or [], self._layer.timeout
+        if any(transfer.hit_policy != PoolHitPolicy.TRAILING_PAGES for transfer in transfers):
+            return PoolTransferResult.empty()
+
+        def is_stored(pages: int, cache: tk.Cache) -> bool:
+            windows = (
+                self._pool_keys(one.name, keys[max(0, pages - len(one.keys or [None])) : pages])
+                for one in transfers
+            )
+            return all(cache.prefix_len(window, timeout=timeout) == len(window) for window in windows)
+
+        full = self.batch_exists(keys, extra_info)
+        pages, _ = nearest(full, timeout, lambda pages: self._attempt(partial(is_stored, pages)))
+        hits = {PoolName.KV: full} | {transfer.name: pages for transfer in transfers}
+        return PoolTransferResult(pages, hits, [pages] if pages else [])
+
+    def batch_get_v2(self, transfers: Any, extra_info: Any = None) -> dict[str, list[bool]]:
+        results = {}
+        for transfer in transfers:
+            pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
+            page, loaded = pool.get_dummy_flat_data_page(), 0
+            blocks = self._attempt(partial(tk.Cache.resolve, keys=keys, timeout=self._layer.timeout)) or ()
+            for block, start in zip(blocks, _page_starts(pool, transfer), strict=False):
+                if len(block.data) != page.nbytes:
+                    break
+                page.view(torch.uint8).copy_(torch.from_dlpack(block))
+                pool.set_from_flat_data_page(start, page)
+                loaded += 1
+            results[transfer.name] = [index < loaded for index in range(len(keys))]
+        return results
+
+    def batch_set_v2(self, transfers: Any, extra_info: Any = None) -> dict[str, list[bool]]:
+        results = {}
+        for transfer in transfers:
+            pool, keys = self.registered_pools[transfer.name], self._pool_keys(transfer.name, transfer.keys)
+            pages = [
+                pool.get_data_page(start).view(torch.uint8).numpy() for start in _page_starts(pool, transfer)
+            ]
+            stored = self._attempt(
+                partial(tk.Cache.put, keys=keys, buffers=pages, timeout=self._layer.timeout)
+            )
+            results[transfer.name] = [stored is not None] * len(keys)
+        return results
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         wanted, timeout = self._keys(keys), self._layer.timeout
@@ -60,7 +126,7 @@ class TensorkeelStorage(HiCacheStorage):
                     break
             return found - len(earlier)
 
-        return (self._current().attempt(self._namespace, count) or 0) // self._parts
+        return (self._attempt(count) or 0) // self._parts
 
     def batch_get_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
         loaded = self._load(keys, self._pages_in_pool(host_indices), extra_info)
@@ -95,11 +161,14 @@ class TensorkeelStorage(HiCacheStorage):
     def close(self) -> None:
         self._layer.close()
 
-    def _current(self) -> Layer:
+    def _attempt(self, call: Callable[[tk.Cache], T]) -> T | None:
         if (weights := _weights_in_use()) != self._weights_at_start:
             self._weights_at_start = weights
             self.clear()
-        return self._layer
+        return self._layer.attempt(self._namespace, call)
+
+    def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:
+        return [f"{key}/{self._suffixes[pool]}".encode() for key in keys or ()]
 
     def _keys(self, keys: list[str]) -> list[bytes]:
         return [f"{key}/{part}".encode() for key in keys for part in range(self._parts)]
@@ -120,20 +189,22 @@ class TensorkeelStorage(HiCacheStorage):
     def _load(self, keys: list[str], pages: Sequence[Page], extra_info: Any = None) -> int:
         """Fills a prefix of ``pages``, and says how many."""
         wanted, timeout = self._keys(keys), self._layer.timeout
+        parts, filled = [part for page in pages for part in page], 0
 
-        def fetch(cache: tk.Cache) -> list[tk.Block]:
+        def fill(cache: tk.Cache) -> None:
+            nonlocal filled
             for earlier in self._starts(extra_info):
-                with cache.resolve(earlier + wanted, timeout=timeout) as found:
-                    if len(found) >= len(earlier):
-                        return found[len(earlier) :]
-            return []
+                blocks = iter(cache.stream(earlier + wanted, timeout=timeout))
+                if sum(1 for _ in islice(blocks, len(earlier))) < len(earlier):
+                    continue
+                for block, part in zip(blocks, parts, strict=False):
+                    if len(block.data) != len(part):
+                        break
+                    part.copy_(torch.from_dlpack(block))
+                    filled += 1
+                return
 
-        blocks, filled = self._current().attempt(self._namespace, fetch) or [], 0
-        for block, part in zip(blocks, (part for page in pages for part in page), strict=False):
-            if len(block.data) != len(part):
-                break
-            part.copy_(torch.from_dlpack(block))
-            filled += 1
+        self._attempt(fill)
         return filled // self._parts
 
     def _store(self, keys: list[str], pages: Sequence[Page], extra_info: Any = None) -> bool:
@@ -141,10 +212,12 @@ class TensorkeelStorage(HiCacheStorage):
         buffers = [part.numpy() for page in pages for part in page]
         earlier = _earlier_pages(extra_info)
         after = self._keys(earlier[-1:])[-1] if earlier else None
-        stored = self._current().attempt(
-            self._namespace, lambda cache: cache.put(blocks, buffers, after=after, timeout=timeout)
-        )
+        stored = self._attempt(lambda cache: cache.put(blocks, buffers, after=after, timeout=timeout))
         return stored is not None
+
+
+def _page_starts(pool: Any, transfer: Any) -> list[int]:
+    return list(transfer.host_indices[:: l3_page_span(pool)].tolist())
 
 
 def _earlier_pages(extra_info: Any) -> list[str]:
