@@ -1,6 +1,6 @@
-"""Time to first token after a change of host: recomputing, LMCache and tensorkeel, taking turns.
+"""Time to first token after a change of host, and from disk: recomputing, LMCache and tensorkeel in turn.
 
-Each contender is two vLLM engines with SmolLM2-135M. The first serves a turn of over 4,096 tokens, and the
+Each contender is two vLLM engines with SmolLM2-135M. The first serves a turn of 4,096 tokens, and the
 second is timed on the next turn. All engines stay up, and the order rotates, so noise hits all alike.
 """
 
@@ -13,28 +13,47 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
 
 import tensorkeel as tk
 from harness.conversation import long_conversation
+from harness.drives import leave_page_cache, push_out, restored_bytes
 from harness.lmcache_server import Lmcache
 from harness.models import SMOL
-from harness.process import running
+from harness.process import running, until
 from harness.vllm_server import Answer, Vllm, connector
 from transformers import AutoTokenizer
 
 # The agent's pause, in which every contender finishes saving.
 PAUSE_S = 2
+HOSTS, MEMORY_BYTES = 4, 512 << 20
 
 
-def start(stack: ExitStack, threads: int) -> dict[str, tuple[Vllm | None, Vllm, bool]]:
-    """For each contender, its engines and whether requests name their session."""
-    cluster = stack.enter_context(tk.LocalCluster(2, "2GiB", node_args=["--spare-copies=never"]))
-    # LMCache at its best: its two hosts share files in memory, or even one server, and cross no network.
-    files = {
-        "type": "fs_native",
-        "base_path": stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")),
-    }
-    here, there, shared = stack.enter_context(running(Lmcache(files), Lmcache(files), Lmcache()))
+class Contender(NamedTuple):
+    first: Vllm | None
+    second: Vllm
+    has_session: bool = False
+    from_disk: bool = False
+
+
+class Site(NamedTuple):
+    contenders: dict[str, Contender]
+    nodes: list[tk.Client]
+    lmcache_folder: Path
+
+
+def start(stack: ExitStack, threads: int, folder: str) -> Site:
+    on_disk = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=folder)))
+    cluster = tk.LocalCluster(
+        HOSTS, MEMORY_BYTES, disk="1GiB", dir=on_disk / "tensorkeel", node_args=["--spare-copies=never"]
+    )
+    stack.enter_context(cluster)
+    # LMCache at its best: its two hosts share files, or even one server, and cross no network.
+    folders = [stack.enter_context(tempfile.TemporaryDirectory(dir=base)) for base in ("/dev/shm", on_disk)]
+    pairs = [[Lmcache({"type": "fs_native", "base_path": path}) for _ in "ab"] for path in folders]
+    shared = Lmcache()
+    stack.enter_context(running(*pairs[0], *pairs[1], shared))
 
     def engine(flags=(), socket=None):
         environment = {"OMP_NUM_THREADS": threads}
@@ -42,52 +61,71 @@ def start(stack: ExitStack, threads: int) -> dict[str, tuple[Vllm | None, Vllm, 
 
     plain = engine()
     ours = [engine(connector(), cluster.socket(host)) for host in (0, 1)]
-    apart, together = [engine(s.vllm_flags) for s in (here, there)], [engine(shared.vllm_flags) for _ in "ab"]
-    stack.enter_context(running(plain, *ours, *apart, *together))
-    return {
-        "recomputing": (None, plain, False),
-        "vLLM's own cache, same engine": (plain, plain, False),
-        "LMCache, two servers": (*apart, False),
-        "LMCache, one shared server": (*together, False),
-        "tensorkeel, keys": (*ours, False),
-        "tensorkeel, session": (*ours, True),
+    apart, by_disk, together = ([engine(one.vllm_flags) for one in pair] for pair in (*pairs, [shared] * 2))
+    stack.enter_context(running(plain, *ours, *apart, *by_disk, *together))
+    contenders = {
+        "recomputing": Contender(None, plain),
+        "vLLM's own cache, same engine": Contender(plain, plain),
+        "LMCache, two servers": Contender(*apart),
+        "LMCache, one shared server": Contender(*together),
+        "tensorkeel, keys": Contender(*ours),
+        "tensorkeel, session": Contender(*ours, has_session=True),
+        "LMCache, from disk": Contender(*by_disk, from_disk=True),
+        "tensorkeel, keys, from disk": Contender(*ours, from_disk=True),
+        "tensorkeel, session, from disk": Contender(*ours, has_session=True, from_disk=True),
     }
+    return Site(contenders, [cluster.connect(host) for host in range(HOSTS)], Path(folders[1]))
 
 
-def play(contenders, tokenizer, round_: int) -> Iterator[tuple[str, Answer]]:
-    """All first turns at once, then each second turn alone."""
-    second_turns = []
-    with ThreadPoolExecutor(len(contenders)) as pool:
-        first_turns = []
-        for seed, (name, (first, second, has_session)) in enumerate(contenders.items(), round_ * 100):
-            session = f"chat {seed}" if has_session else None
-            opening, question = long_conversation(tokenizer, seed)
-            # Cut so that all contenders' blocks end at the same token.
-            opening = opening[:4096]
-            if first:
-                first_turns.append(pool.submit(first.generate, opening, session, tokens=1))
-            second_turns.append((name, second, opening + question, session))
-        for turn in first_turns:
-            turn.result()
-    time.sleep(PAUSE_S)
-    start = round_ % len(second_turns)
-    for name, engine, tokens, session in second_turns[start:] + second_turns[:start]:
-        yield name, engine.generate(tokens, session, tokens=1)
+def play(site: Site, tokenizer, round_: int) -> Iterator[tuple[str, Answer]]:
+    """First turns, before all others those that are to leave memory. Then each second turn alone."""
+    turns = []
+    for seed, (name, contender) in enumerate(site.contenders.items(), round_ * 100):
+        opening, question = long_conversation(tokenizer, seed)
+        # Cut so that all contenders' blocks end at the same token.
+        turns.append(
+            (name, contender, f"chat {seed}" if contender.has_session else None, opening[:4096], question)
+        )
+
+    def first_turns(from_disk: bool) -> None:
+        with ThreadPoolExecutor(len(turns)) as pool:
+            answers = [
+                pool.submit(contender.first.generate, opening, session, tokens=1)
+                for _, contender, session, opening, _ in turns
+                if contender.first and contender.from_disk == from_disk
+            ]
+        for answer in answers:
+            answer.result()
+        time.sleep(PAUSE_S)
+        until(lambda: not any(node.status()["disk"]["queued_bytes"] for node in site.nodes))
+
+    first_turns(from_disk=True)
+    push_out(site.nodes, MEMORY_BYTES)
+    leave_page_cache(site.lmcache_folder)
+    first_turns(from_disk=False)
+    start = round_ % len(turns)
+    for name, contender, session, opening, question in turns[start:] + turns[:start]:
+        before = restored_bytes(site.nodes[1])
+        answer = contender.second.generate(opening + question, session, tokens=1)
+        if name.startswith("tensorkeel"):
+            assert (restored_bytes(site.nodes[1]) > before) == contender.from_disk, f"{name}: the wrong tier"
+        yield name, answer
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=5, help="after one to warm up")
     parser.add_argument("--threads", type=int, default=4, help="for each engine")
+    parser.add_argument("--dir", default="/var/tmp", help="a folder on the drive to read from")
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
     tokenizer = AutoTokenizer.from_pretrained(SMOL)
 
     with ExitStack() as stack:
-        contenders = start(stack, arguments.threads)
-        turns = {name: [] for name in contenders}
+        site = start(stack, arguments.threads, arguments.dir)
+        turns = {name: [] for name in site.contenders}
         for round_ in range(arguments.rounds + 1):
-            for name, turn in play(contenders, tokenizer, round_):
+            for name, turn in play(site, tokenizer, round_):
                 turns[name].append(turn)
                 print(
                     f"round {round_}: {name}: {turn.first_token_s * 1e3:.0f} ms, {turn.cached_tokens} cached",

@@ -1,10 +1,10 @@
 """A conversation that no host has in memory any more continues from the drives."""
 
-from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
 import tensorkeel as tk
+from harness.drives import push_out, restored_bytes
 from harness.models import TINY
 from harness.process import running, until
 from harness.vllm_server import BLOCK_TOKENS, Vllm, connector
@@ -31,7 +31,7 @@ def test_a_conversation_that_was_pushed_out_of_memory_continues_on_another_host(
     saved_blocks = (len(history) - 1) // BLOCK_TOKENS
     site.first.forget()
     until(lambda: site.clients[0].status()["disk"]["queued_bytes"] == 0)
-    push_out(site.clients)
+    push_out(site.clients, MEMORY_BYTES)
     history += prompt("the next question", 50)
     before = restored_bytes(site.clients[1])
 
@@ -41,18 +41,3 @@ def test_a_conversation_that_was_pushed_out_of_memory_continues_on_another_host(
     assert answer.cached_tokens == saved_blocks * BLOCK_TOKENS
     assert restored_bytes(site.clients[1]) - before == saved_blocks * BLOCK_BYTES
     site.second.forget()
-
-
-def push_out(clients: list[tk.Client]) -> None:
-    """Every host holds one block as large as its memory, all at the same time."""
-    with ExitStack() as stack:
-        for host, client in enumerate(clients):
-            cache, name = client.cache("filler"), f"filler-{host}"
-            filler = cache.open(name)
-            stack.callback(cache.free, name)
-            filler.append([b"filler"], [bytes(MEMORY_BYTES)])
-            assert len(stack.enter_context(filler.resolve())) == 1
-
-
-def restored_bytes(client: tk.Client) -> int:
-    return client.status()["disk"]["restored_bytes"]
