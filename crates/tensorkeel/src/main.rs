@@ -6,11 +6,14 @@ mod fringe;
 mod output;
 mod size_classes;
 mod target;
+mod version_name;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use mimalloc::MiMalloc;
+use tensorkeel_core::Protocols;
 use tensorkeel_node::CountedHeap;
 use tensorkeel_transport::raise_descriptor_limit;
 
@@ -21,9 +24,12 @@ use size_classes::FewSizeClasses;
 #[global_allocator]
 static ALLOCATOR: CountedHeap<FewSizeClasses<MiMalloc>> = CountedHeap(FewSizeClasses(MiMalloc));
 
+static LONG_VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} ({})", env!("CARGO_PKG_VERSION"), Protocols::OURS));
+
 /// Shared memory for model serving: engines name weights and conversation caches, and get local bytes.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, long_version = LONG_VERSION.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

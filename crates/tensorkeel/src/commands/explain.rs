@@ -11,6 +11,7 @@ use tensorkeel_core::inspect::{CopyView, DiskView, Overview, ReplicaView, SavedV
 
 use crate::output::{Output, table};
 use crate::target::{NodeTarget, SessionTarget};
+use crate::version_name;
 
 /// A version may be in the memory of hundreds of nodes. `--json` lists them all.
 const MAX_NAMED_NODES: usize = 12;
@@ -29,7 +30,7 @@ enum Subject {
     Session(SessionTarget),
     /// Where a model's versions are saved, and which nodes have them in memory
     Model {
-        /// Its name
+        /// Its name, perhaps with a version: org/smol@2
         model: String,
         /// A version or an alias [default: all versions]
         version: Option<String>,
@@ -44,6 +45,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             output.print(&Session(client.explain(cache.namespace().0.as_str(), &target.session).await?))
         }
         Subject::Model { model, version } => {
+            let (model, version) = version_name::split(&model, version.as_deref())?;
             output.print(&Model::find(client.overview().await?, &model, version.as_deref())?)
         }
     }
@@ -114,10 +116,12 @@ impl Model {
         let Overview { members, versions, .. } = overview;
         let mut saved =
             versions.ok_or_else(|| anyhow::anyhow!("etcd does not answer; try `tensorkeel doctor`"))?;
+        saved.retain(|it| it.model.as_str() == model);
+        ensure!(!saved.is_empty(), "no model called {model} is saved; see `tensorkeel models`");
         saved.retain(|it| {
             let is_called =
                 |wanted| it.aliases.iter().chain([&it.version]).any(|name| name.as_str() == wanted);
-            it.model.as_str() == model && version.is_none_or(is_called)
+            version.is_none_or(is_called)
         });
         ensure!(!saved.is_empty(), "no such version of {model} is saved; see `tensorkeel models`");
 

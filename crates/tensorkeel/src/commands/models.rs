@@ -9,6 +9,7 @@ use tensorkeel_core::weights::{Model, Upload, UploadState};
 
 use crate::output::{Output, table};
 use crate::target::NodeTarget;
+use crate::version_name;
 
 /// The table names no more holders than this. `--json` has them all.
 const SHOWN_HOLDERS: usize = 4;
@@ -25,15 +26,15 @@ pub(crate) struct Args {
 enum Action {
     /// List versions, their aliases and their holders (the default)
     List {
-        /// Only this model's
+        /// Only this model's, or only one: org/smol@2
         model: Option<String>,
     },
     /// Point an alias at a saved version, in one step
-    Alias { model: String, alias: String, version: String },
+    Alias { model: String, alias: String, version: Option<String> },
     /// Remove an alias, and keep its version
-    Unalias { model: String, alias: String },
+    Unalias { model: String, alias: Option<String> },
     /// Delete a version or an unfinished upload. Engines that have it loaded keep it
-    Delete { model: String, version: String },
+    Delete { model: String, version: Option<String> },
 }
 
 #[derive(Serialize)]
@@ -56,25 +57,34 @@ struct Version {
 /// Every action ends by listing the model as it then stands.
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
-    let only = match &args.action {
-        None => None,
-        Some(Action::List { model }) => model.as_ref(),
+    let (only, only_version) = match args.action {
+        None | Some(Action::List { model: None }) => (None, None),
+        Some(Action::List { model: Some(model) }) => {
+            version_name::split(&model, None).map(|(model, version)| (Some(model), version))?
+        }
         Some(Action::Alias { model, alias, version }) => {
-            client.alias(model, alias, Some(version)).await.map(|()| Some(model))?
+            let (model, version) = version_name::require(&model, version.as_deref())?;
+            client.alias(&model, &alias, Some(&version)).await.map(|()| (Some(model), None))?
         }
         Some(Action::Unalias { model, alias }) => {
-            client.alias(model, alias, None).await.map(|()| Some(model))?
+            let (model, alias) = version_name::require(&model, alias.as_deref())?;
+            client.alias(&model, &alias, None).await.map(|()| (Some(model), None))?
         }
         Some(Action::Delete { model, version }) => {
-            client.delete_version(model, version).await.map(|()| Some(model))?
+            let (model, version) = version_name::require(&model, version.as_deref())?;
+            client.delete_version(&model, &version).await.map(|()| (Some(model), None))?
         }
     };
     let (models, map, mut versions) = (client.models().await?, client.map().await?, Vec::new());
-    for (_, model) in models.iter().filter(|(name, _)| only.is_none_or(|only| only == name.as_str())) {
+    for (_, model) in models.iter().filter(|(name, _)| only.as_ref().is_none_or(|only| only == name.as_str()))
+    {
         for upload in model.versions.values() {
             versions.push(describe(&client, &map, model, upload).await?);
         }
     }
+    versions.retain(|it| {
+        only_version.as_ref().is_none_or(|only| it.version == *only || it.aliases.contains(only))
+    });
     output.print(&Report { versions });
     Ok(())
 }
@@ -115,7 +125,7 @@ impl fmt::Display for Report {
                 0..=SHOWN_HOLDERS => it.holders.join(", "),
                 many => format!("{many} nodes"),
             };
-            let size = ByteSize(it.bytes).display().si().to_string();
+            let size = ByteSize(it.bytes).to_string();
             [
                 it.model.clone(),
                 it.version.clone(),

@@ -11,15 +11,17 @@ use tensorkeel_core::weights::VersionName;
 
 use crate::output::Output;
 use crate::target::NodeTarget;
+use crate::version_name;
 
-const BAR: &str = "{msg:10} {wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}";
+const BAR: &str = "{msg:10} {wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}";
 
 #[derive(Debug, clap::Args)]
+#[command(allow_missing_positional = true)]
 pub(crate) struct Args {
-    /// The model's name, such as smol or org/smol-135M
+    /// The model's name, such as smol or org/smol-135M, perhaps with the version: org/smol@2
     model: String,
     /// The version's name, which will always mean these contents
-    version: String,
+    version: Option<String>,
     /// A folder, a file, or s3://BUCKET/PREFIX with the usual AWS_ variables
     source: String,
     /// Once it is saved, point this alias at it
@@ -41,6 +43,7 @@ struct Report {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let (model, version) = version_name::require(&args.model, args.version.as_deref())?;
     let (client, start) = (args.node.connect().await?, Instant::now());
     // It draws on standard error, and only if that is a terminal.
     let bar = ProgressBar::no_length().with_style(ProgressStyle::with_template(BAR)?);
@@ -53,15 +56,15 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
         bar.set_position(done_bytes);
     };
-    let outcome = client.publish_with(&args.model, &args.version, Source::parse(&args.source), show).await;
+    let outcome = client.publish_with(&model, &version, Source::parse(&args.source), show).await;
     bar.finish_and_clear();
     let Published { upload, sent_bytes } = outcome?;
     if let Some(alias) = &args.alias {
-        client.alias(&args.model, alias.as_str(), Some(&args.version)).await?;
+        client.alias(&model, alias.as_str(), Some(&version)).await?;
     }
     output.print(&Report {
-        model: args.model,
-        version: args.version,
+        model,
+        version,
         digest: upload.manifest.hash.to_string(),
         shards: upload.shards,
         bytes: upload.bytes,
@@ -74,7 +77,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { model, version, shards, seconds, .. } = self;
-        let [bytes, sent] = [self.bytes, self.sent_bytes].map(|bytes| ByteSize(bytes).display().si());
+        let [bytes, sent] = [self.bytes, self.sent_bytes].map(ByteSize);
         write!(
             f,
             "saved {model}@{version} on two hosts: {shards} shards, {bytes}, {sent} sent, in {seconds:.1} s"

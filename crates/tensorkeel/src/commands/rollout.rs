@@ -11,16 +11,17 @@ use tensorkeel_client::{Client, Error, LoadProgress, Name, Rollout};
 
 use crate::output::{Output, table};
 use crate::target::NodeTarget;
+use crate::version_name;
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// The model
+    /// The model, perhaps with a version: org/smol@2
     model: String,
-    /// A version, or an alias, which is looked up once
-    #[arg(default_value = "latest", id = "model_version", value_name = "VERSION")]
-    version: String,
+    /// A version, or an alias, which is looked up once [default: latest]
+    #[arg(id = "model_version", value_name = "VERSION")]
+    version: Option<String>,
     /// The nodes, separated by commas [default: all that are not draining]
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     to: Vec<String>,
@@ -37,7 +38,14 @@ pub(crate) struct Args {
     target: NodeTarget,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+impl Args {
+    fn version(&self) -> &str {
+        self.version.as_deref().unwrap_or("latest")
+    }
+}
+
+pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
+    (args.model, args.version) = version_name::split(&args.model, args.version.as_deref())?;
     let client = args.target.connect().await?;
     let members = client.map().await?.members;
     // The node would call it unavailable, and a mistyped name would be waited for.
@@ -52,7 +60,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let started = Instant::now();
     let Rollout { version, replicas } = match args.withdraw {
-        true => client.withdraw(&args.model, &args.version, &nodes).await?,
+        true => client.withdraw(&args.model, args.version(), &nodes).await?,
         false => declare(&args, &client, &nodes, output).await?,
     };
     let replicas = replicas.into_iter().map(|(node, outcome)| Replica {
@@ -84,7 +92,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
     bar.set_style(ProgressStyle::with_template(
         "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}",
     )?);
-    let (mut version, mut advanced) = (args.version.clone(), Instant::now());
+    let (mut version, mut advanced) = (args.version().to_owned(), Instant::now());
     loop {
         let rollout = match client.declare(&args.model, &version, shards, nodes).await {
             Ok(rollout) => rollout,

@@ -56,6 +56,40 @@ async fn eventually(what: &str, condition: impl AsyncFn() -> bool) -> Result<()>
 }
 
 #[tokio::test]
+async fn beside_up_the_doctor_finds_no_failure_and_what_is_printed_can_be_typed() -> Result<()> {
+    let (dir, model) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
+    let (mut up, _, socket) = up(dir.path(), "3").await?;
+    std::fs::write(&model, [7; 3072])?;
+    let run = async |line: &str| {
+        let mut command = tokio::process::Command::new(crate::command::BINARY);
+        let output = command.args(line.split(' ')).env("TENSORKEEL_SOCKET", &socket).output().await?;
+        let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+        anyhow::Ok(if output.status.success() { text } else { format!("FAILED {text}") })
+    };
+
+    for (line, expected) in [
+        ("doctor", "3 of 3 accept a connection"),
+        (&format!("publish org/m@1 {}", model.path().display()), "org/m@1 on two hosts: 1 shards, 3.0 KiB"),
+        ("models alias org/m@1 stable", "3.0 KiB"),
+        ("models list org/m@stable", "3.0 KiB"),
+        ("rollout org/m@1", "org/m@1 is in the memory of 3 of 3"),
+        ("explain model org/m@stable", "org/m@1 (stable), 3.0 KiB"),
+        ("explain model org/n@1", "FAILED error: no model called org/n"),
+        ("rollout org/m@1 2", "FAILED error: org/m@1 names a version already"),
+        ("models unalias org/m@stable", "org/m"),
+        ("models delete org/m@1", "no versions"),
+    ] {
+        let text = run(line).await?;
+        assert!(
+            text.contains(expected) && text.starts_with("FAILED") == expected.starts_with("FAILED"),
+            "{text}"
+        );
+    }
+    signal(up.id().context("it has ended")?.into(), Signal::INT)?;
+    Ok(up.wait().await.map(drop)?)
+}
+
+#[tokio::test]
 async fn status_finds_a_small_cluster_by_itself_and_ctrl_c_leaves_nothing() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (mut up, _, socket) = up(dir.path(), "2").await?;

@@ -1,19 +1,24 @@
 //! `tensorkeel doctor`: looks for what would keep a node from running well, and says how to mend it.
 //!
 //! It takes the node's own settings, changes nothing, and works whether or not the node is running.
+//! Beside `tensorkeel up` it finds them by itself.
 
 mod cluster;
 mod machine;
 
 use std::fmt;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use serde::Serialize;
+use tensorkeel_core::engine::default_socket;
 pub(crate) use tensorkeel_node::Settings as Args;
 
 use crate::output::Output;
 
-pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
+    let socket = args.socket.clone().unwrap_or_else(default_socket).canonicalize().ok();
+    args.config = args.config.or(socket.map(|it| settings_beside(&it)).filter(|it| it.is_file()));
     let config = args.resolve()?;
     let (node, metadata) = tokio::join!(cluster::node(&config), cluster::metadata(&config));
     let mut findings = machine::examine(&config, node.is_running);
@@ -23,6 +28,11 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     output.print(&Report { healthy: failures == 0, findings });
     ensure!(failures == 0, "{failures} of the checks failed");
     Ok(())
+}
+
+/// Where `tensorkeel up` leaves the settings of the node at `socket`.
+pub(crate) fn settings_beside(socket: &Path) -> PathBuf {
+    socket.with_extension("sock.toml")
 }
 
 #[derive(Serialize)]
