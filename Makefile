@@ -9,7 +9,7 @@ IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
 AT_HAND := $(if $(wildcard target/release/tensorkeel),build,quick)
 
 .PHONY: engines test-engines demo-llm bench-llm
-.PHONY: docs test-page test-deploy fuzz
+.PHONY: dist docs test-upgrade test-page test-deploy fuzz
 .PHONY: build quick wheel test demo bench lint test-rust test-python etcd clean
 .NOTPARALLEL:
 
@@ -22,9 +22,15 @@ build quick: etcd .venv/installed
 	ln -sf ../../target/$(PROFILE)/tensorkeel .venv/bin/tensorkeel
 
 # Leaves in target/wheels a wheel that also installs the binary. maturin finds the staging folder by its name.
+# With --strip it would compile the extension again, and so would the next `make build`.
 wheel: build
 	install -D --strip target/release/tensorkeel tensorkeel._native.data/scripts/tensorkeel
-	trap 'rm -r tensorkeel._native.data' EXIT; $(IN_VENV) maturin build --release --locked --strip
+	trap 'rm -r tensorkeel._native.data' EXIT; $(IN_VENV) maturin build --release --locked
+
+# A manylinux wheel with the binary in it, a source archive and their checksums, in dist.
+dist: .venv/installed
+	.venv/bin/python -m pip install --quiet auditwheel cargo-zigbuild ziglang
+	$(IN_VENV) tools/dist
 
 test: lint test-rust test-python docs
 
@@ -68,6 +74,11 @@ test-python: $(AT_HAND) .venv/dev-installed
 docs: $(AT_HAND) .venv/dev-installed
 	$(IN_VENV) tools/build-docs
 
+# A rolling upgrade and a rollback, with a second build whose protocol differs. Before a release, also try the real
+# predecessor: make test-upgrade FROM=path/to/its/tensorkeel
+test-upgrade: etcd
+	tools/test-upgrade $(FROM)
+
 # The live page in Chromium, which must be installed. PAGE_HOSTS=400 tries a large cluster.
 test-page: $(AT_HAND) .venv/dev-installed
 	.venv/bin/pip install --quiet playwright
@@ -96,4 +107,4 @@ etcd:
 	touch $@
 
 clean:
-	rm -rf target fuzz/target .venv .tools
+	rm -rf dist target fuzz/target .venv .tools

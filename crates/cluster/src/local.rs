@@ -25,7 +25,7 @@ const CONCURRENT_HOSTS: usize = 32;
 /// It is tied to no thread and no runtime, and may be used from many at once.
 pub struct LocalCluster {
     options: ClusterOptions,
-    binary: PathBuf,
+    binary: Mutex<PathBuf>,
     hosts: Mutex<Vec<Arc<Host>>>,
     network: Mutex<Network>,
     linked: bool,
@@ -43,7 +43,7 @@ impl LocalCluster {
         let hosts = (0..options.hosts).map(|index| Arc::new(Host::new(&metadata.sandbox, index))).collect();
         let mut cluster = Self {
             options,
-            binary,
+            binary: binary.into(),
             hosts: Mutex::new(hosts),
             network: Mutex::default(),
             linked: false,
@@ -208,6 +208,11 @@ impl LocalCluster {
         self.settle(&node).await
     }
 
+    /// Has nodes that start from now on run `binary`, as an upgrade would.
+    pub fn set_binary(&self, binary: &Path) {
+        *self.binary.lock() = binary.to_owned();
+    }
+
     /// Puts a host's wall clock `offset_s` seconds ahead, or behind if that is negative.
     ///
     /// A node that was started before its clock was first set keeps the true time until it restarts. Any other's jumps.
@@ -322,7 +327,7 @@ impl LocalCluster {
             (0..).zip(labels).find(|&(index, _)| self.name(index) == *name).map(|(_, label)| label.clone())
         };
         let label = &own(&options.host_labels).unwrap_or_else(|| name.clone());
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(&*self.binary.lock());
         command.args(["node", "--name", name, "--host", label, "--listen=127.0.0.1:0", "--allow-faults"]);
         command.arg("--socket").arg(&host.socket).arg("--data-dir").arg(&host.process.disk.path);
         command.args(own(&options.racks).map(|rack| format!("--rack={rack}")));

@@ -8,7 +8,12 @@ use crate::{ClusterError, Result};
 /// `$TENSORKEEL_ETCD`, or the one on PATH, or the checkout's.
 pub(crate) fn etcd() -> Result<PathBuf> {
     let candidates = on_path("etcd").chain(in_checkout(".tools/etcd"));
-    find("etcd", "TENSORKEEL_ETCD", candidates)
+    find(
+        "etcd",
+        "TENSORKEEL_ETCD",
+        candidates,
+        "install it (`apt install etcd-server`, or see https://etcd.io/docs/latest/install)",
+    )
 }
 
 /// `$TENSORKEEL_BINARY`, or this very program, or the checkout's, or the one on PATH.
@@ -16,18 +21,21 @@ pub(crate) fn tensorkeel() -> Result<PathBuf> {
     let itself = env::current_exe().ok().filter(|path| path.ends_with("tensorkeel"));
     let built = ["target/release/tensorkeel", "target/quick/tensorkeel"].into_iter().flat_map(in_checkout);
     let candidates = itself.into_iter().chain(built).chain(on_path("tensorkeel"));
-    find("tensorkeel", "TENSORKEEL_BINARY", candidates)
+    find("tensorkeel", "TENSORKEEL_BINARY", candidates, "install the wheel or run `make build`")
 }
 
-fn find(program: &str, variable: &str, mut candidates: impl Iterator<Item = PathBuf>) -> Result<PathBuf> {
+fn find(
+    program: &str,
+    variable: &str,
+    mut candidates: impl Iterator<Item = PathBuf>,
+    how: &str,
+) -> Result<PathBuf> {
     let found = match env::var_os(variable).filter(|value| !value.is_empty()).map(PathBuf::from) {
         Some(path) if path.is_file() => Ok(path),
         Some(path) => Err(format!("{variable} is {}, which is not a file", path.display())),
-        None => candidates.find(|path| path.is_file()).ok_or_else(|| {
-            format!(
-                "cannot find {program}: run `make build` in the checkout, put it on PATH, or set {variable}"
-            )
-        }),
+        None => candidates
+            .find(|path| path.is_file())
+            .ok_or_else(|| format!("cannot find {program}: {how} and put it on PATH, or set {variable}")),
     };
     found.map_err(ClusterError::NotInstalled)
 }

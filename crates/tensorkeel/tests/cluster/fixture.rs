@@ -57,7 +57,8 @@ impl Fixture {
     }
 
     pub(crate) async fn with(options: ClusterOptions) -> Result<Self> {
-        let cluster = LocalCluster::start(ClusterOptions { binary: Some(BINARY.into()), ..options }).await?;
+        let binary = options.binary.clone().or(Some(BINARY.into()));
+        let cluster = LocalCluster::start(ClusterOptions { binary, ..options }).await?;
         let mut clients = Vec::new();
         for host in 0..cluster.hosts() {
             clients.push(cluster.connect(host).await?);

@@ -3,6 +3,7 @@
 mod certificates;
 mod clocks;
 pub(crate) mod restores;
+mod upgrades;
 
 use anyhow::Result;
 use serde_json::Value;
