@@ -1,10 +1,12 @@
 //! Tells the owners of keys that were put where those are.
 //!
-//! New hints go through `forwarding`. When an owner may have lost hints, every home tells it again what it has in memory.
+//! New hints go through `forwarding`. When an owner may have lost hints, every node tells it again what it has in memory.
+//!
+//! Each chunk that a node has in memory is announced for a chain that lists the node as a holder. That is the chain of
+//! its put, while the node has a copy of that. Otherwise it is one that has inherited the chunk.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,9 +18,11 @@ use tokio::time::sleep;
 
 use super::forwarding::Forwarding;
 use super::key_index::{KeyIndex, MAX_BATCH};
+use super::key_ranges::KeyRanges;
 use super::message::{Place, Question};
 use super::peers::Peers;
 use crate::sessions::Sessions;
+use crate::store::Memory;
 
 /// Shards tend to change together, and links to break in series.
 const REPEAT_DELAY: Duration = Duration::from_millis(400);
@@ -26,8 +30,10 @@ const REPEAT_DELAY: Duration = Duration::from_millis(400);
 const SCAN_PAUSE: Duration = Duration::from_millis(20);
 /// And this many times as long in all before it begins once more.
 const REST_PER_SCAN: u32 = 4;
+/// Inherited chunks arrive, and lose their chains, many at a time.
+const INHERITED_DELAY: Duration = Duration::from_millis(100);
 
-/// This node's part as the home of chains.
+/// This node's part as a holder of chains.
 pub(super) struct Announcer {
     index: Rc<KeyIndex>,
     sessions: Rc<Sessions>,
@@ -39,10 +45,6 @@ pub(super) struct Announcer {
     outdated: RefCell<KeyRanges>,
     is_repeating: Cell<bool>,
 }
-
-/// Ranges that do not overlap, in order.
-#[derive(Default)]
-struct KeyRanges(Vec<RangeInclusive<KeyId>>);
 
 impl Announcer {
     pub(super) fn new(
@@ -67,6 +69,22 @@ impl Announcer {
         }
     }
 
+    /// Announces inherited chunks for as long as the node runs.
+    pub(super) async fn announce_inherited(self: Rc<Self>, memory: Rc<Memory>) {
+        loop {
+            memory.has_unannounced().await;
+            sleep(INHERITED_DELAY).await;
+            while let chunks = self.sessions.take_unannounced(MAX_BATCH)
+                && !chunks.is_empty()
+            {
+                for (chain, index, chunk) in chunks {
+                    self.forwarding.enqueue(&chain.namespace, hints_of(&chain, index, &chunk));
+                }
+                sleep(SCAN_PAUSE).await;
+            }
+        }
+    }
+
     /// `shard` has a new configuration, or the link to its owner has lost messages.
     pub(super) fn recheck(self: &Rc<Self>, shard: &ShardConfig) {
         let known = self.shards.borrow_mut().insert(shard.shard, (shard.owner, shard.last, shard.token));
@@ -84,14 +102,14 @@ impl Announcer {
 
     /// One round at a time, and slowly: every node does this at the same moment, and the cause may be overload.
     async fn repeat(self: Rc<Self>) {
-        while !self.outdated.borrow().0.is_empty() {
+        while !self.outdated.borrow().is_empty() {
             sleep(REPEAT_DELAY).await;
             let outdated = self.outdated.take();
             self.index.hand_over().await;
             let (mut again, mut blocks, mut rest) = (BTreeMap::<Namespace, _>::new(), 0, Duration::ZERO);
-            for chain in self.sessions.home_chains() {
+            for chain in self.sessions.chains() {
                 let by_owner = again.entry(chain.namespace.clone()).or_default();
-                for (index, chunk) in self.sessions.resident_chunks(&chain) {
+                for (index, chunk) in self.sessions.announced_chunks(&chain) {
                     let hints = hints_of(&chain, index, &chunk).filter(|(key, _)| outdated.contains(*key));
                     self.index.address(hints, by_owner);
                     blocks += chunk.len();
@@ -110,39 +128,7 @@ impl Announcer {
     }
 }
 
-impl KeyRanges {
-    fn add(&mut self, keys: RangeInclusive<KeyId>) {
-        let first = self.0.partition_point(|known| known.end() < keys.start());
-        let end = self.0.partition_point(|known| known.start() <= keys.end());
-        let join = |one: RangeInclusive<KeyId>, other: RangeInclusive<KeyId>| {
-            *one.start().min(other.start())..=*one.end().max(other.end())
-        };
-        let joined = self.0.drain(first..end).fold(keys, join);
-        self.0.insert(first, joined);
-    }
-
-    fn contains(&self, key: KeyId) -> bool {
-        self.0.get(self.0.partition_point(|keys| *keys.end() < key)).is_some_and(|keys| keys.contains(&key))
-    }
-}
-
 fn hints_of(chain: &SessionId, index: usize, chunk: &Chunk) -> impl Iterator<Item = (KeyId, Place)> {
-    let place = Place { chain: chain.as_chain().expect("only chains are indexed"), index: index as u32 };
+    let place = Place::of(chain, index);
     chunk.keys_from(0).map(move |key| (KeyId::of(&chain.namespace, key), place))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn ranges_that_overlap_are_joined_and_lose_no_key() {
-        let mut ranges = KeyRanges::default();
-        for (first, last) in [(20, 22), (2, 3), (10, 12), (14, 15), (11, 14), (21, 21), (0, 2)] {
-            ranges.add(KeyId(first)..=KeyId(last));
-        }
-
-        let keys = Vec::from_iter((0..30).filter(|key| ranges.contains(KeyId(*key))));
-        assert_eq!((ranges.0.len(), keys), (3, Vec::from_iter((0..=3).chain(10..=15).chain(20..=22))));
-    }
 }

@@ -96,7 +96,7 @@ impl Search<'_> {
             leads[known].1.extend(middle);
         };
         for (&position, listing) in self.listings.range(next..).rev() {
-            if let Some(Place { chain, index }) = listing.place {
+            for &Place { chain, index } in &listing.places {
                 add(chain, (position == next).then_some((index as usize, next)));
             }
         }

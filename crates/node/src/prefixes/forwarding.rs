@@ -3,6 +3,7 @@
 //! The keys of one put belong to as many owners. So they go in two steps, each in batches: a writer sends them to a few
 //! *forwarders*, each of which stands for a part of the owners and passes on what all writers have sent. A part's
 //! forwarder is the owner of one fixed key. A writer keeps each batch until the forwarder has outlived it.
+//! A node that is being drained may end at any moment, so it holds nothing back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::key_index::{KeyIndex, MAX_BATCH};
 use super::message::{Hints, Place, Question};
 use super::peers::Peers;
+use crate::directory::Directory;
 
 const PARTS: usize = 4;
 /// A hint waits this long at its writer and at its forwarder for others to share its message. It is promised in a second.
@@ -32,6 +34,7 @@ const MAX_UNCONFIRMED: usize = 256;
 
 /// The hints that are on their way, from this node or through it.
 pub(super) struct Forwarding {
+    directory: Rc<Directory>,
     index: Rc<KeyIndex>,
     peers: Rc<Peers>,
     /// Its own, for each part.
@@ -51,10 +54,11 @@ struct Sent {
 }
 
 impl Forwarding {
-    pub(super) fn new(index: Rc<KeyIndex>, peers: Rc<Peers>) -> Rc<Self> {
+    pub(super) fn new(directory: Rc<Directory>, index: Rc<KeyIndex>, peers: Rc<Peers>) -> Rc<Self> {
         let (unsent, is_flush_due, unconfirmed, is_confirming, waiting, is_passing_on_due) =
             Default::default();
         Rc::new(Self {
+            directory,
             index,
             peers,
             unsent,
@@ -81,6 +85,8 @@ impl Forwarding {
                 self.send(part, namespace.clone(), std::mem::take(&mut parts[part]));
             }
         }
+        drop(unsent);
+        self.flush_if_draining();
         if !self.is_flush_due.replace(true) {
             spawn_local(self.clone().flush());
         }
@@ -94,6 +100,8 @@ impl Forwarding {
         if batch.len() >= MAX_WAITING {
             self.pass_on(&namespace, std::mem::take(batch));
         }
+        drop(waiting);
+        self.flush_if_draining();
         if !self.is_passing_on_due.replace(true) {
             spawn_local(self.clone().flush_waiting());
         }
@@ -103,13 +111,24 @@ impl Forwarding {
     pub(super) fn send_again(self: &Rc<Self>, shard: &ShardConfig) {
         for part in (0..PARTS).filter(|part| shard.covers(forwarder_key(*part).slot())) {
             let batches = std::mem::take(&mut self.unconfirmed.borrow_mut()[part]);
-            batches.into_iter().for_each(|sent| self.enqueue(&sent.namespace, sent.hints.into_iter()));
+            batches.into_iter().for_each(|sent| self.send(part, sent.namespace, sent.hints));
+        }
+    }
+
+    pub(super) fn flush_if_draining(self: &Rc<Self>) {
+        if self.directory.machine().topology().member(self.peers.me().key).is_some_and(|me| me.draining) {
+            self.send_unsent();
+            self.pass_on_waiting();
         }
     }
 
     async fn flush(self: Rc<Self>) {
         sleep(WRITER_DELAY).await;
         self.is_flush_due.set(false);
+        self.send_unsent();
+    }
+
+    fn send_unsent(self: &Rc<Self>) {
         for (namespace, parts) in self.unsent.take() {
             for (part, hints) in parts.into_iter().enumerate().filter(|(_, hints)| !hints.is_empty()) {
                 self.send(part, namespace.clone(), hints);
@@ -149,6 +168,10 @@ impl Forwarding {
     async fn flush_waiting(self: Rc<Self>) {
         sleep(FORWARDER_DELAY).await;
         self.is_passing_on_due.set(false);
+        self.pass_on_waiting();
+    }
+
+    fn pass_on_waiting(&self) {
         self.waiting.take().into_iter().for_each(|(namespace, hints)| self.pass_on(&namespace, hints));
     }
 

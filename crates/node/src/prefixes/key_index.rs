@@ -4,20 +4,23 @@
 //! conversation that moves changes none. A wrong one costs a read of the directory, and a lost one a miss.
 //!
 //! The owner of a key's shard keeps its hint, so one lookup tells all about the key. This is the owner's side, and
-//! `announcer` brings the hints here. When a shard changes hands, its last owner passes them on if it can.
+//! `announcer` brings the hints here. A node that is asked to take a shard copies its hints first, and the owner sends
+//! it those that come later. After a takeover, the last owner passes them on if it can.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use tensorkeel_core::{KeyId, Namespace, NodeId};
+use smallvec::SmallVec;
+use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, ShardConfig};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::hint_table::HintTable;
-use super::message::{Hints, Place, Question};
+use super::hint_table::{Bucket, HintTable};
+use super::message::{Answer, Cursor, Hints, Place, Question};
 use super::peers::Peers;
 use crate::directory::Directory;
 
@@ -27,6 +30,9 @@ pub(super) const MAX_BATCH: usize = 4096;
 const BATCH_PAUSE: Duration = Duration::from_millis(10);
 /// How long a batch is sent again whenever its link breaks. An owner that is silent for longer loses its shards.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long after its last page a copy is kept up to date. By then the shard has changed hands and every writer knows.
+const COPY_LIFETIME: Duration = Duration::from_secs(10);
 
 /// Some chains, by namespace.
 pub(super) type Chains = BTreeMap<Namespace, HashSet<KeyId>>;
@@ -36,22 +42,92 @@ pub(super) struct KeyIndex {
     directory: Rc<Directory>,
     peers: Rc<Peers>,
     tables: RefCell<BTreeMap<Namespace, HintTable>>,
+    /// What successors are copying from here, and what this node is copying.
+    outgoing: Copies,
+    incoming: Copies,
+    /// The chains that have got hints since [`Self::chains`] began, until [`Self::forget`] has ended.
+    renewed: RefCell<Option<HashSet<KeyId>>>,
 }
+
+/// Ranges of keys whose hints two nodes keep for a while, each with the other node and the end of that time.
+#[derive(Default)]
+struct Copies(RefCell<Vec<(RangeInclusive<KeyId>, NodeId, Instant)>>);
 
 impl KeyIndex {
     pub(super) fn new(directory: Rc<Directory>, peers: Rc<Peers>) -> Rc<Self> {
-        Rc::new(Self { directory, peers, tables: RefCell::default() })
+        let (tables, outgoing, incoming, renewed) = Default::default();
+        Rc::new(Self { directory, peers, tables, outgoing, incoming, renewed })
     }
 
     /// Keeps `hints` even for keys that it does not know to be its own, since their sender may know better.
     pub(super) fn insert(&self, namespace: Namespace, hints: Hints) {
+        for (keys, successor) in self.outgoing.current() {
+            let copied = Hints::from_iter(hints.iter().copied().filter(|(key, _)| keys.contains(key)));
+            if !copied.is_empty() {
+                self.deliver(successor, &namespace, copied);
+            }
+        }
+        if let Some(renewed) = &mut *self.renewed.borrow_mut() {
+            renewed.extend(hints.iter().map(|(_, place)| place.chain));
+        }
         let mut tables = self.tables.borrow_mut();
         let table = tables.entry(namespace).or_default();
         hints.into_iter().for_each(|(key, place)| table.insert(key, place));
     }
 
-    pub(super) fn get(&self, namespace: &Namespace, key: KeyId) -> Option<Place> {
-        self.tables.borrow().get(namespace)?.get(key)
+    pub(super) fn get(&self, namespace: &Namespace, key: KeyId) -> SmallVec<[Place; 1]> {
+        self.tables.borrow().get(namespace).into_iter().flat_map(|table| table.get(key)).collect()
+    }
+
+    /// Takes the hints of `shard` from its owner, which goes on sending new ones for a while.
+    pub(super) async fn copy(&self, shard: &ShardConfig) -> Result<()> {
+        if shard.owner == self.peers.me() {
+            return Ok(());
+        }
+        let (keys, mut cursor) = (KeyId::all_in(shard), None);
+        // Otherwise the hints of a shard that comes back would go round in a circle.
+        self.outgoing.end(&keys);
+        loop {
+            self.incoming.renew(&keys, shard.owner);
+            let question = Question::CopyHints(keys.clone(), cursor);
+            let Ok(Answer::Page(page, next)) = self.peers.ask(shard.owner, question, PAGE_TIMEOUT).await
+            else {
+                self.incoming.end(&keys);
+                return Err(Error::Unavailable(format!(
+                    "the owner of shard {} does not answer",
+                    shard.shard
+                )));
+            };
+            page.into_iter().for_each(|(namespace, hints)| self.insert(namespace, hints));
+            cursor = next;
+            if cursor.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The owner's side of [`Self::copy`].
+    pub(super) fn page(
+        &self,
+        successor: NodeId,
+        keys: &RangeInclusive<KeyId>,
+        cursor: Option<Cursor>,
+    ) -> Answer {
+        self.outgoing.renew(keys, successor);
+        let tables = self.tables.borrow();
+        let mut rest =
+            tables.iter().filter(|(name, _)| cursor.as_ref().is_none_or(|(first, _)| *name >= first));
+        let Some((namespace, table)) = rest.next() else { return Answer::Page(None, None) };
+        let first = cursor.as_ref().filter(|(name, _)| name == namespace).map(|(_, bucket)| *bucket);
+        let (hints, next) = table.page(keys, first.unwrap_or_default(), MAX_BATCH);
+        let next = next.map(|bucket| (namespace.clone(), bucket));
+        let next = next.or_else(|| Some((rest.next()?.0.clone(), Bucket::default())));
+        Answer::Page(Some((namespace.clone(), hints)), next)
+    }
+
+    /// Whether this node has just copied the hints of `shard`.
+    pub(super) fn has_copied(&self, shard: &ShardConfig) -> bool {
+        self.incoming.current().iter().any(|(keys, _)| *keys == KeyId::all_in(shard))
     }
 
     /// How many hints this node keeps.
@@ -61,6 +137,7 @@ impl KeyIndex {
 
     /// The chains that the hints here name.
     pub(super) async fn chains(&self) -> Chains {
+        self.renewed.replace(Some(HashSet::default()));
         let mut all = Chains::new();
         for namespace in self.namespaces() {
             let chains = all.entry(namespace.clone()).or_default();
@@ -73,11 +150,13 @@ impl KeyIndex {
         all
     }
 
-    /// Drops the hints that name these chains.
+    /// Drops the hints that name these chains, except those that may have been created again since.
     pub(super) async fn forget(&self, ended: &Chains) {
+        let is_renewed = |chain| self.renewed.borrow().as_ref().is_some_and(|all| all.contains(&chain));
         for (namespace, ended) in ended {
-            self.retain(namespace, |_, place| !ended.contains(&place.chain)).await;
+            self.retain(namespace, |_, place| !ended.contains(&place.chain) || is_renewed(place.chain)).await;
         }
+        self.renewed.take();
     }
 
     /// Passes on the hints of shards that other nodes own.
@@ -89,7 +168,7 @@ impl KeyIndex {
         for namespace in self.namespaces() {
             let mut foreign = BTreeMap::<_, Hints>::new();
             let stays = |key: KeyId, place| {
-                let owner = || self.owner_of(key).filter(|owner| *owner != me);
+                let owner = || self.owner_of(key).filter(|owner| *owner != me && !self.incoming.covers(key));
                 let other = if own.iter().any(|keys| keys.contains(&key)) { None } else { owner() };
                 other.map(|owner| foreign.entry(owner).or_default().push((key, place))).is_none()
             };
@@ -149,5 +228,27 @@ impl KeyIndex {
 
     fn namespaces(&self) -> Vec<Namespace> {
         self.tables.borrow().keys().cloned().collect()
+    }
+}
+
+impl Copies {
+    fn renew(&self, keys: &RangeInclusive<KeyId>, other: NodeId) {
+        let mut all = self.0.borrow_mut();
+        all.retain(|(known, node, _)| (known, *node) != (keys, other));
+        all.push((keys.clone(), other, Instant::now() + COPY_LIFETIME));
+    }
+
+    fn end(&self, keys: &RangeInclusive<KeyId>) {
+        self.0.borrow_mut().retain(|(known, ..)| known.end() < keys.start() || keys.end() < known.start());
+    }
+
+    fn current(&self) -> Vec<(RangeInclusive<KeyId>, NodeId)> {
+        let mut all = self.0.borrow_mut();
+        all.retain(|(.., until)| Instant::now() < *until);
+        all.iter().map(|(keys, node, _)| (keys.clone(), *node)).collect()
+    }
+
+    fn covers(&self, key: KeyId) -> bool {
+        self.0.borrow().iter().any(|(keys, _, until)| keys.contains(&key) && Instant::now() < *until)
     }
 }

@@ -1,9 +1,13 @@
 //! What nodes ask and tell each other about blocks that are found by key.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{KeyId, Name, Namespace, NodeId};
+use tensorkeel_core::{KeyId, Name, Namespace, NodeId, SessionId};
+
+use super::hint_table::Bucket;
 
 /// What one node can ask or tell another.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -14,6 +18,10 @@ pub(super) enum Question {
     Index(Namespace, Hints),
     /// To a forwarder: tell their owners so.
     Forward(Namespace, Hints),
+    /// To the owner of these keys, from its successor: give me their hints from here on, and all that come later.
+    CopyHints(RangeInclusive<KeyId>, Option<Cursor>),
+    /// From the new owner of these keys: their hints are lost.
+    HintsLost(Vec<RangeInclusive<KeyId>>),
     /// To the owner of these keys in this epoch: each has become an index entry here, or has ceased to be one.
     IndexEntries { epoch: u64, keys: Vec<(KeyId, bool)> },
     /// From an owner: a lookup of these index entries may not lead to you.
@@ -30,6 +38,8 @@ pub(super) enum Answer {
     /// `None` for a key whose shard the node does not keep.
     Listings(Vec<Option<Listing>>),
     Matches(Vec<Match>),
+    /// Some hints, if there were any left, and where the next begin.
+    Page(Option<(Namespace, Hints)>, Option<Cursor>),
     Noted,
 }
 
@@ -38,13 +48,18 @@ pub(super) enum Answer {
 pub(super) struct Listing {
     /// The chain with the put that began at it.
     pub(super) chain: Option<KeyId>,
-    /// Its hint in the key index.
-    pub(super) place: Option<Place>,
+    /// Its hints in the key index, the latest first.
+    pub(super) places: SmallVec<[Place; 1]>,
     /// Some nodes with a session that is indexed at it.
     pub(super) nodes: SmallVec<[NodeId; 1]>,
     /// There are more.
     pub(super) is_crowded: bool,
+    /// It comes from an owner that still takes writes. Any other member may not know of the latest put.
+    pub(super) is_current: bool,
 }
+
+/// A position among all of an owner's hints.
+pub(super) type Cursor = (Namespace, Bucket);
 
 /// Keys that were put, and where each is.
 pub(super) type Hints = Vec<(KeyId, Place)>;
@@ -54,6 +69,12 @@ pub(super) type Hints = Vec<(KeyId, Place)>;
 pub(super) struct Place {
     pub(super) chain: KeyId,
     pub(super) index: u32,
+}
+
+impl Place {
+    pub(super) fn of(chain: &SessionId, index: usize) -> Self {
+        Self { chain: chain.as_chain().expect("only chains are indexed"), index: index as u32 }
+    }
 }
 
 /// A session that begins with the first `blocks` blocks of a query.

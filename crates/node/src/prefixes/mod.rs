@@ -2,17 +2,20 @@
 //!
 //! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
 //! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
-//! on. The `announcer` fills that index, and `sweep` removes links and hints once their chains have ended.
+//! on. The `announcer` and `disk_keys` fill that index, and `sweep` removes links and hints once their chains have ended.
 //!
 //! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
 //! their keys, and `matching` on the node that looks.
 
 mod announcer;
+mod disk_keys;
 mod follow;
 mod forwarding;
 mod hint_table;
 mod index_entries;
 mod key_index;
+mod key_ranges;
+mod lookup;
 mod matching;
 mod message;
 mod peers;
@@ -27,17 +30,18 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use announcer::Announcer;
+use disk_keys::DiskKeys;
 use forwarding::Forwarding;
 use index_entries::IndexEntries;
 use key_index::KeyIndex;
 use matching::QuietHeads;
-use message::{Answer, Listing, Question};
+use message::{Answer, Question};
 use peers::Peers;
 use prefix_index::PrefixIndex;
 use recent::RecentResolves;
 pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
-use tensorkeel_core::{KeyId, Namespace, NodeId, Result, SessionId};
+use tensorkeel_core::{KeyId, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_transport::Links;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -57,6 +61,7 @@ pub(crate) struct Prefixes {
     peers: Rc<Peers>,
     key_index: Rc<KeyIndex>,
     announcer: Rc<Announcer>,
+    disk_keys: Rc<DiskKeys>,
     forwarding: Rc<Forwarding>,
     recent: RefCell<RecentResolves>,
     /// The keys at which puts are under way, each under the name that its chain would have.
@@ -77,9 +82,17 @@ impl Prefixes {
     ) -> Rc<Self> {
         let peers = Peers::new(links.clone());
         let key_index = KeyIndex::new(directory.clone(), peers.clone());
-        let forwarding = Forwarding::new(key_index.clone(), peers.clone());
+        let forwarding = Forwarding::new(directory.clone(), key_index.clone(), peers.clone());
         let announcer =
             Announcer::new(key_index.clone(), sessions.clone(), peers.clone(), forwarding.clone());
+        let disk_keys = DiskKeys::new(
+            directory.clone(),
+            store.clone(),
+            key_index.clone(),
+            peers.clone(),
+            forwarding.clone(),
+        );
+        spawn_local(announcer.clone().announce_inherited(store.memory().clone()));
         spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
         let index_entries = IndexEntries::new(directory.clone(), peers.clone());
         let (recent, first_keys, prefix_index, quiet_heads, lookups) = Default::default();
@@ -91,6 +104,7 @@ impl Prefixes {
             peers,
             key_index,
             announcer,
+            disk_keys,
             forwarding,
             recent,
             first_keys,
@@ -146,11 +160,9 @@ impl Prefixes {
         self.key_index.len() as u64
     }
 
-    /// What this node knows about `key`, if it keeps that shard.
-    fn listing(&self, namespace: &Namespace, key: KeyId) -> Option<Listing> {
-        let chain = self.directory.machine().state_at(key.slot())?.chain_of(namespace, key);
-        let (nodes, is_crowded) = self.prefix_index.borrow().get(key);
-        Some(Listing { chain, place: self.key_index.get(namespace, key), nodes, is_crowded })
+    /// Takes the hints of a shard that this node is about to adopt, so that no key is missed in between.
+    pub(crate) async fn copy_hints(&self, shard: &ShardConfig) -> Result<()> {
+        self.key_index.copy(shard).await
     }
 
     fn hear(&self, news: &News) {
@@ -161,8 +173,10 @@ impl Prefixes {
                 }
                 self.index_entries.announce_again(shard);
                 self.announcer.recheck(shard);
+                self.disk_keys.recheck(shard);
             }
             News::Members => {
+                self.forwarding.flush_if_draining();
                 let directory = self.directory.machine();
                 self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
             }
@@ -196,6 +210,8 @@ impl Prefixes {
             }
             Question::Index(namespace, hints) => self.key_index.insert(namespace, hints),
             Question::Forward(namespace, hints) => self.forwarding.forward(namespace, hints),
+            Question::CopyHints(keys, cursor) => return self.key_index.page(from, &keys, cursor),
+            Question::HintsLost(keys) => self.disk_keys.lost(keys),
             Question::Match(query) => return Answer::Matches(self.local_matches(&query)),
             Question::IndexEntries { epoch, keys } => self.take_index_entries(from, epoch, keys),
             Question::Crowded(keys) => {

@@ -8,26 +8,22 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use foldhash::HashMap;
-use futures::future::join_all;
 use tensorkeel_core::engine::{Query, View};
-use tensorkeel_core::{KeyHash, KeyId, NodeId, Result};
+use tensorkeel_core::{KeyHash, KeyId, Result};
 use tensorkeel_memory::Chunk;
 use tokio::time::{Instant, timeout_at};
 
 use super::Prefixes;
 use super::follow::Followed;
-use super::message::{Answer, Listing, Question};
+use super::message::Listing;
 use super::recent::Found;
 use crate::engines::{Engine, Feed};
 use crate::sessions::{InUse, Part};
 
 /// The most keys that are looked up at once.
 pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
-/// How long each member of a shard's group is waited for.
-const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A search under way.
 pub(super) struct Search<'a> {
@@ -121,41 +117,6 @@ impl Prefixes {
         }
         search
     }
-
-    /// One question for each node concerned. A key that nobody answers for counts as absent.
-    ///
-    /// Lookups are answered from a replica's committed state and are not logged. The owner is asked, and its backups
-    /// if it is silent, so a shard that is changing hands can still be read.
-    pub(super) async fn look_up(&self, query: &Query, positions: &[usize]) -> Vec<Listing> {
-        let keys = Vec::from_iter(
-            positions.iter().map(|&at| KeyId::of(&query.namespace, query.keys[at].as_bytes())),
-        );
-        let mut listings = vec![None; keys.len()];
-        for seat in 0.. {
-            let mut by_member: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
-            for place in (0..keys.len()).filter(|place| listings[*place].is_none()) {
-                let machine = self.directory.machine();
-                let shard = machine.topology().shard_at(keys[place].slot());
-                if let Some(member) = shard.and_then(|config| config.members().nth(seat)) {
-                    by_member.entry(member).or_default().push(place);
-                }
-            }
-            if by_member.is_empty() {
-                break;
-            }
-            let questions = by_member.into_iter().map(|(member, places)| {
-                let keys = places.iter().map(|place| keys[*place]).collect();
-                let question = Question::LookUp(query.namespace.clone(), keys);
-                async move { (places, self.peers.ask(member, question, MEMBER_TIMEOUT).await) }
-            });
-            for (places, answer) in join_all(questions).await {
-                if let Ok(Answer::Listings(found)) = answer {
-                    places.into_iter().zip(found).for_each(|(place, listing)| listings[place] = listing);
-                }
-            }
-        }
-        listings.into_iter().map(Option::unwrap_or_default).collect()
-    }
 }
 
 impl Search<'_> {
@@ -219,7 +180,8 @@ impl Search<'_> {
     pub(super) async fn look_up(&mut self, positions: impl Iterator<Item = usize>) {
         let open =
             Vec::from_iter(positions.filter(|at| !self.listings.contains_key(at)).take(MAX_LOOKUP_KEYS));
-        let found = self.prefixes.look_up(self.query, &open).await;
+        let keys = Vec::from_iter(open.iter().map(|&at| self.key_at(at)));
+        let found = self.prefixes.look_up(&self.query.namespace, &keys).await;
         self.listings.extend(open.into_iter().zip(found));
     }
 }

@@ -9,14 +9,14 @@ use foldhash::HashSet;
 use tensorkeel_core::{ChunkId, ChunkRef, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
-use tensorkeel_protocol::copies::Role;
+use tensorkeel_protocol::copies::Held;
 use tensorkeel_protocol::sessions::Appending;
 use tensorkeel_protocol::state::{Reply, SessionOp};
 use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::{Bytes, Tiers, first_own_chunk, is_resident, resident, want};
-use crate::store::{Arrival, Purpose, Want};
+use crate::store::{Arrival, Cached, Purpose, Want};
 
 /// What comes before a put in its conversation.
 pub(crate) struct Lineage {
@@ -134,20 +134,44 @@ impl Sessions {
             .with_copy(chain, |copy| copy.chunks().iter().rposition(|held| held.chunk.id == new[0].id()))?
     }
 
-    /// The chains that are at home here.
-    pub(crate) fn home_chains(&self) -> Vec<SessionId> {
+    /// The chains that have a copy here.
+    pub(crate) fn chains(&self) -> Vec<SessionId> {
         let copies = self.holdings.copies.borrow();
-        let homes = copies.iter().filter(|(id, copy)| copy.role() == Role::Home && id.as_chain().is_some());
-        homes.map(|(id, _)| id.clone()).collect()
+        copies.iter().map(|(id, _)| id).filter(|id| id.as_chain().is_some()).cloned().collect()
     }
 
-    /// The chunks of `chain` that are here, with their indices. Those that it inherited are left out.
-    pub(crate) fn resident_chunks(&self, chain: &SessionId) -> Vec<(usize, Chunk)> {
+    /// The chunks that are here and whose hints lead to `chain`, with their indices.
+    pub(crate) fn announced_chunks(&self, chain: &SessionId) -> Vec<(usize, Chunk)> {
         let chunks = self.holdings.with_copy(chain, |copy| {
-            let own = copy.chunks().iter().enumerate().skip(first_own_chunk(chain, copy));
-            own.filter_map(|(index, held)| Some((index, resident(held)?))).collect()
+            let announced = |held: &Held<Cached>| held.bytes.as_ref().filter(|it| it.is_announced())?.get();
+            copy.chunks()
+                .iter()
+                .enumerate()
+                .filter_map(|(index, held)| Some((index, announced(held)?)))
+                .collect()
         });
         chunks.unwrap_or_default()
+    }
+
+    /// Inherited chunks that are here and to which no hint leads, each with a chain and its index there. They have
+    /// about `most` blocks at most, and count as announced from now on.
+    pub(crate) fn take_unannounced(&self, most: usize) -> Vec<(SessionId, usize, Chunk)> {
+        let (copies, mut taken, mut blocks) = (self.holdings.copies.borrow(), Vec::new(), 0);
+        for (chain, copy) in copies.iter().filter(|(id, _)| id.as_chain().is_some()) {
+            for (index, held) in copy.chunks()[..first_own_chunk(chain, copy)].iter().enumerate() {
+                if let Some(bytes) = held.bytes.as_ref().filter(|bytes| bytes.is_unannounced())
+                    && let Some(chunk) = bytes.get()
+                {
+                    bytes.mark_announced();
+                    blocks += chunk.len();
+                    taken.push((chain.clone(), index, chunk));
+                }
+            }
+            if blocks >= most {
+                break;
+            }
+        }
+        taken
     }
 
     /// Whether the copy of `chain` lists a chunk that is `wanted`.

@@ -88,7 +88,10 @@ impl Holdings {
         let (memory, listed) = (self.store.memory(), op.chunks());
         let owner = (!listed.is_empty()).then(|| Arc::new(session.clone()));
         let refer = |owner| listed.iter().map(move |chunk| memory.refer(owner, *chunk, Class::Primary));
-        let references = owner.iter().flat_map(refer).collect();
+        let references = Vec::from_iter(owner.iter().flat_map(refer));
+        if session.as_chain().is_some() {
+            references.iter().rev().take(chunks.len()).for_each(Cached::mark_announced);
+        }
         self.copies.borrow_mut().replied(self.clock.now(), session, op, reply, references);
         chunks.iter().for_each(|chunk| memory.admit(chunk));
         if reply.verdict == Verdict::Applied {
@@ -178,8 +181,13 @@ impl Holdings {
             if !wants.is_empty() {
                 sources = copy.holders().to_vec();
                 let (owner, class) = (Arc::new(session.clone()), self.class(session, copy));
+                let first_announced = session.as_chain().map(|_| first_own_chunk(session, copy));
                 for (index, chunk) in unreferenced {
-                    copy.set_bytes(index, Some(self.store.memory().refer(&owner, chunk, class)));
+                    let bytes = self.store.memory().refer(&owner, chunk, class);
+                    if first_announced.is_some_and(|first| index >= first) {
+                        bytes.mark_announced();
+                    }
+                    copy.set_bytes(index, Some(bytes));
                 }
             }
         });

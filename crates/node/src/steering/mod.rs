@@ -81,6 +81,7 @@ impl Steering {
             directory: directory.clone(),
             sessions: sessions.clone(),
             moves: moves.clone(),
+            prefixes: prefixes.clone(),
             gauges: gauges.clone(),
             calls: Calls::new(links.clone(), Channel::Orders),
         }

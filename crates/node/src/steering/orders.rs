@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
+use crate::prefixes::Prefixes;
 use crate::sessions::{Moves, Sessions};
 use crate::steering::gauges::Gauges;
 
@@ -29,6 +30,7 @@ pub(crate) struct Orders {
     pub(crate) directory: Rc<Directory>,
     pub(crate) sessions: Rc<Sessions>,
     pub(crate) moves: Rc<Moves>,
+    pub(crate) prefixes: Rc<Prefixes>,
     pub(crate) gauges: Rc<Gauges>,
     pub(crate) calls: Rc<Calls<Order, ()>>,
 }
@@ -85,6 +87,8 @@ impl Orders {
         // An owner that hears this node but is not heard by it would be sealed in vain.
         let silent = || Error::Unavailable(format!("the owner of shard {} does not answer", config.shard));
         self.give(config.owner, Order::Answer, deadline).await.ok_or_else(silent)??;
+        self.check(config)?;
+        self.prefixes.copy_hints(config).await?;
         self.check(config)?;
         self.directory.drive(|machine, _| machine.adopt(config.shard));
         self.replaced(config, deadline).await.map(drop)

@@ -155,6 +155,11 @@ impl<P: Payload, T> Table<P, T> {
         self.entries[id.0 as usize].as_ref().expect("an entry outlives its references")
     }
 
+    /// What the driver keeps with an entry.
+    pub fn tag_mut(&mut self, id: EntryId) -> &mut T {
+        &mut self.entries[id.0 as usize].as_mut().expect("an entry outlives its references").tag
+    }
+
     /// Adds a reference. `is_on_disk` says that the contents can be read back.
     pub fn refer(&mut self, id: EntryId, class: Class, is_on_disk: bool) {
         self.edit(id, |entry| {

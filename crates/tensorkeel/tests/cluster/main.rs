@@ -13,6 +13,7 @@ mod failover;
 mod fallback;
 mod fixture;
 mod forwarding;
+mod hints;
 mod local_clusters;
 mod migration;
 mod migration_faults;

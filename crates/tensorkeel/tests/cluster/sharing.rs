@@ -88,7 +88,7 @@ async fn owners_of_keys(cluster: &Fixture, numbers: Range<u32>) -> Result<Vec<us
 }
 
 /// Waits until each of these keys is found alone. Nothing is fetched, so each needs its own hint.
-async fn each_is_found_alone(cache: &Cache, numbers: Range<u32>) -> Result<()> {
+pub(crate) async fn each_is_found_alone(cache: &Cache, numbers: Range<u32>) -> Result<()> {
     for (key, number) in keys(numbers.clone()).into_iter().zip(numbers) {
         let is_found = async || Ok(cache.prefix_len(std::slice::from_ref(&key)).await? == 1);
         eventually(&format!("key {number} is found alone"), is_found).await?;

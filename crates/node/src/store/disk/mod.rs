@@ -169,7 +169,7 @@ impl Disks {
     }
 
     /// The blocks of each of `chunks` that could be read now.
-    pub(super) async fn describe(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
+    pub(crate) async fn describe(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
         let found = self.locator.find(chunks, &[], Goal::Readable).await;
         manifests::read(&self.exchange, chunks, &found.locations).await
     }

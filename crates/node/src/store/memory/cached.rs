@@ -17,6 +17,7 @@ pub struct Cached {
     memory: Rc<Memory>,
     entry: EntryId,
     class: Cell<Class>,
+    is_announced: Cell<bool>,
 }
 
 impl Memory {
@@ -26,7 +27,7 @@ impl Memory {
         let keyed_in = session.as_chain().map(|_| session.namespace.clone());
         let entry = *self.entries.borrow_mut().entry(chunk.id).or_insert_with(|| {
             let origin = if keyed_in.is_some() { Origin::Unread } else { Origin::Named };
-            table.insert(Tag { chunk: Some(chunk.id), keyed_in: None }, Some(session.clone()), origin)
+            table.insert(Tag::of(Some(chunk.id)), Some(session.clone()), origin)
         });
         table.refer(entry, class, chunk.stripe.is_some());
         if keyed_in.is_some() && table.get(entry).tag.keyed_in.is_none() {
@@ -36,7 +37,7 @@ impl Memory {
                 *content = chunk.map(|chunk| Content::of(chunk, entry, tag, &self.keys));
             });
         }
-        Cached { memory: self.clone(), entry, class: Cell::new(class) }
+        Cached { memory: self.clone(), entry, class: Cell::new(class), is_announced: Cell::new(false) }
     }
 
     /// Keeps `chunk`, if anything refers to it.
@@ -45,9 +46,17 @@ impl Memory {
         let table = &mut self.residency.borrow_mut().table;
         if table.get(entry).payload().and_then(Content::sound_chunk).is_none() {
             table.update(entry, |tag, content| {
-                *content = Some(Content::of(chunk.clone(), entry, tag, &self.keys))
+                *content = Some(Content::of(chunk.clone(), entry, tag, &self.keys));
+                if tag.is_unannounced() {
+                    self.unannounced.notify_one();
+                }
             });
         }
+    }
+
+    /// Returns once a chunk may have become [unannounced](Cached::is_unannounced).
+    pub(crate) async fn has_unannounced(&self) {
+        self.unannounced.notified().await;
     }
 
     /// Keeps a shard of weights that nobody uses, as a spare.
@@ -55,12 +64,12 @@ impl Memory {
         // Reservations count with their padding, so what makes room for them must too.
         let bytes = bytes.next_multiple_of(footprint(1));
         let table = &mut self.residency.borrow_mut().table;
-        let entry = table.insert(Tag { chunk: None, keyed_in: None }, None, Origin::Named);
+        let entry = table.insert(Tag::of(None), None, Origin::Named);
         table.refer(entry, Class::Spare, false);
         table.touch([entry], Use::Session, None);
         table.update(entry, |_, content| *content = Some(Content::Weights(Box::new((shard, bytes)))));
         self.wake();
-        Cached { memory: self.clone(), entry, class: Cell::new(Class::Spare) }
+        Cached { memory: self.clone(), entry, class: Cell::new(Class::Spare), is_announced: Cell::new(false) }
     }
 
     /// The chunk, if it is here and will stay until it is evicted.
@@ -142,6 +151,23 @@ impl Cached {
         self.memory.residency.borrow().table.get(self.entry).references() > 1
     }
 
+    /// Whether the hints of its keys lead to the chain that has this reference.
+    pub(crate) fn is_announced(&self) -> bool {
+        self.is_announced.get()
+    }
+
+    /// Whether a chain lists it, and that is so of no reference to it.
+    pub(crate) fn is_unannounced(&self) -> bool {
+        self.memory.residency.borrow().table.get(self.entry).tag.is_unannounced()
+    }
+
+    /// Makes it [announced](Self::is_announced).
+    pub(crate) fn mark_announced(&self) {
+        if !self.is_announced.replace(true) {
+            self.memory.residency.borrow_mut().table.tag_mut(self.entry).announced += 1;
+        }
+    }
+
     /// Says why it is wanted now.
     #[inline]
     pub(crate) fn set_class(&self, class: Class) {
@@ -155,7 +181,14 @@ impl Cached {
 
 impl Drop for Cached {
     fn drop(&mut self) {
-        let Self { memory, entry, class } = self;
+        let Self { memory, entry, class, is_announced } = self;
+        if is_announced.get() {
+            let table = &mut memory.residency.borrow_mut().table;
+            table.tag_mut(*entry).announced -= 1;
+            if table.get(*entry).tag.is_unannounced() && table.get(*entry).references() > 1 {
+                memory.unannounced.notify_one();
+            }
+        }
         let tag = memory.residency.borrow_mut().release(|| memory.clock.now(), *entry, class.get());
         if let Some(chunk) = tag.and_then(|tag| tag.chunk) {
             memory.entries.borrow_mut().remove(&chunk);

@@ -19,6 +19,8 @@ pub(super) struct Tag {
     pub(super) chunk: Option<ChunkId>,
     /// A chain has listed it, so its keys are in the index while it is resident.
     pub(super) keyed_in: Option<Namespace>,
+    /// How many of its references are of chains to which the hints of its keys lead.
+    pub(super) announced: u32,
 }
 
 /// The memory of an entry.
@@ -35,6 +37,16 @@ pub(super) struct Indexed {
     namespace: Namespace,
     entry: EntryId,
     index: Rc<KeyIndex>,
+}
+
+impl Tag {
+    pub(super) fn of(chunk: Option<ChunkId>) -> Self {
+        Self { chunk, keyed_in: None, announced: 0 }
+    }
+
+    pub(super) fn is_unannounced(&self) -> bool {
+        self.keyed_in.is_some() && self.announced == 0
+    }
 }
 
 impl Content {

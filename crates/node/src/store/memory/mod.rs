@@ -43,6 +43,7 @@ pub struct Memory {
     is_serving_waiters: Cell<bool>,
     released: Arc<Notify>,
     acted: Notify,
+    unannounced: Notify,
 }
 
 /// Who needs memory, and so what may be evicted for it.
@@ -93,9 +94,20 @@ impl Memory {
             }
         });
         let residency = RefCell::new(Residency::new(ArenaAllocator(arena.clone()), release_wait));
-        let (entries, keys, quotas, is_serving_waiters, acted) = Default::default();
+        let (entries, keys, quotas, is_serving_waiters, acted, unannounced) = Default::default();
         let clock = Clock::start();
-        Rc::new(Self { arena, clock, residency, entries, keys, quotas, is_serving_waiters, released, acted })
+        Rc::new(Self {
+            arena,
+            clock,
+            residency,
+            entries,
+            keys,
+            quotas,
+            is_serving_waiters,
+            released,
+            acted,
+            unannounced,
+        })
     }
 
     /// The memory itself.

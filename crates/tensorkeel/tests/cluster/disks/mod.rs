@@ -12,6 +12,7 @@ use tensorkeel_cluster::ClusterOptions;
 use tensorkeel_core::engine::DiskStatus;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
+use crate::sharing::each_is_found_alone;
 
 const MIB: usize = 1 << 20;
 const MEMORY_MIB: u32 = 12;
@@ -144,6 +145,24 @@ async fn blocks_that_were_put_are_counted_and_found_on_disk() -> Result<()> {
         assert_eq!(numbers(&cluster.caches[host].resolve(&keys(0..10)).await?), Vec::from_iter(0..8));
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn keys_that_are_only_on_disk_are_found_alone_after_their_hints_are_lost() -> Result<()> {
+    let cluster = start(with_disks(5)).await?;
+    cluster.caches[0].put(blocks(0..200, 4096)).await?;
+    written(&cluster, 0).await?;
+    each_is_found_alone(&cluster.caches[2], 0..200).await?;
+    push_out(&cluster, 0).await?;
+
+    cluster.kill(1).await?;
+    each_is_found_alone(&cluster.caches[2], 0..200).await?;
+
+    cluster.restart(1, false).await?;
+    cluster.wait_ready().await?;
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    each_is_found_alone(&cluster.caches[2], 0..200).await
 }
 
 #[tokio::test]
