@@ -203,8 +203,6 @@ pub struct Expectation {
     pub what: String,
     /// The hosts on which it rests. If that is empty, it may rest on any.
     pub holders: Vec<Host>,
-    /// It is for keys without their prefix, which are found through hints.
-    pub needs_hints: bool,
     /// When they were last known to have the blocks.
     pub since: Micros,
     /// When it was settled.

@@ -374,14 +374,7 @@ fn an_owed_block_is_missed_only_for_a_holder_that_died_or_was_silent() {
     use FaultKind::*;
     let missed = |mut story: Story, holders: &[Host], since| {
         let (what, holders, failure) = ("a hit".into(), holders.into(), Some("no".into()));
-        story.record.expectations.push(Expectation {
-            what,
-            holders,
-            needs_hints: false,
-            since,
-            at: since + 100,
-            failure,
-        });
+        story.record.expectations.push(Expectation { what, holders, since, at: since + 100, failure });
         story
     };
     let after = |kind, host| Story::default().fault(kind, &[host]);
@@ -399,16 +392,8 @@ fn an_owed_block_is_missed_only_for_a_holder_that_died_or_was_silent() {
     missed(after(Drain, 0).fault(Kill, &[0]), &[0], 0).breaks(&[NoMiss]);
     missed(after(Drain, 0).fault(Kill, &[1]), &[0], 0).breaks(&[]);
 
-    let handed_to = |owner, needs_hints, since| {
-        let mut story =
-            missed(Story::default().token(0, 1, [0, 1, 2]).token(0, 2, [owner, 3, 4]), &[], since);
-        story.record.expectations[0].needs_hints = needs_hints;
-        story
-    };
-    handed_to(1, true, 0).breaks(&[]);
-    handed_to(1, true, 2_000_000).breaks(&[NoMiss]);
-    handed_to(0, true, 0).breaks(&[NoMiss]);
-    handed_to(1, false, 0).breaks(&[NoMiss]);
+    let handed_over = Story::default().token(0, 1, [0, 1, 2]).token(0, 2, [1, 3, 4]);
+    missed(handed_over, &[], 0).breaks(&[NoMiss]);
 }
 
 #[test]

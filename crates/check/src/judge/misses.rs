@@ -2,9 +2,9 @@
 
 use super::Verdict;
 use crate::Promise;
-use crate::record::{Expectation, Fault, FaultKind, Issue, Micros, Record};
+use crate::record::{Expectation, Fault, FaultKind, Micros, Record};
 
-/// Links are made again and hints are said again within this time after a fault, or after a shard has changed hands.
+/// Links are made again and hints are said again within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
 
 pub(super) fn check(verdict: &mut Verdict<'_>) {
@@ -22,12 +22,6 @@ fn is_excused(record: &Record, expected: &Expectation) -> bool {
     use FaultKind::*;
     let overlaps = |fault: &&Fault| fault.start <= expected.at && expected.since <= fault.end + RECOVERY;
     let faults = Vec::from_iter(record.faults.iter().filter(overlaps));
-    let lately = expected.at.saturating_sub(RECOVERY)..=expected.at + RECOVERY;
-    if expected.needs_hints
-        && record.tokens.iter().any(|issue| lately.contains(&issue.seen) && has_new_owner(record, issue))
-    {
-        return true;
-    }
     let strikes_holder = |fault: &Fault| fault.targets.iter().any(|host| expected.holders.contains(host));
     let may_be_anywhere =
         expected.holders.is_empty() || faults.iter().any(|it| it.kind.hands_over() && strikes_holder(it));
@@ -42,11 +36,6 @@ fn is_excused(record: &Record, expected: &Expectation) -> bool {
         FullDisk | CorruptDisk | CorruptCache | FailingCache | ForeignCache => false,
         EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff => false,
     })
-}
-
-fn has_new_owner(record: &Record, issue: &Issue) -> bool {
-    let is_earlier = |it: &&Issue| it.slots.contains(issue.slots.start()) && it.epoch < issue.epoch;
-    record.tokens.iter().rfind(is_earlier).is_some_and(|before| before.group.first() != issue.group.first())
 }
 
 /// The run kills a draining host only once it has said that this costs nothing.

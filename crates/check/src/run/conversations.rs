@@ -22,7 +22,6 @@ const LONGEST_GAP_MS: u64 = 100;
 const KEYS: u32 = 200;
 /// How long after its put a key may be missed, if it is asked for without the keys before it.
 const INDEXED_AFTER: Micros = 1_000_000;
-const FROM_THE_MIDDLE: &str = "find, without their prefix,";
 
 struct Conversation<'a> {
     stage: &'a Stage,
@@ -151,7 +150,7 @@ impl<'a> Conversation<'a> {
         let end = if rng.random() { first + 1 } else { rng.random_range(first + 1..=indexed) };
         let (keys, host) = (&self.numbers()[first..end], rng.random_range(0..HOSTS));
         let found = self.stage.on(host).find(keys, None).await?.blocks.len();
-        self.expect(FROM_THE_MIDDLE, host, keys, found, self.keys[first].1);
+        self.expect("find, without their prefix,", host, keys, found, self.keys[first].1);
         Ok(())
     }
 
@@ -181,8 +180,7 @@ impl<'a> Conversation<'a> {
         if let Some(first) = keys.first().filter(|_| !self.has_lied) {
             let failure = keys.get(found).map(|key| format!("it ended after {found}, at {key}"));
             let what = format!("host-{host} to {verb} {} keys from {first}", keys.len());
-            let needs_hints = verb == FROM_THE_MIDDLE;
-            self.stage.expect(Expectation { what, needs_hints, since, failure, ..Expectation::default() });
+            self.stage.expect(Expectation { what, since, failure, ..Expectation::default() });
         }
     }
 
