@@ -14,6 +14,8 @@ MLA = MODELS / "mla"
 """A random DeepSeek-V3, whose cache is the same on every rank."""
 WINDOWED, LINEAR, MAMBA = MODELS / "windowed", MODELS / "linear", MODELS / "mamba"
 """Random hybrids: Gemma 3, Qwen3.5 and Falcon-H1."""
+GPT_OSS, GRANITE = MODELS / "gpt-oss", MODELS / "granite"
+"""Two more: one with windows and experts, and one whose layers have either Mamba or attention."""
 
 _SMALL = {
     **{"hidden_size": 128, "intermediate_size": 256, "num_hidden_layers": 4},
@@ -54,6 +56,21 @@ _RANDOM = {
         {
             **{"head_dim": 64, "mamba_n_heads": 8, "mamba_d_head": 32, "mamba_d_state": 16},
             **{"mamba_n_groups": 1, "mamba_chunk_size": 32, "mamba_d_ssm": 256, "dtype": "bfloat16"},
+        },
+    ),
+    GPT_OSS: (
+        "gpt_oss",
+        {
+            **{"head_dim": 64, "sliding_window": 128, "num_local_experts": 4, "num_experts_per_tok": 2},
+            **{"layer_types": ["sliding_attention", "full_attention"] * 2, "dtype": "bfloat16"},
+        },
+    ),
+    GRANITE: (
+        "granitemoehybrid",
+        {
+            **{"layer_types": ["mamba", "attention"] * 2, "mamba_n_heads": 8, "mamba_d_head": 32},
+            **{"mamba_d_state": 16, "mamba_n_groups": 1, "mamba_chunk_size": 32, "dtype": "bfloat16"},
+            **{"num_local_experts": 0, "num_experts_per_tok": 0, "shared_intermediate_size": 256},
         },
     ),
 }

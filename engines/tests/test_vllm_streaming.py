@@ -23,7 +23,7 @@ def site(request):
     rate = "3MiB" if model == TINY else "1536KiB"
     watched = [*FLAGS, *connector("Watched", "faulty_connectors")]
     with (
-        tk.LocalCluster(4, "256MiB", link_rate=rate, metadata_members=1, node_args=arguments) as cluster,
+        tk.LocalCluster(4, "512MiB", link_rate=rate, metadata_members=1, node_args=arguments) as cluster,
         running(
             Vllm(model, cluster.socket(0), [*FLAGS, *connector()], max_tokens=4096),
             Vllm(model, cluster.socket(1), watched, max_tokens=4096),
@@ -97,6 +97,35 @@ def test_blocks_that_were_promised_and_never_arrive_are_computed(site, session, 
     again = site.second.generate(tokens, session)
     assert again.tokens == expected
     assert victim == 1 or again.cached_tokens == CACHED
+
+
+def test_a_crowd_whose_source_dies_half_way_gets_the_right_tokens_and_saves_the_right_blocks(site):
+    if not site.is_dense:
+        pytest.skip("its prompts would have to be twice as long")
+    # More than are looked up at once, and than the engine has pages for.
+    prompts = [prompt(f"crowd {index}", 1930) for index in range(20)]
+    sessions = [f"crowd {index}" if index % 2 else None for index in range(len(prompts))]
+
+    def crowd(engine):
+        with ThreadPoolExecutor(len(prompts)) as pool:
+            answers = list(pool.map(engine.generate, prompts, sessions))
+        engine.forget()
+        return answers
+
+    expected = [answer.tokens for answer in crowd(site.first)]
+    earlier, failures = len(copies(site)), site.second.log.count("a transfer failed")
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(crowd, site.second)
+        until(lambda: len(copies(site)) > earlier + 3)
+        site.cluster.kill(0)
+        assert [answer.tokens for answer in waiting.result()] == expected
+    assert site.second.log.count("a transfer failed") > failures
+    site.cluster.restart(0)
+    site.cluster.wait_ready()
+
+    again = crowd(site.second)
+    assert [answer.tokens for answer in again] == expected
+    assert [answer.cached_tokens for answer in again] == [1920] * len(prompts)
 
 
 def uses_its_node(engine):
