@@ -24,6 +24,22 @@ The list has each chunk's first key, so `prefix_len` describes one chunk and is 
 That takes a few more calls, so a fetch that ends within 5 ms is still offered whole. If a promised block does not come, the load fails and vLLM asks again. The second answer is only what is pinned,
 so there is no third. vLLM can also be told which pages are invalid, which would save copying the rest again, but not for hybrids.
 
+## What it gains
+
+Time to first token after a change of host, with SmolLM2-135M on the CPU and 94 MB of cache. Two engines on one host took turns, and one of them never offered early.
+Medians of seven rounds in ms, with the range, at a load average of 25 to 31 on 32 cores:
+
+| | as they arrive | after the last |
+|---|---|---|
+| links of 10 Gbit/s, by keys | 170 (152 to 190) | 177 (150 to 201) |
+| the same in a session | 161 (133 to 178) | 170 (152 to 204) |
+| no cap, by keys | 121 (106 to 214) | 135 (95 to 148) |
+| the same in a session | 123 (100 to 179) | 131 (105 to 191) |
+
+All four medians are 7 to 14 ms better, but that is **within the noise** of this machine. The most that can be hidden is the copy to the pages, which grows with the context.
+
+LMCache's adapter does not stream. LMCache must be told what is pinned before it gives any memory to copy to.
+
 ## Wrong guesses
 
 - A hybrid's offer first waited for its checkpoint, which stood behind the blocks on the same link. It now only asks whether the checkpoint exists, and fetches it last.
