@@ -31,7 +31,7 @@ Four nodes go to the new build and back, one at a time, under eight agents. That
 
 | new build | outcome |
 |---|---|
-| four new fields | 38,850 turns over four round trips; none failed, and none missed a block |
+| four new fields | 26,619 turns over four round trips; none failed, and none missed a block |
 | the same, but the field of a stream's `Pull` is sent to old nodes too | fails: a turn found 1 of 21 blocks |
 | the same for the directory's `Request` | fails: a turn was unconfirmed |
 

@@ -23,7 +23,7 @@ fn release(variable: &str) -> Result<PathBuf> {
     std::env::var_os(variable).map(PathBuf::from).with_context(|| format!("{variable} names no binary"))
 }
 
-/// Restarts one host after the other as `binary`. In between, weights cross from release to release.
+/// Restarts one host after the other as `binary`. In between, weights, keys and questions cross between releases.
 async fn roll(cluster: &Fixture, agents: &Agents<'_>, binary: &Path, published: &mut u32) -> Result<()> {
     cluster.set_binary(binary);
     for host in 0..cluster.hosts() {
@@ -40,6 +40,17 @@ async fn roll(cluster: &Fixture, agents: &Agents<'_>, binary: &Path, published: 
         publish(cluster, &version).await?;
         succeed(cluster, &["rollout", MODEL, &version]).await?;
         until_whole_on_two_disks(cluster, &version).await?;
+
+        let chain = *published * 100..*published * 100 + 3;
+        let put = blocks(chain.clone(), BLOCK_BYTES);
+        let keys: Vec<_> = put.iter().map(|(key, _)| key.clone()).collect();
+        cluster.caches[host].put(put).await?;
+        for cache in &cluster.caches {
+            assert_eq!(numbers(&cache.resolve(&keys).await?), Vec::from_iter(chain.clone()));
+        }
+        for command in ["status", "sessions", "namespaces", "policy load", "explain session idle"] {
+            succeed(cluster, &Vec::from_iter(command.split(' '))).await?;
+        }
     }
     Ok(())
 }

@@ -10,7 +10,8 @@ use tensorkeel_trust::{Credentials, MEMBER_NAME};
 
 use super::*;
 use crate::agents::Agents;
-use crate::fixture::eventually;
+use crate::fixture::{NAMESPACE, eventually};
+use crate::writer::Writer;
 
 const HOLDERS: [&str; 5] = ["etcd", "operator", "nodes/host-0", "nodes/host-1", "nodes/host-2"];
 
@@ -114,6 +115,23 @@ async fn a_revoked_node_is_shut_out_under_load_and_comes_back_with_a_new_certifi
     })
     .await
     .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_owner_loses_its_shard_and_no_acknowledged_append() -> Result<()> {
+    let cluster = Fixture::without_spares(secure(4)).await?;
+    let name = cluster.name_owned_by(3, "agent").await?;
+    let writer = Writer::start(&cluster.caches[0], &name).await?;
+    writer.advances().await?;
+
+    let (authority, revoked) = (certs(&cluster, ""), certs(&cluster, "nodes/host-3/tls.crt"));
+    make_certs(&[text(&authority), "--revoke", text(&revoked)]).await?;
+
+    eventually("another owns it", async || Ok(cluster.owner_of(NAMESPACE, &name).await? != 3)).await?;
+    writer.advances().await?;
+    let acknowledged = writer.finish().await?;
+    assert_eq!(numbers(&cluster.caches[1].read(&name).await?), acknowledged);
+    Ok(())
 }
 
 /// The status with which a server that `dir`'s authority vouches for answers.
