@@ -20,6 +20,7 @@ from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retrya
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream
 from tensorkeel.turn import Turn
+from tensorkeel.watch import Watch
 from tensorkeel.weights import Tensor, Weights
 
 __all__ = [
@@ -42,6 +43,7 @@ __all__ = [
     "Turn",
     "Unavailable",
     "Unconfirmed",
+    "Watch",
     "Weights",
     "__version__",
     "connect",

@@ -69,3 +69,8 @@ class TurnHandle:
 
     def __repr__(self) -> str:
         return f"<Turn of {self.name!r}{', fallen back' if self.fell_back else ''}>"
+
+
+class WatchHandle:
+    def __init__(self, native: _native.Watch) -> None:
+        self._native = native

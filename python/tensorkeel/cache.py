@@ -9,6 +9,7 @@ from tensorkeel.blocks import Blocks
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream
 from tensorkeel.turn import Turn
+from tensorkeel.watch import Watch
 
 
 class Cache(CacheHandle):
@@ -107,6 +108,10 @@ class Cache(CacheHandle):
     def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
         """How many blocks `resolve` would give now. It moves no payload and pins nothing."""
         return self._native.prefix_len(keys, timeout).wait()
+
+    def watch(self) -> Watch:
+        """Follows which keys this machine's node holds."""
+        return Watch(self._native.watch())
 
     def sessions(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """As `Client.sessions`, for this namespace."""

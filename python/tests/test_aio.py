@@ -9,7 +9,7 @@ from support import KIB, fresh, holds, until
 from tensorkeel import aio
 
 
-@pytest.mark.parametrize("name", ["Client", "Cache", "Session"])
+@pytest.mark.parametrize("name", ["Client", "Cache", "Session", "Watch"])
 def test_it_has_every_blocking_call_with_the_same_arguments(name: str) -> None:
     def calls(cls: type) -> dict[str, object]:
         methods = inspect.getmembers(cls, inspect.isfunction)

@@ -35,6 +35,7 @@ mod session;
 mod stream;
 mod tensors;
 mod turn;
+mod watch;
 mod weights;
 mod wire;
 
@@ -51,9 +52,11 @@ pub use session::Session;
 pub use stream::Stream;
 pub use tensorkeel_core::engine::{
     ClusterMap, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout, SessionInfo,
+    Tier,
 };
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};
 pub use tensors::Tensor;
 pub use turn::{Prompt, Turn, TurnStream};
+pub use watch::Watch;
 pub use weights::{Shard, Weights};

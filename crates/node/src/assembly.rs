@@ -27,7 +27,7 @@ use crate::prefixes::{Prefixes, StaleReads};
 use crate::saves::{Disk, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
-use crate::store::{Memory, Store};
+use crate::store::{Memory, Store, Watches};
 use crate::turns::Turns;
 use crate::weights::Weights;
 use crate::{CacheDisk, Config, NodeError, membership, scrubber};
@@ -171,6 +171,7 @@ async fn serve(
             steering: steering.clone(),
             admin,
             inspector,
+            watches: Watches::new(me, store.memory().clone()),
         }),
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;

@@ -13,6 +13,7 @@ use crate::prefixes::Prefixes;
 use crate::saves::Saves;
 use crate::steering::Steering;
 use crate::store::Store;
+use crate::store::Watches;
 use crate::turns::Turns;
 use crate::weights::Weights;
 
@@ -25,6 +26,7 @@ pub(crate) struct Dispatcher {
     pub(crate) steering: Steering,
     pub(crate) admin: Rc<Admin>,
     pub(crate) inspector: Rc<Inspector>,
+    pub(crate) watches: Rc<Watches>,
 }
 
 impl Service for Dispatcher {
@@ -68,6 +70,7 @@ impl Dispatcher {
             Request::Operator(request) => {
                 self.steering.operator.serve(request, deadline).await.map(Response::Operator)
             }
+            Request::Watch(request) => Ok(Response::Changes(Box::new(self.watches.serve(request)))),
             Request::Admin(request) => self.admin.serve(request),
             Request::Inspect(request) => {
                 Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await)))

@@ -19,6 +19,7 @@ mod process;
 mod session;
 mod stream;
 mod turn;
+mod watch;
 mod weights;
 
 use pyo3::prelude::*;
@@ -41,6 +42,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<session::Session>()?;
     module.add_class::<stream::Stream>()?;
     module.add_class::<turn::Turn>()?;
+    module.add_class::<watch::Watch>()?;
     module.add_class::<weights::Weights>()?;
     Ok(())
 }

@@ -13,6 +13,7 @@ from tensorkeel.aio.client import Client, connect
 from tensorkeel.aio.session import Session
 from tensorkeel.aio.stream import Stream
 from tensorkeel.aio.turn import Turn
+from tensorkeel.aio.watch import Watch
 from tensorkeel.aio.weights import Weights
 
-__all__ = ["Cache", "Client", "Session", "Stream", "Turn", "Weights", "connect"]
+__all__ = ["Cache", "Client", "Session", "Stream", "Turn", "Watch", "Weights", "connect"]

@@ -9,6 +9,7 @@ from tensorkeel.aio._loop import complete
 from tensorkeel.aio.session import Session
 from tensorkeel.aio.stream import Stream
 from tensorkeel.aio.turn import Turn
+from tensorkeel.aio.watch import Watch
 from tensorkeel.blocks import Blocks
 
 
@@ -86,6 +87,10 @@ class Cache(CacheHandle):
     async def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
         """See `tensorkeel.Cache.prefix_len`."""
         return await complete(self._native.prefix_len(keys, timeout))
+
+    def watch(self) -> Watch:
+        """See `tensorkeel.Cache.watch`."""
+        return Watch(self._native.watch())
 
     async def sessions(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
         """See `tensorkeel.Cache.sessions`."""

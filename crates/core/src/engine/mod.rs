@@ -11,6 +11,7 @@ mod operator;
 mod policy;
 mod session;
 mod socket;
+mod watch;
 mod weights;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ pub use operator::{NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Re
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use session::{Append, Fork, Handle, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
+pub use watch::{Changes, HeldChunk, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};
@@ -115,6 +117,8 @@ pub enum Request {
     Operator(OperatorRequest),
     /// Only looks. Answered by [`Response::Inspect`].
     Inspect(InspectRequest),
+    /// What the node holds. Answered by [`Response::Changes`].
+    Watch(WatchRequest),
 }
 
 impl Request {
@@ -129,6 +133,7 @@ impl Request {
                 | Self::Session(_)
                 | Self::Keys(_)
                 | Self::Inspect(_)
+                | Self::Watch(_)
                 | Self::Weights(WeightsRequest::Open(_) | WeightsRequest::Await(_))
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Locate { .. })
@@ -196,6 +201,8 @@ pub enum Response {
     Inspect(Box<InspectResponse>),
     /// Whether what was asked is so.
     Holds(bool),
+    /// Changes in what the node holds.
+    Changes(Box<Changes>),
 }
 
 /// New blocks on their way from an engine.

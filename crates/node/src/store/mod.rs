@@ -25,6 +25,7 @@ use tensorkeel_transport::{Transport, Urgency};
 
 pub use self::arrival::{Arrival, FetchError};
 pub(crate) use self::disk::Disks;
+pub(crate) use self::memory::Watches;
 pub use self::memory::{Allowance, Cached, Memory, Need};
 pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests};

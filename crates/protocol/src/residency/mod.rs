@@ -8,6 +8,7 @@
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
 //! `migration` chooses the sessions that leave.
 
+mod change_log;
 mod compaction;
 mod migration;
 mod table;

@@ -7,9 +7,13 @@
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tensorkeel_core::SessionId;
+use tensorkeel_core::engine::Tier;
+
+use super::change_log::ChangeLog;
 
 /// A spare that is read by key this often is kept as if no other node had it, or it would be fetched over and over.
 const POPULAR_READS: u8 = 3;
@@ -114,6 +118,10 @@ pub struct Table<P, T> {
     last_use: u64,
     /// How much has been put lately beyond what first reads account for.
     scanned_bytes: u64,
+    /// Only while somebody follows it.
+    log: Option<Box<ChangeLog>>,
+    /// Where the next log starts, so that no position of an earlier one is taken for its own.
+    next_log_start: u64,
 }
 
 /// A position in the order of eviction.
@@ -125,8 +133,19 @@ pub(super) struct Cursor {
 
 impl<P: Payload, T> Table<P, T> {
     pub(super) fn new(capacity_bytes: u64) -> Self {
-        let (entries, vacant, queues, queued_bytes) = Default::default();
-        Self { capacity_bytes, entries, vacant, queues, queued_bytes, last_use: 0, scanned_bytes: 0 }
+        let (entries, vacant, queues, queued_bytes, last_use, scanned_bytes, log, next_log_start) =
+            Default::default();
+        Self {
+            capacity_bytes,
+            entries,
+            vacant,
+            queues,
+            queued_bytes,
+            last_use,
+            scanned_bytes,
+            log,
+            next_log_start,
+        }
     }
 
     /// Adds an entry with no memory and no reference. Until it is used, it is the first of its class to go.
@@ -221,6 +240,25 @@ impl<P: Payload, T> Table<P, T> {
         }
     }
 
+    /// Begins a log of the entries that change their [tier](Entry::tier), or ends it.
+    pub fn record_changes(&mut self, is_on: bool) {
+        if let Some(old) = self.log.take() {
+            self.next_log_start = old.end() + 1;
+        }
+        self.log = is_on.then(|| Box::new(ChangeLog::new(self.next_log_start, self.entries.len())));
+    }
+
+    /// The positions from which the log can be read, if there is one. From the first, it has every entry.
+    pub fn recorded(&self) -> Option<RangeInclusive<u64>> {
+        self.log.as_ref().map(|log| log.start()..=log.end())
+    }
+
+    /// The entries that have changed, each with the position of its change and its number, as they are now.
+    pub fn changes_since(&self, position: u64) -> impl Iterator<Item = (u64, u32, Option<&Entry<P, T>>)> {
+        let changes = self.log.iter().flat_map(move |log| log.since(position));
+        changes.map(|(at, number)| (at, number, self.entries[number as usize].as_ref()))
+    }
+
     /// Takes a reference away, and gives the entry if that was its last.
     pub(super) fn release(&mut self, id: EntryId, class: Class) -> Option<(T, Option<P>)> {
         if self.get(id).references() > 1 {
@@ -229,6 +267,9 @@ impl<P: Payload, T> Table<P, T> {
         }
         self.unfile(id);
         self.vacant.push(id);
+        if let Some(log) = &mut self.log {
+            log.note(id.0);
+        }
         self.entries[id.0 as usize].take().map(|entry| (entry.tag, entry.payload))
     }
 
@@ -308,7 +349,11 @@ impl<P: Payload, T> Table<P, T> {
     /// Changes an entry, though not its size, and files it where it then belongs.
     fn edit<R>(&mut self, id: EntryId, change: impl FnOnce(&mut Entry<P, T>) -> R) -> R {
         let entry = self.entries[id.0 as usize].as_mut().expect("an entry outlives its references");
+        let logged = self.log.as_mut().map(|log| (log, entry.tier()));
         let result = change(entry);
+        if let Some((log, _)) = logged.filter(|(_, before)| *before != entry.tier()) {
+            log.note(id.0);
+        }
         let queue = entry.queue();
         if queue != entry.filed.map(|(queue, _)| queue) {
             let (used, bytes) = (entry.used, entry.bytes());
@@ -347,6 +392,16 @@ impl<P: Payload, T> Entry<P, T> {
     /// How many references it has.
     pub fn references(&self) -> u32 {
         self.references.iter().sum()
+    }
+
+    /// How the node holds it, if it does.
+    pub fn tier(&self) -> Option<Tier> {
+        let is_home =
+            [Class::Primary, Class::Pinned].iter().any(|class| self.references[*class as usize] > 0);
+        match self.payload {
+            Some(_) => Some(if is_home { Tier::Home } else { Tier::Spare }),
+            None => (is_home && self.is_on_disk).then_some(Tier::Disk),
+        }
     }
 
     pub(super) fn bytes(&self) -> u64 {

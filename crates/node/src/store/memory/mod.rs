@@ -5,6 +5,7 @@
 mod cached;
 mod content;
 mod quotas;
+mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ pub use self::cached::Cached;
 use self::content::{Content, KeyIndex, Tag};
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
+pub(crate) use self::watch::Watches;
 use crate::clock::Clock;
 
 thread_local! {

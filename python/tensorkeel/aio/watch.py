@@ -1,0 +1,13 @@
+"""`tensorkeel.Watch` for asyncio."""
+
+from tensorkeel._handles import WatchHandle
+from tensorkeel._types import Tier
+from tensorkeel.aio._loop import complete
+
+
+class Watch(WatchHandle):
+    """See `tensorkeel.Watch`."""
+
+    async def changes(self, *, timeout: float | None = None) -> list[tuple[bytes, Tier | None]]:
+        """See `tensorkeel.Watch.changes`."""
+        return await complete(self._native.changes(timeout))
