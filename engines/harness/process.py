@@ -59,10 +59,10 @@ class Server:
     def log(self) -> str:
         return self._log.read_text(errors="replace")
 
-    def open(self, path: str, body: object = None) -> Any:
+    def open(self, path: str, body: object = None, headers: Mapping[str, str] = {}) -> Any:
         """A GET, or a POST of ``body`` as JSON."""
         data = None if body is None else json.dumps(body).encode()
-        url, headers = f"http://127.0.0.1:{self.port}{path}", {"Content-Type": "application/json"}
+        url, headers = f"http://127.0.0.1:{self.port}{path}", {"Content-Type": "application/json", **headers}
         return _OPENER.open(urllib.request.Request(url, data, headers), timeout=TIMEOUT_S)
 
     def call(self, path: str, body: object = None) -> Any:

@@ -26,6 +26,7 @@ const EXAMPLES: &[&str] = &[
     "drain gpu-17 --undo",
     "policy log",
     "policy off sessions",
+    "picker --endpoints /etc/tensorkeel/endpoints",
     "forget gpu-17 --etcd-endpoints etcd-0:2379",
     "certs certs --etcd etcd-0,etcd-1,etcd-2",
     "certs certs --revoke certs/nodes/gpu-17/tls.crt",

@@ -72,6 +72,8 @@ enum Command {
     Drain(commands::drain::Args),
     /// Shows what the policies decide and why, and turns them on and off
     Policy(commands::policy::Args),
+    /// Tells Envoy which engine gets each request, so that turns follow their sessions
+    Picker(commands::picker::Args),
     /// Removes a node that is gone for good, so that nothing waits for it
     Forget(commands::forget::Args),
     /// Makes or renews the certificates of a cluster's nodes, operators and etcd
@@ -107,6 +109,7 @@ fn main() -> ExitCode {
         Command::Namespaces(args) => block_on(commands::namespaces::run(args, output)),
         Command::Drain(args) => block_on(commands::drain::run(args, output)),
         Command::Policy(args) => block_on(commands::policy::run(args, output)),
+        Command::Picker(args) => commands::picker::run(args),
         Command::Forget(args) => block_on(commands::forget::run(args, output)),
         Command::Certs(args) => commands::certs::run(args, output),
         Command::Doctor(args) => block_on(commands::doctor::run(*args, output)),

@@ -14,6 +14,7 @@ pub(crate) mod models;
 pub(crate) mod move_session;
 pub(crate) mod namespaces;
 pub(crate) mod node;
+pub(crate) mod picker;
 pub(crate) mod policy;
 pub(crate) mod publish;
 pub(crate) mod rollout;

@@ -1,0 +1,154 @@
+//! Answers Envoy's messages about one HTTP request, in whichever mode it sends bodies.
+//!
+//! The pick waits for the body if Envoy holds the request back until then. In full duplex Envoy keeps no copy of
+//! what it shows us, so bodies are sent back as they came.
+
+use std::mem::take;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use prost_types::value::Kind;
+use prost_types::{Struct, Value};
+
+use crate::Picker;
+use crate::ext_proc::{
+    Answer, BodyMutation, BodySendMode, CommonResponse, Empty, HeaderMutation, HeaderValue,
+    HeaderValueOption, HttpBody, HttpHeaders, HttpStatus, ImmediateResponse, Metadata,
+    OVERWRITE_IF_EXISTS_OR_ADD, Part, PartResponse, ProcessingRequest, ProcessingResponse,
+    ProtocolConfiguration,
+};
+use crate::request::Request;
+
+const SESSION_HEADER: &str = "x-session-id";
+const DESTINATION: (&str, &str) = ("envoy.lb", "x-gateway-destination-endpoint");
+const SUBSET: (&str, &str) = ("envoy.lb.subset_hint", "x-gateway-destination-endpoint-subset");
+/// A longer body is routed by its headers alone.
+pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
+
+pub(crate) struct Exchange {
+    picker: Arc<Picker>,
+    modes: ProtocolConfiguration,
+    /// Until it has been routed.
+    request: Option<Request>,
+    held: Vec<HttpBody>,
+    held_bytes: usize,
+}
+
+impl Exchange {
+    pub(crate) fn new(picker: Arc<Picker>) -> Self {
+        let (modes, request, held, held_bytes) = Default::default();
+        Self { picker, modes, request, held, held_bytes }
+    }
+
+    pub(crate) async fn answer(&mut self, message: ProcessingRequest) -> Vec<ProcessingResponse> {
+        use BodySendMode::{Buffered, BufferedPartial, FullDuplexStreamed};
+        self.modes = message.protocol_config.unwrap_or(self.modes);
+        let (mode, response_mode) = (self.modes.request_body_mode(), self.modes.response_body_mode());
+        let go_on = PartResponse::default();
+        let answer = match message.part {
+            None => return Vec::new(),
+            Some(Part::RequestHeaders(headers)) => {
+                let subset = message.metadata_context.and_then(subset_in);
+                self.request = Some(Request { session: session_in(&headers), subset, ..Request::default() });
+                match mode {
+                    FullDuplexStreamed if !headers.end_of_stream => return Vec::new(),
+                    Buffered | BufferedPartial if !headers.end_of_stream => Answer::RequestHeaders(go_on),
+                    _ => return self.route(Answer::RequestHeaders, &[], None).await,
+                }
+            }
+            Some(Part::RequestBody(body)) if mode == FullDuplexStreamed && self.request.is_some() => {
+                // Many tiny parts must not take more memory than a few large ones.
+                self.held_bytes += body.body.len() + size_of::<HttpBody>();
+                let is_enough = body.end_of_stream || self.held_bytes > MAX_BODY_BYTES;
+                self.held.push(body);
+                return if is_enough { self.release(None).await } else { Vec::new() };
+            }
+            Some(Part::RequestBody(body)) if self.request.is_some() => {
+                return self.route(Answer::RequestBody, &body.body, None).await;
+            }
+            Some(Part::RequestTrailers(_)) if mode == FullDuplexStreamed && self.request.is_some() => {
+                return self.release(Some(Answer::RequestTrailers(Empty {}))).await;
+            }
+            Some(Part::RequestBody(body)) => Answer::RequestBody(pass_on(body, mode)),
+            Some(Part::RequestTrailers(_)) => Answer::RequestTrailers(Empty {}),
+            Some(Part::ResponseHeaders(_)) => Answer::ResponseHeaders(go_on),
+            Some(Part::ResponseBody(body)) => Answer::ResponseBody(pass_on(body, response_mode)),
+            Some(Part::ResponseTrailers(_)) => Answer::ResponseTrailers(Empty {}),
+        };
+        vec![plain(answer)]
+    }
+
+    /// Answers the headers, and then all that has been held.
+    async fn release(&mut self, trailers: Option<Answer>) -> Vec<ProcessingResponse> {
+        let held = take(&mut self.held);
+        let body = Vec::from_iter(held.iter().map(|part| &part.body[..])).concat();
+        let parts =
+            held.into_iter().map(|part| Answer::RequestBody(pass_on(part, BodySendMode::FullDuplexStreamed)));
+        self.route(Answer::RequestHeaders, &body, Vec::from_iter(parts.chain(trailers))).await
+    }
+
+    /// Names the destination in an answer of that `kind`, which `rest` follows. Or else it refuses the request.
+    async fn route(
+        &mut self,
+        kind: fn(PartResponse) -> Answer,
+        body: &[u8],
+        rest: impl IntoIterator<Item = Answer>,
+    ) -> Vec<ProcessingResponse> {
+        let mut request = self.request.take().unwrap_or_default();
+        request.read_body(body);
+        let picked = self.picker.pick(&request).await;
+        if picked.is_empty() {
+            let (status, body) = (Some(HttpStatus { code: 503 }), "no endpoint is eligible\n".into());
+            return vec![plain(Answer::Immediate(ImmediateResponse { status, body }))];
+        }
+        let (namespace, key) = DESTINATION;
+        let endpoints = Vec::from_iter(picked.iter().map(SocketAddr::to_string)).join(",");
+        let header = Some(HeaderValue { key: key.into(), raw_value: endpoints.clone().into() });
+        let set_headers = vec![HeaderValueOption { header, append_action: OVERWRITE_IF_EXISTS_OR_ADD }];
+        let response =
+            CommonResponse { header_mutation: Some(HeaderMutation { set_headers }), body_mutation: None };
+        let first = ProcessingResponse {
+            answer: Some(kind(PartResponse { response: Some(response) })),
+            dynamic_metadata: Some(field(
+                namespace,
+                Kind::StructValue(field(key, Kind::StringValue(endpoints))),
+            )),
+        };
+        [first].into_iter().chain(rest.into_iter().map(plain)).collect()
+    }
+}
+
+fn session_in(headers: &HttpHeaders) -> Option<String> {
+    let header = headers.headers.as_ref()?.headers.iter().find(|header| header.key == SESSION_HEADER)?;
+    String::from_utf8(header.raw_value.clone()).ok().filter(|session| !session.is_empty())
+}
+
+/// Gateways give a list, or one text with commas.
+fn subset_in(mut metadata: Metadata) -> Option<Vec<SocketAddr>> {
+    let (namespace, key) = SUBSET;
+    let values = match metadata.filter_metadata.remove(namespace)?.fields.remove(key)? {
+        Value { kind: Some(Kind::ListValue(list)) } => list.values,
+        value => vec![value],
+    };
+    let texts = values.iter().filter_map(|value| match &value.kind {
+        Some(Kind::StringValue(text)) => Some(text),
+        _ => None,
+    });
+    Some(texts.flat_map(|text| text.split(',')).flat_map(|address| address.trim().parse()).collect())
+}
+
+fn pass_on(body: HttpBody, mode: BodySendMode) -> PartResponse {
+    let echo = CommonResponse {
+        header_mutation: None,
+        body_mutation: Some(BodyMutation { streamed_response: Some(body) }),
+    };
+    PartResponse { response: (mode == BodySendMode::FullDuplexStreamed).then_some(echo) }
+}
+
+fn plain(answer: Answer) -> ProcessingResponse {
+    ProcessingResponse { answer: Some(answer), dynamic_metadata: None }
+}
+
+fn field(name: &str, kind: Kind) -> Struct {
+    Struct { fields: [(name.into(), Value { kind: Some(kind) })].into() }
+}

@@ -1,0 +1,123 @@
+//! Asks the layer where sessions live and which nodes are being drained. While it is down, nobody waits for it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tensorkeel_client::{Cache, Client, ClusterMap, Name, Result};
+use tokio::time::sleep;
+use wildmatch::WildMatch;
+
+use crate::Config;
+use crate::pool::Pool;
+
+const MAP_INTERVAL: Duration = Duration::from_millis(250);
+const MAP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Listing namespaces asks every node. It is done sooner while none has been found.
+const LISTING_INTERVAL: Duration = Duration::from_secs(10);
+const FIRST_LISTING_INTERVAL: Duration = Duration::from_secs(1);
+/// A turn costs a lookup in each. A pool has two while its engines are upgraded.
+const MAX_NAMESPACES: usize = 4;
+
+pub(crate) struct Homes {
+    socket: PathBuf,
+    pattern: WildMatch,
+    lookup_timeout: Duration,
+    client: OnceLock<Client>,
+    is_up: AtomicBool,
+    caches: Mutex<Vec<Cache>>,
+}
+
+impl Homes {
+    pub(crate) fn new(config: &Config) -> Self {
+        let (client, is_up, caches) = Default::default();
+        let (socket, pattern) = (config.socket.clone(), WildMatch::new(&config.namespace));
+        Self { socket, pattern, lookup_timeout: config.lookup_timeout, client, is_up, caches }
+    }
+
+    /// The homes of the sessions of that name, as far as the layer says in time.
+    pub(crate) async fn of(&self, session: &str) -> Vec<Name> {
+        let caches = if self.is_up.load(Relaxed) { self.caches.lock().clone() } else { Vec::new() };
+        join_all(caches.iter().map(|cache| cache.home(session))).await.into_iter().flatten().collect()
+    }
+
+    /// It never ends.
+    pub(crate) async fn follow(&self, pool: &Mutex<Pool>) -> io::Result<()> {
+        tokio::select! {
+            never = self.follow_members(pool) => never,
+            never = self.follow_namespaces() => never,
+        }
+    }
+
+    async fn follow_members(&self, pool: &Mutex<Pool>) -> io::Result<()> {
+        let (mut was_up, mut strangers) = (None, BTreeSet::new());
+        loop {
+            let map = self.map().await;
+            self.is_up.store(map.is_ok(), Relaxed);
+            match &map {
+                _ if was_up.replace(map.is_ok()) == Some(map.is_ok()) => {}
+                Ok(_) => tracing::info!("the layer answers"),
+                Err(error) => tracing::warn!(%error, "picking without the layer"),
+            }
+            let members = map.map_or(Vec::new(), |map| map.members);
+            let draining = members.iter().filter(|member| member.draining || member.stopping);
+            pool.lock().set_draining(draining.map(|member| member.name.clone()).collect());
+            if !members.is_empty() {
+                let names = BTreeSet::from_iter(members.iter().map(|member| &member.name));
+                let unknown =
+                    BTreeSet::from_iter(pool.lock().nodes().filter(|it| !names.contains(it)).cloned());
+                for node in unknown.difference(&strangers) {
+                    tracing::warn!(%node, "the endpoints name a node that the cluster does not have");
+                }
+                strangers = unknown;
+            }
+            sleep(MAP_INTERVAL).await;
+        }
+    }
+
+    async fn map(&self) -> Result<ClusterMap> {
+        let client = match self.client.get() {
+            Some(client) => client,
+            None => {
+                let client = Client::connect_lightly(&self.socket, MAP_TIMEOUT).await?;
+                self.client.get_or_init(|| client)
+            }
+        };
+        client.with_timeout(MAP_TIMEOUT).map().await
+    }
+
+    async fn follow_namespaces(&self) -> io::Result<()> {
+        loop {
+            if let Some(client) = self.client.get()
+                && let Ok(mut all) = client.with_timeout(LISTING_INTERVAL).namespaces().await
+            {
+                all.retain(|info| self.pattern.matches(info.namespace.0.as_str()));
+                all.sort_by_key(|info| Reverse(info.bytes));
+                self.adopt(
+                    client,
+                    all.iter().take(MAX_NAMESPACES).map(|it| it.namespace.0.as_str()).collect(),
+                );
+            }
+            let has_none = self.caches.lock().is_empty();
+            sleep(if has_none { FIRST_LISTING_INTERVAL } else { LISTING_INTERVAL }).await;
+        }
+    }
+
+    fn adopt(&self, client: &Client, namespaces: BTreeSet<&str>) {
+        let mut caches = self.caches.lock();
+        // A namespace whose sessions are all on disk holds no memory, and is not listed.
+        if !namespaces.is_empty()
+            && !caches.iter().map(|it| it.namespace().0.as_str()).eq(namespaces.iter().copied())
+        {
+            tracing::info!(?namespaces, "looking up sessions");
+            let client = client.with_timeout(self.lookup_timeout);
+            *caches = namespaces.into_iter().flat_map(|namespace| client.cache(namespace)).collect();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The gRPC server: one stream for each HTTP request, and the standard health service.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::net::TcpListener;
+use tonic::body::Body;
+use tonic::server::Grpc;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Error, Server};
+use tonic::{Request, Response, Status, Streaming};
+use tonic_health::ServingStatus;
+use tonic_prost::ProstCodec;
+use tower::{ServiceExt, service_fn};
+
+use crate::Picker;
+use crate::exchange::{Exchange, MAX_BODY_BYTES};
+use crate::ext_proc::{ProcessingRequest, SERVICE};
+
+/// Envoy sends a buffered body in one message, which may be somewhat over its own limit.
+const MAX_MESSAGE_BYTES: usize = 2 * MAX_BODY_BYTES;
+
+pub(crate) async fn serve(listener: TcpListener, picker: Arc<Picker>) -> Result<(), Error> {
+    let (reporter, health) = tonic_health::server::health_reporter();
+    for service in ["liveness", "readiness", SERVICE] {
+        reporter.set_service_status(service, ServingStatus::Serving).await;
+    }
+    let service = service_fn(move |request: http::Request<Body>| {
+        let (picker, health) = (picker.clone(), health.clone());
+        async move {
+            match request.uri().path().trim_start_matches('/').split_once('/') {
+                Some((SERVICE, "Process")) => Ok::<_, Infallible>(process(picker, request).await),
+                _ => health.oneshot(request).await,
+            }
+        }
+    });
+    let connections = TcpIncoming::from(listener).with_nodelay(Some(true));
+    Server::builder().max_concurrent_streams(None).serve_with_incoming(service, connections).await
+}
+
+async fn process(picker: Arc<Picker>, request: http::Request<Body>) -> http::Response<Body> {
+    let method = service_fn(move |request: Request<Streaming<ProcessingRequest>>| {
+        let state = (request.into_inner(), Exchange::new(picker.clone()));
+        let answers = stream::try_unfold(state, async |(mut messages, mut exchange)| {
+            let Some(message) = messages.message().await? else { return Ok::<_, Status>(None) };
+            let answers = stream::iter(exchange.answer(message).await).map(Ok::<_, Status>);
+            Ok(Some((answers, (messages, exchange))))
+        });
+        ready(Ok(Response::new(answers.try_flatten().boxed())))
+    });
+    Grpc::new(ProstCodec::default())
+        .max_decoding_message_size(MAX_MESSAGE_BYTES)
+        .streaming(method, request)
+        .await
+}
