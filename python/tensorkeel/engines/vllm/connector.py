@@ -1,6 +1,5 @@
 """vLLM's connector interface, passed on to the scheduler's half or to a worker's."""
 
-from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -18,7 +17,7 @@ from tensorkeel.engines.pages import Pages
 from tensorkeel.engines.vllm import layout
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
-from tensorkeel.engines.vllm.messages import Orders, Reports
+from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports
 from tensorkeel.engines.vllm.scheduler import Scheduler
 from tensorkeel.engines.vllm.worker import Worker
 
@@ -39,6 +38,10 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._kv_transfer_config.kv_load_failure_policy = "recompute"
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
+        self._greeting: Greeting | None = None
+        events = vllm_config.kv_events_config
+        if role == KVConnectorRole.SCHEDULER and self._groups and events and events.enable_kv_cache_events:
+            self._announcer = Announcer(events, self._groups)
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -54,13 +57,18 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         super().bind_kv_cache_manager(kv_cache_manager)
         config = self._vllm_config
         groups = self._groups or Groups(config.cache_config.block_size)
-        if config.kv_events_config and config.kv_events_config.enable_kv_cache_events:
-            self._announcer = Announcer(groups.block_tokens)
         workers, saves = config.parallel_config.world_size, self._kv_transfer_config.is_kv_producer
-        self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, self._announcer)
+        self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves)
         if not self._groups:
             logger.warning("tensorkeel: prefix caching is off, so this engine does not use the shared cache")
             self._scheduler.retire()
+
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
+        """The first rank runs beside the scheduler, and stands for all in what routers are told."""
+        if self._announcer and self._groups:
+            layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config)
+            kind, _ = self._kv_cache_manager.kv_cache_event_metadata[self._groups.full]
+            self._announcer.start(layer, metadata[0, 0].namespace, kind)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler.queued(request)
@@ -71,6 +79,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
         self._scheduler.allocated(request, blocks.get_block_ids(), num_external_tokens)
+        if self._announcer:
+            self._announcer.request_began(request)
 
     def build_connector_meta(self, scheduler_output: Any) -> Orders:
         return self._scheduler.orders(scheduler_output.num_scheduled_tokens)
@@ -82,6 +92,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, bool] | None]:
         """After a prefill for another engine, the answer tells that one whether to wait for the blocks."""
         coming = self._scheduler.finished(request)
+        if self._announcer:
+            self._announcer.request_ended(request)
         asked = (request.kv_transfer_params or {}).get("do_remote_decode")
         if asked or self._kv_transfer_config.kv_role == "kv_producer":
             return False, {"do_remote_prefill": coming, "do_remote_decode": False}
@@ -95,13 +107,12 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def has_pending_push_work(self) -> bool:
         return self._scheduler.holds_pages
 
-    def take_events(self) -> Iterable[Any]:
-        return self._announcer.take() if self._announcer else ()
-
     def reset_cache(self) -> bool:
         """vLLM asks for this when its weights may change, and we could not tell what they then are."""
         logger.warning("tensorkeel: the cache was reset, so this engine no longer uses the shared one")
         self._scheduler.retire()
+        if self._announcer:
+            self._announcer.retire()
         return True
 
     # In a worker.
@@ -118,7 +129,11 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         layer = Layer.from_options(transfer.kv_connector_extra_config)
         writes = transfer.is_kv_producer and rank % self._kv_cache_config.kv_tp_replicas == 0
-        self._worker = Worker(layer, namespace, self._groups, pages, rank, writes)
+        self._worker = Worker(layer, namespace, self._groups, pages, writes)
+        self._greeting = Greeting(namespace)
+
+    def get_handshake_metadata(self) -> Greeting | None:
+        return self._greeting
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         if self._worker:

@@ -1,66 +1,141 @@
-"""KV events for the blocks that this engine's node holds, so that routers send their requests here.
+"""Adds what this engine's node holds to vLLM's KV events, so that routers send requests where the blocks are.
 
-They are hints. The node does not tell engines what it evicts, so blocks are withdrawn in the order in which
-it would evict them once they exceed its memory, and all at once when it goes down.
+vLLM asks a connector for events only after a step, and the engine to which a session has moved may be idle.
+So a thread follows the node, and shares vLLM's publisher with the scheduler.
 """
 
-from collections import OrderedDict
+import logging
+import threading
+import time
+from collections.abc import Sequence
 from typing import Any
 
-from vllm.distributed.kv_events import MEDIUM_CPU, BlockRemoved, BlockStored
+from vllm.distributed.kv_events import (
+    MEDIUM_GPU,
+    AllBlocksCleared,
+    BlockStored,
+    EventPublisher,
+    EventPublisherFactory,
+    KVEventBatch,
+)
 from vllm.v1.core.kv_cache_utils import maybe_convert_block_hash
 
-from tensorkeel.engines.vllm.messages import Node
+import tensorkeel as tk
+from tensorkeel._types import Tier
+from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.vllm.announcements import Announcements
+from tensorkeel.engines.vllm.groups import Groups, is_checkpoint_key
+from tensorkeel.engines.vllm.tokens import Tokens
+
+_INTERVAL_S = 0.05
+_MAX_BATCH_EVENTS = 64
+
+logger = logging.getLogger("tensorkeel")
 
 
-class Announcer:
-    """Announces each block after its parent and withdraws it before, since indexers drop orphans."""
+class Announcer(EventPublisher):
+    """Stands in for the publisher that vLLM is about to make from ``config``."""
 
-    def __init__(self, block_tokens: int) -> None:
-        self._block_tokens = block_tokens
-        self._nodes: dict[int, Node] = {}
-        self._announced: OrderedDict[bytes, None] = OrderedDict()
-        self._events: list[Any] = []
+    _publisher: EventPublisher
 
-    def stored(self, request: Any, blocks: int) -> None:
-        """The node holds the request's first ``blocks``."""
-        if request.prompt_token_ids is None or request.mm_features or request.cache_salt:
-            return  # Its tokens alone would attract requests that cannot use these blocks.
-        keys = request.block_hashes[:blocks]
-        first = next((index for index, key in enumerate(keys) if key not in self._announced), len(keys))
-        for key in reversed(keys):
-            self._announced[key] = None
-            self._announced.move_to_end(key)
-        if first < len(keys):
-            lora, size = request.lora_request, self._block_tokens
-            event = BlockStored(
-                block_hashes=[maybe_convert_block_hash(key) for key in keys[first:]],
-                parent_block_hash=maybe_convert_block_hash(keys[first - 1]) if first else None,
-                token_ids=request.all_token_ids[first * size : len(keys) * size],
-                block_size=size,
-                lora_id=lora.adapter_id if lora else None,
-                lora_name=lora.name if lora else None,
-                medium=MEDIUM_CPU,
-            )
-            self._events.append(event)
-        self._keep(min((node.capacity_blocks for node in self._nodes.values()), default=0))
+    def __init__(self, config: Any, groups: Groups) -> None:
+        super().__init__()
+        self._groups = groups
+        self._tokens: Tokens | None = None
+        self._on_device: set[Any] = set()
+        self._was_cleared, self._ended = threading.Event(), threading.Event()
+        # Keeps the order of our events among vLLM's own.
+        self._lock = threading.RLock()
+        name = config.publisher
 
-    def nodes_changed(self, nodes: dict[int, Node]) -> None:
-        """These workers' nodes have started, stopped or restarted."""
-        if nodes:
-            self._nodes |= nodes
-            self.withdraw_all()
+        def make(data_parallel_rank: int, **_: object) -> EventPublisher:
+            config.publisher = name
+            self._publisher = EventPublisherFactory.create(config, data_parallel_rank)
+            return self
 
-    def withdraw_all(self) -> None:
-        self._keep(0)
+        config.publisher = f"tensorkeel-{time.monotonic_ns()}"
+        EventPublisherFactory.register_publisher(config.publisher, make)
 
-    def take(self) -> list[Any]:
-        """The events since the last call."""
-        events, self._events = self._events, []
-        return events
+    def start(self, layer: Layer, namespace: str, kind: str | None) -> None:
+        """Begins to follow the node. ``kind`` is vLLM's name for the group with full attention."""
+        self._tokens = Tokens(layer, namespace, self._groups.block_tokens)
+        announcements = Announcements(self._groups.block_tokens, self._groups.full, kind)
+        work = (layer, namespace, self._tokens, announcements)
+        threading.Thread(target=self._follow, args=work, name="tensorkeel-events", daemon=True).start()
 
-    def _keep(self, blocks: int) -> None:
-        oldest = [self._announced.popitem(last=False)[0] for _ in range(len(self._announced) - blocks)]
-        if oldest:
-            hashes = [maybe_convert_block_hash(key) for key in oldest]
-            self._events.append(BlockRemoved(block_hashes=hashes, medium=MEDIUM_CPU))
+    def request_began(self, request: Any) -> None:
+        if self._tokens:
+            self._tokens.begin(request)
+
+    def request_ended(self, request: Any) -> None:
+        if self._tokens:
+            self._tokens.end(request)
+
+    def retire(self) -> None:
+        """Withdraws all that the node holds, for good."""
+        self._tokens = None
+        self._ended.set()
+
+    def publish(self, events: Any) -> None:
+        with self._lock:
+            for event in events.events:
+                if isinstance(event, AllBlocksCleared):
+                    self._on_device.clear()
+                    self._was_cleared.set()
+                elif event.medium == MEDIUM_GPU and event.group_idx == self._groups.full:
+                    is_stored = isinstance(event, BlockStored)
+                    (self._on_device.update if is_stored else self._on_device.difference_update)(
+                        event.block_hashes
+                    )
+            self._publisher.publish(events)
+
+    def get_publisher_config(self) -> Any:
+        return self._publisher.get_publisher_config()
+
+    def shutdown(self) -> None:
+        with self._lock:
+            self.retire()
+            self._publisher.shutdown()
+            self._publisher = EventPublisherFactory.create(None)
+
+    def _follow(self, layer: Layer, namespace: str, tokens: Tokens, announcements: Announcements) -> None:
+        watch: tk.Watch | None = None
+
+        def apply(changes: Sequence[tuple[bytes, Tier | None]]) -> list[Any]:
+            events, waiting = announcements.change(changes)
+            for key, _ in changes:
+                if key not in announcements.tiers:
+                    tokens.give_up(key)
+            tokens.want(waiting)
+            return events
+
+        try:
+            while not self._ended.wait(_INTERVAL_S):
+                watch = watch or layer.attempt(namespace, tk.Cache.watch)
+                changes = watch.changes(timeout=layer.timeout) if watch else []
+                changes = [change for change in changes if not is_checkpoint_key(change[0])]
+                left = [
+                    key for key, tier in changes if (announcements.tiers.get(key), tier) == ("home", "spare")
+                ]
+                events = apply(changes)
+                if self._was_cleared.is_set():
+                    self._was_cleared.clear()
+                    held = list(announcements.tiers.items())
+                    events += apply([(key, None) for key, _ in held]) + apply(held)
+                self._send(events + announcements.announce(tokens.find()))
+                self._withdraw_from_device(left, announcements)
+        except Exception:
+            logger.exception("tensorkeel: routers will no longer hear what the node holds")
+        self.retire()
+        self._send(apply([(key, None) for key in announcements.tiers]))
+        layer.close()
+
+    def _withdraw_from_device(self, keys: list[bytes], announcements: Announcements) -> None:
+        """These have a new home. A router would still prefer this engine's own copy, and so undo the move."""
+        hashes = [maybe_convert_block_hash(key) for key in reversed(keys)]
+        with self._lock:
+            self._send(announcements.removals([it for it in hashes if it in self._on_device], MEDIUM_GPU))
+
+    def _send(self, events: list[Any]) -> None:
+        for at in range(0, len(events), _MAX_BATCH_EVENTS):
+            self.publish(KVEventBatch(ts=time.time(), events=events[at : at + _MAX_BATCH_EVENTS]))

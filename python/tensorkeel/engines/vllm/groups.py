@@ -4,6 +4,7 @@ The group with full attention needs every block. A sliding window needs its last
 attention its last state. Those pages, at one boundary between blocks, are a *checkpoint*.
 """
 
+import re
 from dataclasses import dataclass, field
 from typing import Any, NoReturn, Self
 
@@ -17,6 +18,7 @@ from vllm.v1.kv_cache_interface import (
 )
 
 _MAX_BLOCK_BYTES = 64 << 20
+_CHECKPOINT_SUFFIX = re.compile(rb"/\d+/\d+\Z")
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,11 @@ class Groups:
             group: [b"%s/%d/%d" % (keys[blocks - 1], group, position) for position in positions]
             for group, positions in self.checkpoint(blocks).items()
         }
+
+
+def is_checkpoint_key(key: bytes) -> bool:
+    """Whether it is one of `Groups.checkpoint_keys`, and not the hash of a block."""
+    return _CHECKPOINT_SUFFIX.search(key) is not None
 
 
 def check_block_bytes(sizes: list[int]) -> None:

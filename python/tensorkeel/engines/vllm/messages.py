@@ -6,7 +6,11 @@ A *ticket* names one stay of a request on the engine. A request that is preempte
 from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
-from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorHandshakeMetadata,
+    KVConnectorMetadata,
+    KVConnectorWorkerMetadata,
+)
 
 
 class Find(NamedTuple):
@@ -76,12 +80,11 @@ class Saved(NamedTuple):
     confirmed: bool
 
 
-class Node(NamedTuple):
-    """The node of one worker."""
+@dataclass
+class Greeting(KVConnectorHandshakeMetadata):
+    """From each worker to the scheduler, once, at the start."""
 
-    life: str | None
-    """`None` while it is down."""
-    capacity_blocks: int
+    namespace: str
 
 
 @dataclass
@@ -90,8 +93,6 @@ class Reports(KVConnectorWorkerMetadata):
 
     found: list[Found] = field(default_factory=list)
     saved: list[Saved] = field(default_factory=list)
-    nodes: dict[int, Node] = field(default_factory=dict)
-    """By rank, where it has changed."""
 
     def aggregate(self, other: Self) -> "Reports":
-        return Reports(self.found + other.found, self.saved + other.saved, self.nodes | other.nodes)
+        return Reports(self.found + other.found, self.saved + other.saved)

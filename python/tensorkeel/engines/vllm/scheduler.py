@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
-from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups
 from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save
 
@@ -38,7 +37,6 @@ class _Stay:
 @dataclass
 class _Saving:
     stay: _Stay
-    order: Save
     pages: list[Any]
     outcomes: list[bool] = field(default_factory=list)
 
@@ -46,11 +44,9 @@ class _Saving:
 class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
-    def __init__(
-        self, manager: Any, groups: Groups, workers: int, saves: bool, announcer: Announcer | None
-    ) -> None:
+    def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool) -> None:
         self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
-        self._workers, self._saves, self._announcer = workers, saves, announcer
+        self._workers, self._saves = workers, saves
         self._tickets, self._save_numbers = count(), count()
         self._queued: dict[str, Any] = {}
         self._stays: dict[str, _Stay] = {}
@@ -108,8 +104,6 @@ class Scheduler:
         }
         load = Load(stay.ticket, request.request_id, first, pages[self._groups.full][first:end], checkpoint)
         self._orders.loads.append(load)
-        if self._announcer:
-            self._announcer.stored(request, stay.saved)
 
     def finished(self, request: Any) -> bool:
         """The request is over, and vLLM is about to free its pages. True if its blocks can be expected."""
@@ -135,8 +129,6 @@ class Scheduler:
 
     def hear(self, reports: Reports) -> None:
         """Takes in what the workers have finished."""
-        if self._announcer:
-            self._announcer.nodes_changed(reports.nodes)
         for found in reports.found:
             if stay := self._waiting.get(found.ticket):
                 stay.answers.append(found)
@@ -148,8 +140,6 @@ class Scheduler:
                 self._manager.block_pool.free_blocks(reversed(saving.pages))
                 if not all(saving.outcomes):
                     saving.stay.lost_a_save = True
-                elif self._announcer and saving.order.group == self._groups.full:
-                    self._announcer.stored(saving.stay.request, saving.order.first + len(saving.pages))
 
     def retire(self) -> None:
         """Neither loads nor saves from now on."""
@@ -157,8 +147,6 @@ class Scheduler:
         self._queued.clear()
         for request_id in list(self._stays):
             self._end(request_id)
-        if self._announcer:
-            self._announcer.withdraw_all()
 
     def _begin(self, request: Any, pinned_only: bool = False) -> None:
         self._end(request.request_id)
@@ -235,5 +223,5 @@ class Scheduler:
         self._manager.block_pool.touch(pages)
         ids = [page.block_id for page in pages]
         order = Save(stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried)
-        self._saving[order.number] = _Saving(stay, order, pages)
+        self._saving[order.number] = _Saving(stay, pages)
         self._orders.saves.append(order)

@@ -12,7 +12,7 @@ from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import Pages
 from tensorkeel.engines.vllm.finder import Finder, Offer
 from tensorkeel.engines.vllm.groups import Groups
-from tensorkeel.engines.vllm.messages import Find, Found, Load, Node, Orders, Reports, Save, Saved
+from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports, Save, Saved
 from tensorkeel.engines.vllm.prefix import Prefix
 from tensorkeel.engines.vllm.scheduler import MAX_WAITING_WITH_PINS
 
@@ -40,14 +40,11 @@ class Worker:
     One that does not write, because another rank has the same bytes, only reads sessions and confirms saves.
     """
 
-    def __init__(
-        self, layer: Layer, namespace: str, groups: Groups, pages: Pages, rank: int, writes: bool
-    ) -> None:
+    def __init__(self, layer: Layer, namespace: str, groups: Groups, pages: Pages, writes: bool) -> None:
         self._layer, self._full, self._pages = layer, groups.full, pages
-        self._rank, self._writes = rank, writes
+        self._writes = writes
         self._finder = Finder(layer, namespace, groups, pages.block_bytes)
         self._stays: dict[int, _Stay] = {}
-        self._node: Node | None = None
         self._finders = ThreadPoolExecutor(MAX_WAITING_WITH_PINS, "tensorkeel-find")
         # Each find may keep one load waiting for its blocks.
         self._loader = ThreadPoolExecutor(MAX_WAITING_WITH_PINS + 1, "tensorkeel-load")
@@ -96,12 +93,6 @@ class Worker:
     def reports(self) -> Reports | None:
         """What has happened since the last call."""
         reports = Reports(_drain(self._found), _drain(self._saved))
-        arena = self._layer.arena
-        node = (
-            Node(arena.owner, arena.size // self._pages.block_bytes[self._full]) if arena else Node(None, 0)
-        )
-        if node != self._node:
-            reports.nodes[self._rank] = self._node = node
         return reports if reports != Reports() else None
 
     def close(self) -> None:

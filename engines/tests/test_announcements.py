@@ -1,0 +1,73 @@
+"""The events for a node's changes, and the tokens in them, without an engine."""
+
+import random
+from array import array
+from types import SimpleNamespace
+
+from harness.process import until
+from support import cluster_of
+from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.vllm.announcements import Announcements
+from tensorkeel.engines.vllm.tokens import Record, Tokens
+from vllm.distributed.kv_events import BlockStored
+from vllm.v1.core.kv_cache_utils import maybe_convert_block_hash as hash_of
+
+
+def test_in_whatever_order_blocks_come_and_go_none_is_announced_before_its_parent_or_left_out():
+    chance, records = random.Random(1), {}
+    for number in range(60):
+        parent = chance.choice([None, *list(records)[-3:] * 5])
+        position = records[parent].position + 1 if parent else 0
+        records[number.to_bytes(32)] = Record(position, parent, array("I", [number]).tobytes(), None)
+    announcements, told, unknown = Announcements(1, 0, None), {}, set()
+
+    for round in range(500):
+        tiers = ["home", "home", "spare", "disk", None]
+        changes = [(key, chance.choice(tiers)) for key in chance.sample(list(records), 8)]
+        events, waiting = announcements.change(changes)
+        unknown.update(waiting)
+        found = [key for key in sorted(unknown) if round % 10 == 0 or chance.random() < 0.5]
+        unknown.difference_update(found)
+        for event in events + announcements.announce({key: records[key] for key in found}):
+            if not isinstance(event, BlockStored):
+                assert [told.pop(it) for it in event.block_hashes] == [event.medium] * len(event.block_hashes)
+                continue
+            parent = event.parent_block_hash
+            for block, token in zip(event.block_hashes, event.token_ids, strict=True):
+                key = token.to_bytes(32)
+                assert (block, parent) == (hash_of(key), records[key].parent and hash_of(records[key].parent))
+                assert block not in told
+                assert parent is None or parent in told
+                told[block], parent = event.medium, block
+
+        held = {hash_of(key): "CPU" if it == "home" else "STORAGE" for key, it in announcements.tiers.items()}
+        assert told.items() <= held.items()
+        for key in set(announcements.tiers) - unknown:
+            parent = records[key].parent
+            assert hash_of(key) in told or (parent and hash_of(parent) not in told)
+
+
+def request_of(blocks):
+    return SimpleNamespace(
+        **dict.fromkeys(["prompt_embeds", "mm_features", "cache_salt", "resumable", "lora_request"]),
+        request_id="request",
+        block_hashes=[b"key %d" % at for at in range(blocks)],
+        all_token_ids=list(range(2 * blocks)),
+    )
+
+
+def test_another_host_finds_the_tokens_of_keys_that_came_before_their_turn_had_ended():
+    request, found = request_of(3000), {}
+    with cluster_of(3) as cluster:
+        here, there = (Tokens(Layer(cluster.socket(host)), "model", 2) for host in range(2))
+        here.begin(request)
+        here.want(request.block_hashes)
+        assert len(here.find()) == 3000
+        there.want(random.Random(1).sample(request.block_hashes, 3000))
+        assert there.find() == {}
+
+        here.end(request)
+        here.find()
+
+        until(lambda: found.update(there.find()) or len(found) == 3000)
+    assert found[b"key 2999"] == (2999, b"key 2998", array("I", [5998, 5999]).tobytes(), None)
