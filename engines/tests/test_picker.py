@@ -91,7 +91,7 @@ def headers_only(config):
 
 @contextmanager
 def agents(envoy, name, count=6):
-    """Agents take turns meanwhile, and none may fail. Yields a wait for more turns of each, and their ports."""
+    """Agents take turns meanwhile, and none may fail. What it yields waits for the ports of more turns."""
     stop, turns = threading.Event(), [[] for _ in range(count)]
 
     def agent(number):

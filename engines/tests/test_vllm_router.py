@@ -85,7 +85,13 @@ class Site(NamedTuple):
     def push_out(self, host):
         """Has the node evict all that it holds."""
         cache = self.cluster.connect(host).cache("filler")
-        cache.open("filler").append([b"filler"], [bytes(MEMORY_MIB << 20)])
+
+        def fills():
+            # The smallest write to disk that is under way leaves no room for it.
+            with suppress(tk.Full):
+                return cache.open("filler").append([b"filler"], [bytes(MEMORY_MIB << 20)])
+
+        until(fills)
         cache.free("filler")
 
 

@@ -59,11 +59,12 @@ mod tests {
     use super::*;
     use crate::Cli;
 
-    const DOCUMENTS: [&str; 7] = [
+    const DOCUMENTS: [&str; 8] = [
         include_str!("../../../docs/checks.md"),
         include_str!("../../../docs/configuration.md"),
         include_str!("../../../docs/monitoring.md"),
         include_str!("../../../docs/operations.md"),
+        include_str!("../../../docs/routers.md"),
         include_str!("../../../docs/runbook.md"),
         include_str!("../../../docs/security.md"),
         include_str!("../../../docs/weights.md"),

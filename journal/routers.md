@@ -1,0 +1,43 @@
+# Routers
+
+The `sessions` policy moves sessions, and no router followed. Our KV events were the connector's guess: what it had saved, less what would no longer fit.
+
+## What vllm-router really wants
+
+We gave the real vllm-router 0.2.0 two stub workers and hand-made events, and counted where ten equal requests went.
+
+| the event | to that worker |
+|---|---|
+| with tokens, as `GPU`, `CPU` or `STORAGE` | 10 of 10 |
+| without tokens, or with wrong ones | about half. The router also forgets **all** that the worker had announced before |
+
+We had hoped that hashes would do, since the router computes the same chain and vLLM's own offloading sends such placeholders. It checks the tokens against the hashes.
+
+Three more things stood between a move and a router that follows it.
+
+- **An idle engine publishes nothing.** vLLM asks a connector for events after a step, and the target of a move is the idlest engine. A thread now shares vLLM's publisher,
+  which it gets through the public factory. A second publisher would not do, since a router takes one stream for each worker.
+- **The source still has the blocks.** Its GPU earns 1.0 and its spare 0.8, against the new home's 0.8. So spares are announced as `STORAGE`, and the GPU's copy is withdrawn.
+  Both say less than the truth. Evicting the GPU's copy would be truthful, but needs the scheduler's thread and throws away a hit.
+- **The target has never seen the tokens.**
+
+| where tokens could travel | |
+|---|---|
+| in the block | Atomic, but each block would be a page and a tail, which breaks the large copies to the GPU |
+| in the key | Keys have 256 bytes, which is too few for blocks of 64 tokens |
+| put by the source when a session leaves | Free for ordinary turns, but a draining node refuses puts, and the source may be dead |
+| **put after each turn, in another namespace** | One `prefix_len` and one small put a turn, on the events' thread. `free` does not reach them |
+
+## The node's side
+
+A queue for each subscriber needs a bound, and then a second mechanism for when it overflows. Instead the residency table stamps each entry when its tier changes, and keeps only
+the latest stamp. A follower asks for what is newer than its cursor, and gets the present state. The log is never larger than the table, a slow follower has no gap, and a first
+listing is the same request from the start. With no follower there is no log, and a turn pays one untaken branch for each change to an entry.
+
+The table has no keys for an evicted chunk. Reading them from the drives would cost a read for each chunk at every start of an engine, so the client remembers those that it has seen.
+
+## The picker
+
+- It is in Rust, in the one binary. The crate `envoy-types` took 50 s of processor time to compile, for the twenty messages that we use, so those are declared by hand, as etcd's are.
+- Gateways send bodies in full duplex. Envoy then keeps no copy, and cannot go on without the picker. The picker speaks both, and the example buffers.
+- The example first retried only requests that had not been sent. A killed engine keeps its sockets for a moment, and the test of its death got a 503. It now retries any reset before the answer begins.
