@@ -85,14 +85,9 @@ class Site(NamedTuple):
     def push_out(self, host):
         """Has the node evict all that it holds."""
         cache = self.cluster.connect(host).cache("filler")
-
-        def fills():
-            # The smallest write to disk that is under way leaves no room for it.
-            with suppress(tk.Full):
-                return cache.open("filler").append([b"filler"], [bytes(MEMORY_MIB << 20)])
-
-        until(fills)
-        cache.free("filler")
+        for name in map(str, range(MEMORY_MIB)):
+            cache.open(name).append([name.encode()], [bytes(2 << 20)])
+        cache.drop()
 
 
 @pytest.fixture(scope="module")
@@ -149,7 +144,7 @@ def test_events_follow_a_session_to_disk_and_back_and_to_its_end(site):
     # vLLM publishes that only with its next step.
     site.engines[0].generate(prompt(None, 8), tokens=1)
     site.comes_to(tokens, {"CPU": 640}, {})
-    until(lambda: client.status()["disk"]["queued_bytes"] == client.status()["pins"] == 0)
+    until(lambda: client.status()["disk"]["queued_bytes"] == 0)
 
     site.push_out(0)
     site.comes_to(tokens, {"STORAGE": 640}, {})
@@ -157,7 +152,24 @@ def test_events_follow_a_session_to_disk_and_back_and_to_its_end(site):
     site.comes_to(tokens, {"GPU": 640, "CPU": 640}, {})
 
     site.cache.free("evicted")
-    site.comes_to(tokens, {"GPU": 640}, {})
+    site.comes_to(tokens, {}, {})
+
+
+def test_the_engines_own_copy_counts_again_once_its_session_is_back_and_while_its_node_is_down(site):
+    tokens = prompt("returned")
+    site.engines[1].generate(tokens, "returned", tokens=4)
+    site.comes_to(tokens, {}, {"GPU": 640, "CPU": 640})
+    site.cache.move("returned", "host-0")
+    site.comes_to(tokens, {"CPU": 640}, {"STORAGE": 640})
+
+    site.cache.move("returned", "host-1")
+    site.comes_to(tokens, {"STORAGE": 640}, {"GPU": 640, "CPU": 640})
+    assert site.route(tokens, "returned") == (1, 640)
+
+    site.cluster.kill(1)
+    site.comes_to(tokens, {"STORAGE": 640}, {"GPU": 640})
+    site.cluster.restart(1)
+    site.cluster.wait_ready()
 
 
 def test_a_salted_session_is_not_announced(site):

@@ -74,3 +74,8 @@ class TurnHandle:
 class WatchHandle:
     def __init__(self, native: _native.Watch) -> None:
         self._native = native
+
+    @property
+    def is_down(self) -> bool:
+        """Whether the last call of ``changes`` found the node down."""
+        return self._native.is_down

@@ -95,6 +95,8 @@ class Cache:
 
 @final
 class Watch:
+    @property
+    def is_down(self) -> bool: ...
     def changes(self, timeout: float | None) -> Call[list[tuple[bytes, Tier | None]]]: ...
 
 @final

@@ -15,11 +15,11 @@ class Follower:
     """Adds up the changes of a watch, and checks that each is one."""
 
     def __init__(self, cache: tk.Cache) -> None:
-        self._watch = cache.watch()
+        self.watch = cache.watch()
         self._tiers: dict[bytes, str] = {}
 
     def tiers(self, timeout: float | None = None) -> dict[bytes, str]:
-        for key, tier in self._watch.changes(timeout=timeout):
+        for key, tier in self.watch.changes(timeout=timeout):
             assert self._tiers.pop(key, None) != tier
             if tier:
                 self._tiers[key] = tier
@@ -116,6 +116,7 @@ def test_it_starts_over_with_a_restarted_node(lone_node: tk.LocalCluster, is_see
     lone_node.kill(0)
     if is_seen_down:
         assert follower.tiers() == {}
+        assert follower.watch.is_down
     lone_node.restart(0)
     # Further than the old life had got, so that the follower's position exists in this one too.
     for _ in range(10):
@@ -125,6 +126,7 @@ def test_it_starts_over_with_a_restarted_node(lone_node: tk.LocalCluster, is_see
     cache.open("agent").append(*new)
 
     assert follower.tiers() == dict.fromkeys(new.keys, "home")
+    assert not follower.watch.is_down
 
 
 def test_under_load_and_faults_quick_and_slow_followers_end_with_what_is_there(

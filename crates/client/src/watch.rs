@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Changes, HeldChunk, Request, Response, Tier, WatchCursor, WatchRequest};
@@ -20,6 +21,7 @@ use crate::connection::{Effect, answered};
 pub struct Watch {
     cache: Cache,
     mirror: Arc<Mutex<Mirror>>,
+    is_down: Arc<AtomicBool>,
 }
 
 /// The node's entries, and what they add up to for each key.
@@ -45,7 +47,7 @@ struct Mirrored {
 impl Cache {
     /// Begins to follow what this machine's node holds of the namespace.
     pub fn watch(&self) -> Watch {
-        Watch { cache: self.clone(), mirror: Arc::default() }
+        Watch { cache: self.clone(), mirror: Arc::default(), is_down: Arc::default() }
     }
 }
 
@@ -53,7 +55,12 @@ impl Watch {
     /// The same watch with another timeout for each of its requests.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { cache: self.cache.with_timeout(timeout), mirror: self.mirror.clone() }
+        Self { cache: self.cache.with_timeout(timeout), ..self.clone() }
+    }
+
+    /// Whether the last call of [`Self::changes`] found the node down.
+    pub fn is_down(&self) -> bool {
+        self.is_down.load(Relaxed)
     }
 
     /// The keys whose tier has changed since the last call; at first, all. `None` means no longer held.
@@ -63,7 +70,9 @@ impl Watch {
     pub async fn changes(&self) -> Vec<(Key, Option<Tier>)> {
         let mut mirror = self.mirror.lock().await;
         loop {
-            match self.ask(mirror.cursor).await {
+            let answer = self.ask(mirror.cursor).await;
+            self.is_down.store(answer.is_err(), Relaxed);
+            match answer {
                 Ok(changes) if !changes.is_current => mirror.apply(changes),
                 Ok(changes) => {
                     mirror.apply(changes);

@@ -20,6 +20,11 @@ impl Cache {
 
 #[pymethods]
 impl Watch {
+    #[getter]
+    fn is_down(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.is_down())
+    }
+
     fn changes(&self, timeout: Timeout) -> PyResult<Call> {
         let watch = self.0.get()?.with_timeout(timeout.0);
         Ok(Call::new(async move {

@@ -13,17 +13,16 @@ from typing import Any
 from vllm.distributed.kv_events import (
     MEDIUM_GPU,
     AllBlocksCleared,
-    BlockStored,
     EventPublisher,
     EventPublisherFactory,
     KVEventBatch,
 )
-from vllm.v1.core.kv_cache_utils import maybe_convert_block_hash
 
 import tensorkeel as tk
 from tensorkeel._types import Tier
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.vllm.announcements import Announcements
+from tensorkeel.engines.vllm.device_copies import DeviceCopies
 from tensorkeel.engines.vllm.groups import Groups, is_checkpoint_key
 from tensorkeel.engines.vllm.tokens import Tokens
 
@@ -42,10 +41,10 @@ class Announcer(EventPublisher):
         super().__init__()
         self._groups = groups
         self._tokens: Tokens | None = None
-        self._on_device: set[Any] = set()
+        self._device = DeviceCopies(groups.full)
         self._was_cleared, self._ended = threading.Event(), threading.Event()
         # Keeps the order of our events among vLLM's own.
-        self._lock = threading.RLock()
+        self._lock = threading.Lock()
         name = config.publisher
 
         def make(data_parallel_rank: int, **_: object) -> EventPublisher:
@@ -79,14 +78,9 @@ class Announcer(EventPublisher):
     def publish(self, events: Any) -> None:
         with self._lock:
             for event in events.events:
+                self._device.hear(event)
                 if isinstance(event, AllBlocksCleared):
-                    self._on_device.clear()
                     self._was_cleared.set()
-                elif event.medium == MEDIUM_GPU and event.group_idx == self._groups.full:
-                    is_stored = isinstance(event, BlockStored)
-                    (self._on_device.update if is_stored else self._on_device.difference_update)(
-                        event.block_hashes
-                    )
             self._publisher.publish(events)
 
     def get_publisher_config(self) -> Any:
@@ -114,28 +108,25 @@ class Announcer(EventPublisher):
                 watch = watch or layer.attempt(namespace, tk.Cache.watch)
                 changes = watch.changes(timeout=layer.timeout) if watch else []
                 changes = [change for change in changes if not is_checkpoint_key(change[0])]
-                left = [
-                    key for key, tier in changes if (announcements.tiers.get(key), tier) == ("home", "spare")
-                ]
+                # Without its node, the engine's own copies are all that there is.
+                is_up = watch is not None and not watch.is_down
+                left = [key for key, tier in reversed(changes) if is_up and tier in ("spare", None)]
                 events = apply(changes)
                 if self._was_cleared.is_set():
                     self._was_cleared.clear()
                     held = list(announcements.tiers.items())
                     events += apply([(key, None) for key, _ in held]) + apply(held)
-                self._send(events + announcements.announce(tokens.find()))
-                self._withdraw_from_device(left, announcements)
+                stored = announcements.announce(tokens.find())
+                with self._lock:
+                    events += announcements.removals(self._device.hide(left), MEDIUM_GPU)
+                    self._send(events + stored + self._device.show(stored))
         except Exception:
             logger.exception("tensorkeel: routers will no longer hear what the node holds")
         self.retire()
-        self._send(apply([(key, None) for key in announcements.tiers]))
-        layer.close()
-
-    def _withdraw_from_device(self, keys: list[bytes], announcements: Announcements) -> None:
-        """These have a new home. A router would still prefer this engine's own copy, and so undo the move."""
-        hashes = [maybe_convert_block_hash(key) for key in reversed(keys)]
         with self._lock:
-            self._send(announcements.removals([it for it in hashes if it in self._on_device], MEDIUM_GPU))
+            self._send(apply([(key, None) for key in announcements.tiers]))
+        layer.close()
 
     def _send(self, events: list[Any]) -> None:
         for at in range(0, len(events), _MAX_BATCH_EVENTS):
-            self.publish(KVEventBatch(ts=time.time(), events=events[at : at + _MAX_BATCH_EVENTS]))
+            self._publisher.publish(KVEventBatch(ts=time.time(), events=events[at : at + _MAX_BATCH_EVENTS]))
