@@ -114,7 +114,7 @@ impl Topology {
     }
 
     /// Returns whether `config` is news.
-    pub(super) fn learn_config(&mut self, config: &ShardConfig) -> bool {
+    pub(crate) fn learn_config(&mut self, config: &ShardConfig) -> bool {
         let is_news = self.shard(config.shard).is_none_or(|known| known.token.epoch < config.token.epoch);
         if is_news
             && let Some(ShardConfig { owner, .. }) = self.shards.insert(config.shard, config.clone())

@@ -14,6 +14,9 @@ use crate::directory::Topology;
 
 /// So many members beyond a layout's may have stood in for others.
 const STAND_INS: usize = 2;
+/// A member that went without a word gets one part in this many of the grace. Few come back that soon, a second
+/// loss meanwhile costs whole sessions, and a repair that was not needed costs only what it has written by then.
+const SILENCE_DIVISOR: u32 = 6;
 
 /// Notices when the members on which a holder's stripes depend come and go.
 #[derive(Debug, Clone, Default)]
@@ -35,8 +38,8 @@ enum Presence {
 }
 
 impl Siblings {
-    /// Those of `stripes` that may lack fragments because of a member: it has restarted, was forgotten, has been away for
-    /// `grace`, or is back and can take what nobody could meanwhile.
+    /// Those of `stripes` that may lack fragments because of a member: it has restarted, was forgotten, has been stopped for
+    /// `grace` or silent for a part of that, or is back and can take what nobody could meanwhile.
     ///
     /// Each change is reported once. Call it regularly.
     pub fn review(
@@ -51,6 +54,7 @@ impl Siblings {
         let mut changed: Vec<_> = forgotten.map(|(key, _)| key).collect();
         for &Member { id, stopping, .. } in topology.members() {
             let seen = self.members.entry(id.key).or_insert(Seen { id, presence: Presence::Here });
+            let grace = if stopping { grace } else { grace / SILENCE_DIVISOR };
             let (presence, is_news) = match (stopping || topology.is_deposed(id), seen.presence) {
                 (false, before) => (Presence::Here, before != Presence::Here),
                 (true, Presence::Here) => (Presence::AwaySince(now), false),

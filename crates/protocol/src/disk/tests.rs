@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use tensorkeel_core::{
-    ChunkId, ChunkRef, Digest, Incarnation, Member, Name, Namespace, NodeId, NodeKey, SessionId, Stamp,
+    ChunkId, ChunkRef, ConfigId, Digest, Incarnation, Member, Name, Namespace, NodeId, NodeKey, SessionId,
+    ShardConfig, ShardId, Slot, Stamp, Token,
 };
 
 use super::*;
@@ -111,6 +112,34 @@ mod stripes {
         let layouts = [1, 2, 3, 4, 9].map(|hosts| Layout::default().on_hosts(hosts));
         assert_eq!(layouts, ["1+0", "1+1", "2+1", "3+1", "3+1"].map(|text| text.parse().unwrap()));
         assert!(["0+1", "3+2", "13+1", "3"].iter().all(|text| text.parse::<Layout>().is_err()));
+    }
+
+    #[test]
+    fn a_member_that_falls_silent_is_repaired_sooner_than_one_that_has_said_that_it_stops() {
+        let first_repair = |topology: &Topology| {
+            let (mut siblings, grace) = (Siblings::default(), Duration::from_secs(30));
+            let stripes = [stripe_of(node(0).key)];
+            (0..60).find(|&it| {
+                !siblings.review(at(it.into()), topology, stripes, Layout::default(), grace).is_empty()
+            })
+        };
+        let (mut stopped, mut silent) =
+            [(); 2].map(|()| ring(&["a", "b", "c", "d"].map(|it| (it, None)))).into();
+
+        stopped.learn_member(Member { stopping: true, ..member(node(1), "b", None) });
+        for (epoch, owner) in [(1, node(1)), (2, node(2))] {
+            let (token, backups) =
+                (Token { generation: 1, epoch, config: ConfigId(epoch) }, Default::default());
+            silent.learn_config(&ShardConfig {
+                shard: ShardId(Slot(0)),
+                last: Slot(9),
+                token,
+                owner,
+                backups,
+            });
+        }
+
+        assert_eq!([&stopped, &silent].map(first_repair), [Some(30), Some(5)]);
     }
 
     #[test]

@@ -45,7 +45,9 @@ async fn sessions_and_keys_outlast_the_host_that_wrote_them() -> Result<()> {
 
 #[tokio::test]
 async fn a_silent_home_and_holder_is_read_around_and_written_around() -> Result<()> {
-    let cluster = start(with_disks(5)).await?;
+    // It counts fragments, so none may be made again meanwhile.
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--repair-after=180s".into()], ..with_disks(5) }).await?;
     append(&cluster, 0, "agent", 0..4).await?;
     cluster.pause(0)?;
 
