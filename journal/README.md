@@ -11,7 +11,7 @@ figures come from a busy machine, and only those taken side by side can be compa
 | disks | [the disk tier](disk-tier.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md) |
 | engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md) |
 | weights | [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md) |
-| the network | [links and rates](links-and-rates.md), [packing bf16](packing.md), [dead links](dead-links.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
+| the network | [links and rates](links-and-rates.md), [packing bf16](packing.md), [RDMA](rdma.md), [dead links](dead-links.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
 | operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md) |
 | testing | [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md) |
 | earlier figures | [the first round's benchmarks](first-round-benchmarks.md), [evidence for the promises](evidence-for-the-promises.md) |

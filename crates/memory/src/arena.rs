@@ -1,7 +1,7 @@
 //! The node's side of shared memory: reserves drafts, and finds resident chunks by id.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -149,6 +149,11 @@ impl Arena {
     /// Every namespace that has chunks, with their payload.
     pub fn namespaces(&self) -> Vec<(Namespace, u64)> {
         self.0.state.lock().census.namespaces()
+    }
+
+    /// Where the arena is mapped in this process, for as long as it has a clone.
+    pub fn addresses(&self) -> Range<usize> {
+        self.0.arena.addresses()
     }
 
     /// The arena and the index, for an engine's [`crate::Mapping`].

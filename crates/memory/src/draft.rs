@@ -66,6 +66,12 @@ impl Draft {
         Self::new(self.shared.clone(), self.places.drain(..blocks).collect())
     }
 
+    /// Adds the blocks of `other`, which must be from the same arena, after this draft's own.
+    pub fn append(&mut self, mut other: Self) {
+        assert!(Arc::ptr_eq(&self.shared, &other.shared), "drafts of two arenas");
+        self.places.append(&mut other.places);
+    }
+
     /// Makes the blocks a chunk, immutable from here on. The caller vouches that they have these versions.
     ///
     /// If that chunk is resident already, this gives the resident one and frees the draft. Panics unless

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Response};
@@ -13,6 +14,7 @@ use crate::clock::Clock;
 use crate::directory::Directory;
 use crate::engines::Engines;
 use crate::prefixes::Prefixes;
+use crate::rdma::Cards;
 use crate::saves::Saves;
 use crate::sessions::Sessions;
 use crate::store::Store;
@@ -26,6 +28,7 @@ pub(crate) struct Admin {
     pub(crate) clock: Clock,
     pub(crate) catalog: Catalog,
     pub(crate) links: Rc<Links>,
+    pub(crate) cards: Option<Arc<Cards>>,
     pub(crate) store: Rc<Store>,
     pub(crate) engines: Rc<Engines>,
     pub(crate) directory: Rc<Directory>,
@@ -55,6 +58,8 @@ impl Admin {
         let (copies, memory) = (self.sessions.counts(), self.store.memory().figures());
         let (disk_written_bytes, disk_read_bytes) = self.store.disks().written_and_read_bytes();
         let refusal = self.refusal();
+        let name_of =
+            |id: NodeId| Some(directory.topology().member(id.key).filter(|it| it.id == id)?.name.clone());
         NodeStatus {
             ready: refusal.is_none() && directory.is_settled(self.clock.now()),
             refusal,
@@ -84,6 +89,7 @@ impl Admin {
             disk: self.store.disks().status(),
             damaged_chunks: self.damaged_chunks.get(),
             url: self.url.clone(),
+            rdma: self.cards.as_ref().map(|cards| cards.status(name_of)),
             evicted_bytes: memory.evicted_bytes,
             waiting_reservations: memory.waiters,
             capacity_surveys: memory.surveys,

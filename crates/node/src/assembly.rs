@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::{io, thread};
 
 use tensorkeel_catalog::Catalog;
@@ -24,6 +25,7 @@ use crate::engines::Engines;
 use crate::http::Http;
 use crate::inspect::Inspector;
 use crate::prefixes::{Prefixes, StaleReads};
+use crate::rdma::Cards;
 use crate::saves::{Disk, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
@@ -64,7 +66,9 @@ async fn serve(
     let certificates = Certificates::follow(&config, security.as_ref(), &catalog)?;
     let http = config.http.as_ref().map(|http| Http::start(http, &certificates)).transpose()?;
     let is_back = membership::is_known(&catalog, &config.name).await;
-    let arena = arena(config.memory_bytes, is_back).map_err(NodeError::doing("allocate the arena"))?;
+    let cards = Cards::open(&config);
+    let arena =
+        arena(config.memory_bytes, is_back, cards.clone()).map_err(NodeError::doing("allocate the arena"))?;
     let memory = Memory::new(arena.clone(), config.release_wait);
     let engines = config.socket.parent().map_or(Ok(()), std::fs::create_dir_all);
     let engines = engines
@@ -82,7 +86,8 @@ async fn serve(
     let updates = membership::catch_up(&catalog).await;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
-    let transport = listener.secured(security).packing(config.packing).start(
+    let rdma = cards.as_ref().and_then(|cards| cards.rdma.clone());
+    let transport = listener.secured(security).packing(config.packing).rdma(rdma).start(
         &joined.member,
         joined.cluster,
         config.link_bytes_per_s,
@@ -136,6 +141,7 @@ async fn serve(
         certificates,
         allow_faults: config.allow_faults,
         damaged_chunks,
+        cards,
         clock,
         catalog: catalog.clone(),
         links: links.clone(),
@@ -202,13 +208,18 @@ async fn stop_when_told(mut terminate: Signal, stop: impl Future<Output = ()>) {
 }
 
 /// Turns are already waiting for a node that `is_back` from a restart, so it serves while its memory is faulted in.
-fn arena(bytes: u64, is_back: bool) -> io::Result<Arena> {
-    if !is_back {
-        return Arena::new(bytes);
+/// No node waits for its memory to be registered with the cards.
+fn arena(bytes: u64, is_back: bool, cards: Option<Arc<Cards>>) -> io::Result<Arena> {
+    let arena = if is_back { Arena::unbacked(bytes) } else { Arena::new(bytes) }?;
+    if !is_back && cards.is_none() {
+        return Ok(arena);
     }
-    let arena = Arena::unbacked(bytes)?;
     let same = arena.clone();
-    let prefault =
-        move || same.prefault().inspect_err(|error| tracing::error!(%error, "cannot fault the arena in"));
-    thread::Builder::new().name("prefault".into()).spawn(prefault).map(|_| arena)
+    let finish = move || {
+        if is_back && let Err(error) = same.prefault() {
+            tracing::error!(%error, "cannot fault the arena in");
+        }
+        cards.inspect(|cards| cards.register(same));
+    };
+    thread::Builder::new().name("prefault".into()).spawn(finish).map(|_| arena)
 }

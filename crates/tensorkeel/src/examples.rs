@@ -34,6 +34,8 @@ const EXAMPLES: &[&str] = &[
     "metadata restore catalog.backup --etcd-endpoints etcd-0:2379",
     "metadata rejoin etcd-1 --peer-url https://etcd-1:2380 --data-dir /var/lib/etcd --etcd-endpoints etcd-0:2379",
     "doctor --config /etc/tensorkeel/node.toml",
+    "bandwidth --listen 0.0.0.0:7422",
+    "bandwidth gpu-17:7422",
     "completions bash > ~/.local/share/bash-completion/completions/tensorkeel",
     "completions fish > ~/.config/fish/completions/tensorkeel.fish",
 ];
@@ -59,11 +61,12 @@ mod tests {
     use super::*;
     use crate::Cli;
 
-    const DOCUMENTS: [&str; 8] = [
+    const DOCUMENTS: [&str; 9] = [
         include_str!("../../../docs/checks.md"),
         include_str!("../../../docs/configuration.md"),
         include_str!("../../../docs/monitoring.md"),
         include_str!("../../../docs/operations.md"),
+        include_str!("../../../docs/rdma.md"),
         include_str!("../../../docs/routers.md"),
         include_str!("../../../docs/runbook.md"),
         include_str!("../../../docs/security.md"),

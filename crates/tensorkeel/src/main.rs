@@ -82,6 +82,8 @@ enum Command {
     Metadata(commands::metadata::Args),
     /// Checks this machine, etcd and the network against a node's settings, and says how to mend what is wrong
     Doctor(Box<commands::doctor::Args>),
+    /// Compares TCP and RDMA between two hosts, without a cluster
+    Bandwidth(commands::bandwidth::Args),
     /// Prints a script that completes commands and flags in a shell
     Completions(commands::completions::Args),
 }
@@ -113,6 +115,7 @@ fn main() -> ExitCode {
         Command::Forget(args) => block_on(commands::forget::run(args, output)),
         Command::Certs(args) => commands::certs::run(args, output),
         Command::Doctor(args) => block_on(commands::doctor::run(*args, output)),
+        Command::Bandwidth(args) => block_on(commands::bandwidth::run(args, output)),
         Command::Completions(args) => commands::completions::run(args, Cli::command()),
         Command::Metadata(args) => block_on(commands::metadata::run(args, output)),
     })

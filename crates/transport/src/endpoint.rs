@@ -12,7 +12,7 @@ use tensorkeel_core::{ClusterId, Incarnation, Member, NodeId, NodeKey, Protocol,
 use tensorkeel_shaper::Shaper;
 
 use crate::packing::PackingRule;
-use crate::{Packing, Security};
+use crate::{Packing, Rdma, Security};
 
 /// This node's end of the network.
 pub(crate) struct Endpoint {
@@ -24,6 +24,7 @@ pub(crate) struct Endpoint {
     pub(crate) outbound: Shaper,
     pub(crate) inbound: Shaper,
     pub(crate) packing: PackingRule,
+    pub(crate) rdma: Option<Arc<Rdma>>,
     pub(crate) sent_bytes: AtomicU64,
     pub(crate) partition: RwLock<Partition>,
     addresses: RwLock<HashMap<NodeKey, Contact>>,
@@ -50,6 +51,7 @@ impl Endpoint {
         security: Option<Security>,
         link_bytes_per_s: Option<NonZeroU64>,
         packing: Packing,
+        rdma: Option<Arc<Rdma>>,
     ) -> Self {
         Self {
             id: member.id,
@@ -60,6 +62,7 @@ impl Endpoint {
             outbound: Shaper::new(link_bytes_per_s),
             inbound: Shaper::new(link_bytes_per_s),
             packing: PackingRule::new(packing, link_bytes_per_s.map(NonZeroU64::get)),
+            rdma,
             sent_bytes: AtomicU64::new(0),
             partition: RwLock::default(),
             addresses: RwLock::default(),

@@ -45,6 +45,8 @@ pub(crate) enum Purpose {
     /// A link or a stream that comes through that helper.
     LinkVia(Serial, NodeId),
     StreamVia(Service, NodeId),
+    /// A stream on which payloads may go by RDMA, unless they turn out to be encrypted.
+    FramedStream(Service),
 }
 
 /// Orders the connections on which one node has sent its messages.

@@ -4,7 +4,7 @@
 //! ([`NodeId`](tensorkeel_core::NodeId)), so nothing meant for one life of a node reaches another.
 //! Neither knows what messages mean. With [`Security`], every connection begins with mutual TLS,
 //! links stay encrypted, and streams do if either end asks for it. Two nodes that cannot reach each
-//! other talk through a third.
+//! other talk through a third. With [`Rdma`], payloads that are not encrypted go by that wherever it works.
 
 mod descriptors;
 mod endpoint;
@@ -13,6 +13,7 @@ mod handshake_queue;
 mod links;
 mod listener;
 mod packing;
+mod rdma;
 mod relay;
 mod socket;
 mod streams;
@@ -22,6 +23,7 @@ pub use descriptors::raise_descriptor_limit;
 pub use links::{Channel, Down, Links, MAX_MESSAGE_BYTES};
 pub use listener::{Listener, Transport};
 pub use packing::Packing;
+pub use rdma::{Rdma, RdmaFigures};
 pub use streams::{Canceller, PACKED_PIECE_BYTES, Service, Stream, Streams};
 pub use tensorkeel_shaper::Urgency;
 pub use tls::{Payloads, Security};

@@ -20,7 +20,7 @@ use crate::handshake::{self, Answer, Hello, Purpose, Refusal};
 use crate::handshake_queue::{HandshakeQueue, Seat};
 use crate::relay::Helper;
 use crate::tls::Tls;
-use crate::{Links, Packing, Security, Streams, descriptors, socket};
+use crate::{Links, Packing, Rdma, Security, Streams, descriptors, socket};
 
 /// Every peer may call at once. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 8192;
@@ -35,6 +35,7 @@ pub struct Listener {
     socket: std::net::TcpListener,
     security: Option<Security>,
     packing: Packing,
+    rdma: Option<Arc<Rdma>>,
 }
 
 /// A node's running transport. It stops with the `LocalSet` that it was started in.
@@ -55,7 +56,7 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: socket.into(), security: None, packing: Packing::default() })
+        Ok(Self { socket: socket.into(), security: None, packing: Packing::default(), rdma: None })
     }
 
     /// With `security`, the transport talks only to those who prove that they are members.
@@ -66,6 +67,11 @@ impl Listener {
     /// Sets when payloads are sent packed.
     pub fn packing(self, packing: Packing) -> Self {
         Self { packing, ..self }
+    }
+
+    /// With `rdma`, payloads go by it to and from the peers that have it too.
+    pub fn rdma(self, rdma: Option<Arc<Rdma>>) -> Self {
+        Self { rdma, ..self }
     }
 
     /// The address that was bound.
@@ -88,6 +94,7 @@ impl Listener {
             self.security,
             link_bytes_per_s.and_then(NonZeroU64::new),
             self.packing,
+            self.rdma,
         ));
         let transport =
             Transport { links: Links::start(endpoint.clone()), streams: Streams::new(endpoint.clone()) };
@@ -169,7 +176,7 @@ async fn greet(
     transport.links.learn(hello.from, &hello.from_address, protocol);
     let via = match hello.purpose {
         Purpose::LinkVia(_, helper) | Purpose::StreamVia(_, helper) => Some(helper),
-        Purpose::Link(_) | Purpose::Stream(_) | Purpose::Relay(_) => None,
+        Purpose::Link(_) | Purpose::Stream(_) | Purpose::FramedStream(_) | Purpose::Relay(_) => None,
     };
     match hello.purpose {
         Purpose::Relay(to) => {
@@ -178,9 +185,10 @@ async fn greet(
         Purpose::Link(serial) | Purpose::LinkVia(serial, _) => {
             transport.links.accept(hello.from, via, serial, socket, tls)
         }
-        Purpose::Stream(service) | Purpose::StreamVia(service, _) => {
+        Purpose::Stream(service) | Purpose::StreamVia(service, _) | Purpose::FramedStream(service) => {
+            let is_framed = matches!(hello.purpose, Purpose::FramedStream(_));
             socket.write_all(&on_the_wire(&Ok(None), &mut tls)?).await?;
-            transport.streams.accept(hello.from, via, service, socket, tls);
+            transport.streams.accept(hello.from, via, service, is_framed, socket, tls);
         }
     }
     Ok(())

@@ -1,8 +1,7 @@
 //! When a node packs the payloads that it sends. Packing saves a quarter of the wire's time, and costs the sender a copy.
 
-use std::ffi::CStr;
+use std::fs;
 use std::net::{IpAddr, TcpStream};
-use std::{fs, ptr};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -75,26 +74,8 @@ fn interface_bytes_per_s(address: IpAddr) -> Option<u64> {
 }
 
 fn interface_of(address: IpAddr) -> Option<String> {
-    let mut list = ptr::null_mut();
-    // SAFETY: `getifaddrs` gives a linked list that stays valid until `freeifaddrs`. Each entry has a name, and its
-    // address is null or of the type that its family says.
-    unsafe {
-        if libc::getifaddrs(&mut list) != 0 {
-            return None;
-        }
-        let address_of = |entry: &libc::ifaddrs| match i32::from(entry.ifa_addr.as_ref()?.sa_family) {
-            libc::AF_INET => {
-                Some((*entry.ifa_addr.cast::<libc::sockaddr_in>()).sin_addr.s_addr.to_ne_bytes().into())
-            }
-            libc::AF_INET6 => Some((*entry.ifa_addr.cast::<libc::sockaddr_in6>()).sin6_addr.s6_addr.into()),
-            _ => None,
-        };
-        let name = std::iter::successors(list.as_ref(), |entry| entry.ifa_next.as_ref())
-            .find(|entry| address_of(entry) == Some(address.to_canonical()))
-            .map(|entry| CStr::from_ptr(entry.ifa_name).to_string_lossy().into_owned());
-        libc::freeifaddrs(list);
-        name
-    }
+    let interfaces = if_addrs::get_if_addrs().ok()?;
+    interfaces.into_iter().find(|interface| interface.ip() == address.to_canonical()).map(|it| it.name)
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, NodeKey, ShardConfig, Slot};
+use crate::{Member, Name, NodeKey, ShardConfig, Slot};
 
 /// What an operator or a harness can ask.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +80,25 @@ pub struct NodeStatus {
     pub damaged_chunks: u64,
     /// The address of its page and its HTTP API, if it serves them.
     pub url: Option<String>,
+    /// Which way its payloads go, if it was told to use RDMA.
+    pub rdma: Option<RdmaStatus>,
+}
+
+/// A node's use of RDMA. Counters run from its start.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RdmaStatus {
+    /// Its ports that were active when it last looked.
+    pub ports: Vec<String>,
+    /// Why it has no device, or could not register its arena.
+    pub problem: Option<String>,
+    /// The part of all bytes sent that went by RDMA.
+    pub sent_bytes: u64,
+    /// Bytes received by RDMA.
+    pub received_bytes: u64,
+    /// Payloads, either way, that were begun by RDMA and finished over TCP.
+    pub fallbacks: u64,
+    /// The peers with which payloads last went over TCP, and why.
+    pub tcp_peers: Vec<(Name, String)>,
 }
 
 /// A node's part in the disk tier. Counters run from its start.

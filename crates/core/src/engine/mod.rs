@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition};
+pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, RdmaStatus};
 pub use inspect::{InspectRequest, InspectResponse};
 pub use keys::{KeyRequest, Put, Query};
 pub use models::ModelsRequest;

@@ -64,6 +64,8 @@ pub struct Config {
     pub processors: usize,
     /// When bf16 numbers are sent packed.
     pub packing: Packing,
+    /// The RDMA devices to use, if any. An empty list means all.
+    pub rdma: Option<Vec<String>>,
     /// The limit on what it fetches as a standby. Without one it neither is a standby nor has any.
     pub spare_bytes_per_s: Option<u64>,
     /// How long a session of which nothing is left stays in the directory.

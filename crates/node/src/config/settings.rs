@@ -142,6 +142,10 @@ pub struct Settings {
     /// unless the link is known to be faster than 50 Gbit/s [default: auto]
     #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
     pub packing: Option<String>,
+    /// Sends payloads by RDMA where it works: off, auto for all devices, or their names, such as mlx5_0,mlx5_1 [default: off]
+    #[arg(long, env = "TENSORKEEL_RDMA", value_name = "DEVICES")]
+    #[arg(num_args = 0..=1, default_missing_value = "auto")]
+    pub rdma: Option<String>,
     /// How long a holder of weights may be silent before its copies are made anew [default: 30s]
     #[arg(long, env = "TENSORKEEL_REPAIR_AFTER", value_name = "DURATION")]
     pub repair_after: Option<String>,
@@ -280,6 +284,7 @@ impl Settings {
             })
             .unwrap_or_else(Config::default_processors),
             packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
+            rdma: setting!(rdma, "off, auto, or names such as mlx5_0,mlx5_1", devices).flatten(),
             spare_bytes_per_s: has_spares.unwrap_or(!has_disk).then_some(spare_rate.unwrap_or(200_000_000)),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
                 .unwrap_or(Duration::from_mins(10)),
@@ -362,6 +367,16 @@ fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D:
 
 fn parsed<T: FromStr>(text: &str) -> Option<T> {
     text.parse().ok()
+}
+
+fn devices(text: &str) -> Option<Option<Vec<String>>> {
+    let is_name =
+        |name: &str| !matches!(name, "" | "true" | "false" | "on") && !name.contains(char::is_whitespace);
+    match text {
+        "off" => Some(None),
+        "auto" => Some(Some(Vec::new())),
+        _ => text.split(',').all(is_name).then(|| Some(text.split(',').map(String::from).collect())),
+    }
 }
 
 fn size(text: &str, at_least: u64) -> Option<u64> {

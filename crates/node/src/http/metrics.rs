@@ -13,7 +13,7 @@ pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8"
 #[rustfmt::skip]
 pub(super) fn render(figures: &Figures) -> String {
     let Figures { status, counts, replicas, .. } = figures;
-    let mut out = Exposition::default();
+    let (mut out, rdma) = (Exposition::default(), status.rdma.clone().unwrap_or_default());
     let build = format!("version=\"{}\",protocol=\"{PROTOCOL_VERSION}\"", env!("CARGO_PKG_VERSION"));
     out.family("build_info", "The release and its wire protocol.", [(build, 1)]);
     for (name, value, help) in [
@@ -45,6 +45,11 @@ pub(super) fn render(figures: &Figures) -> String {
         ("metadata_requests_total", status.metadata_requests, "Requests sent to etcd, repeats included."),
         ("metadata_failures_total", figures.metadata_failures, "Transactions that etcd did not answer, or whose answer was refused."),
         ("sent_bytes_total", status.sent_bytes, "Bytes sent to peers."),
+        ("rdma_sent_bytes_total", rdma.sent_bytes, "The part of those that went by RDMA."),
+        ("rdma_received_bytes_total", rdma.received_bytes, "Bytes received by RDMA."),
+        ("rdma_fallbacks_total", rdma.fallbacks, "Payloads that were begun by RDMA and finished over TCP."),
+        ("rdma_ports", rdma.ports.len() as u64, "RDMA ports that were active when it last looked."),
+        ("rdma_tcp_peers", rdma.tcp_peers.len() as u64, "Peers with which payloads last went over TCP, although this node has RDMA."),
         ("fetched_bytes_total", status.fetched_bytes, "Cache payload received from peers."),
         ("capacity_surveys_total", status.capacity_surveys, "Times that it was short of memory and asked other nodes for theirs."),
         ("evicted_bytes_total", status.evicted_bytes, "Payload dropped to make room."),

@@ -97,6 +97,23 @@ impl IncomingChunk {
         Ok(self.seal_if(intact))
     }
 
+    /// Takes the bytes from `read`, which fills each block where it is to stay.
+    pub(super) fn fill_in_place(
+        self,
+        mut read: impl FnMut(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Outcome> {
+        let (namespace, mut intact) = (self.namespace.digest(), true);
+        for (index, BlockInfo { key, version, len }) in self.partial.blocks.iter().enumerate() {
+            let read_and_hash =
+                |place: &mut [u8]| read(place).map(|()| Version::under(namespace, key.as_bytes(), place));
+            intact &= self.partial.write_slowly(index, read_and_hash)? == *version;
+            if intact {
+                self.partial.publish(*len as usize);
+            }
+        }
+        Ok(self.seal_if(intact))
+    }
+
     fn seal_if(self, intact: bool) -> Outcome {
         if !intact {
             return Outcome::Corrupt;

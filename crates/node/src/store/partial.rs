@@ -32,8 +32,23 @@ impl Partial {
 
     /// Lends `write` the place of one block. It must not block, since readers wait meanwhile.
     pub(super) fn write<T>(&self, block: usize, write: impl FnOnce(&mut [u8]) -> T) -> T {
+        self.with_draft(|draft| write(draft.block_mut(block)))
+    }
+
+    /// The same for a `write` that may block. Readers go on meanwhile, since they need only the blocks before it.
+    pub(super) fn write_slowly<T>(&self, block: usize, write: impl FnOnce(&mut [u8]) -> T) -> T {
+        let mut rest = self.with_draft(|draft| {
+            let front = draft.take_front(block);
+            std::mem::replace(draft, front)
+        });
+        let written = write(rest.block_mut(0));
+        self.with_draft(|draft| draft.append(rest));
+        written
+    }
+
+    fn with_draft<T>(&self, work: impl FnOnce(&mut Draft) -> T) -> T {
         let State::Filling { draft, .. } = &mut *self.state.lock() else { panic!("a write after the end") };
-        write(draft.block_mut(block))
+        work(draft)
     }
 
     /// Shows readers the next `bytes`.

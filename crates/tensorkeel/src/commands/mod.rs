@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+pub(crate) mod bandwidth;
 pub(crate) mod bench;
 pub(crate) mod bench_share;
 pub(crate) mod certs;

@@ -7,9 +7,12 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tensorkeel_client::{ClusterMap, Name, NodeStatus};
 use tensorkeel_core::NodeId;
+use tensorkeel_core::engine::RdmaStatus;
 
 use crate::output::{Output, table};
 use crate::target::NodeTarget;
+
+const MAX_TCP_PEERS_SHOWN: usize = 3;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -118,11 +121,9 @@ impl fmt::Display for Report {
             "  directory  {} of {} shards, {} entries, {} requests, {} takeovers",
             s.owned_shards, self.shards, s.directory_entries, s.directory_requests, s.takeovers
         )?;
-        writeln!(
-            f,
-            "  traffic    {sent} sent, {fetched} fetched, {} requests to etcd\n",
-            s.metadata_requests
-        )?;
+        writeln!(f, "  traffic    {sent} sent, {fetched} fetched, {} requests to etcd", s.metadata_requests)?;
+        s.rdma.iter().try_for_each(|rdma| write_rdma(f, rdma))?;
+        writeln!(f)?;
 
         let row = |member: &Member| {
             [
@@ -140,4 +141,15 @@ impl fmt::Display for Report {
         )?;
         self.caveat.map_or(Ok(()), |caveat| writeln!(f, "\n{caveat}"))
     }
+}
+
+fn write_rdma(f: &mut fmt::Formatter<'_>, rdma: &RdmaStatus) -> fmt::Result {
+    let (sent, received) = (ByteSize(rdma.sent_bytes), ByteSize(rdma.received_bytes));
+    let ports = if rdma.ports.is_empty() { "no port".into() } else { rdma.ports.join(", ") };
+    writeln!(f, "  rdma       {sent} sent, {received} received, {} fallbacks, on {ports}", rdma.fallbacks)?;
+    let peers = rdma.tcp_peers.iter().map(|(peer, reason)| format!("TCP with {peer}: {reason}"));
+    let more = rdma.tcp_peers.len().saturating_sub(MAX_TCP_PEERS_SHOWN);
+    let more = (more > 0).then(|| format!("TCP with {more} more, which --json lists"));
+    let mut notes = rdma.problem.clone().into_iter().chain(peers.take(MAX_TCP_PEERS_SHOWN)).chain(more);
+    notes.try_for_each(|note| writeln!(f, "             {note}"))
 }

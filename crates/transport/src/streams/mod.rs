@@ -1,8 +1,10 @@
-//! Bulk streams: blocking TCP connections for payloads, which never delay a control link.
+//! Bulk streams: blocking TCP connections for payloads, which never delay a control link. Between nodes that have
+//! RDMA, the large writes on such a connection go by that instead: see `framed`.
 //!
 //! A stream carries one exchange after another. The caller keeps it in a pool between them. The callee
 //! gives it a thread while it is busy, and otherwise leaves it with the control thread's reactor.
 
+mod framed;
 mod packed;
 mod sealed;
 mod server;
@@ -22,9 +24,11 @@ use tensorkeel_core::{NodeId, NodeKey};
 use tokio::sync::Semaphore;
 use tracing::{debug, warn};
 
+use self::framed::Framed;
 pub use self::packed::PACKED_PIECE_BYTES;
 use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
+use self::stream::Layers;
 pub use self::stream::{Canceller, Stream};
 use self::workers::Workers;
 use crate::Urgency;
@@ -209,6 +213,7 @@ impl Streams {
         peer: NodeId,
         via: Option<NodeId>,
         service: Service,
+        is_framed: bool,
         socket: tokio::net::TcpStream,
         tls: Option<Box<Tls>>,
     ) {
@@ -219,10 +224,11 @@ impl Streams {
             (self.0.endpoint.clone(), self.0.workers.clone(), self.0.threads.clone());
         let admission = tls.as_ref().and_then(|tls| tls.admission());
         let (share, sealed) = (self.share_of(peer), tls.filter(|tls| tls.covers_payloads()).map(Sealed::new));
+        let framed = (is_framed && sealed.is_none()).then(|| Framed::new(endpoint.rdma.clone()));
         tokio::task::spawn_local(async move {
             if let Err(error) =
                 (Served { endpoint, peer, via, service, handler, workers, threads, share, admission })
-                    .run(socket, sealed)
+                    .run(socket, Layers { sealed, framed })
                     .await
             {
                 match error.kind() {

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
-use super::sealed::Sealed;
+use super::stream::Layers;
 use super::workers::Workers;
 use super::{Service, Stream};
 use crate::endpoint::Endpoint;
@@ -41,14 +41,14 @@ pub(super) struct Served {
 
 impl Served {
     /// Serves `socket` until the caller closes it, it fails, or it has been idle for long.
-    pub(super) async fn run(self, mut socket: TcpStream, mut sealed: Option<Sealed>) -> io::Result<()> {
+    pub(super) async fn run(self, mut socket: TcpStream, mut layers: Layers) -> io::Result<()> {
         while self.has_more(&socket).await? {
             let share = self.share.acquire().await.map_err(io::Error::other)?;
             let permit = self.threads.acquire().await.map_err(io::Error::other)?;
             let (busy, this) = (socket.into_std()?, self.clone());
             busy.set_nonblocking(false)?;
             let mut stream =
-                Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, busy, sealed)?;
+                Stream::new(self.endpoint.clone(), self.peer, self.via, self.service, busy, layers)?;
             stream.admission = self.admission.clone();
             let (hand_back, handed_back) = oneshot::channel();
             self.workers.run(move || drop(hand_back.send((this.serve_while_busy(&mut stream), stream))))?;
@@ -59,7 +59,7 @@ impl Served {
                 return outcome;
             }
             let idle;
-            (idle, sealed) = stream.into_parts()?;
+            (idle, layers) = stream.into_parts()?;
             idle.set_nonblocking(true)?;
             socket = TcpStream::from_std(idle)?;
         }

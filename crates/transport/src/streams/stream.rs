@@ -4,7 +4,7 @@ use std::cell::{OnceCell, RefCell};
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::sleep;
@@ -21,9 +21,11 @@ use tensorkeel_shaper::CRUMB_BYTES;
 use tracing::debug;
 
 use super::Service;
+use super::framed::Framed;
 use super::sealed::Sealed;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
+use crate::rdma::Setback;
 use crate::tls::{Admission, withdrawn};
 use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
@@ -34,17 +36,19 @@ const STALL_CHECK: Duration = Duration::from_millis(5);
 const CLOSE_CHECK: Duration = Duration::from_millis(50);
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
+/// Shorter stretches of a file are gathered and copied, which saves a system call for each.
+const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
 
-/// A connection for payloads. After an error it is of no further use.
+/// A connection for payloads, over TCP or RDMA. One end writes a payload at a time. After an error it is of no further use.
 pub struct Stream {
-    endpoint: Arc<Endpoint>,
-    peer: NodeId,
+    pub(super) endpoint: Arc<Endpoint>,
+    pub(super) peer: NodeId,
     /// The helper, if this is a relay.
     via: Option<NodeId>,
     service: Service,
     wire: Arc<Wire>,
     timeout: Duration,
-    express: bool,
+    pub(super) express: bool,
     /// Whether the link is one to pack for.
     packs: OnceCell<bool>,
     stage: Stage,
@@ -52,8 +56,16 @@ pub struct Stream {
     sealed: Option<RefCell<Sealed>>,
     /// The peer's, if it has shown a certificate.
     pub(super) admission: Option<Arc<Admission>>,
+    /// Only if payloads may go by RDMA. It is taken out while it runs, so that its own calls reach the socket.
+    framed: Option<Box<Framed>>,
     /// The owners of file pages to which the kernel may still refer.
     lent: Vec<Arc<dyn Send + Sync>>,
+}
+
+/// What a callee's stream keeps, beside its socket, while it has no thread.
+pub(super) struct Layers {
+    pub(super) sealed: Option<Sealed>,
+    pub(super) framed: Option<Box<Framed>>,
 }
 
 /// How far a caller's greeting has come.
@@ -80,7 +92,7 @@ impl Stream {
         via: Option<NodeId>,
         service: Service,
         socket: TcpStream,
-        sealed: Option<Sealed>,
+        Layers { sealed, framed }: Layers,
     ) -> io::Result<Self> {
         let (stage, sealed) = (Stage::Greeted, sealed.map(RefCell::new));
         let wire = Arc::new(Wire { socket, cancelled: AtomicBool::new(false) });
@@ -96,6 +108,7 @@ impl Stream {
             stage,
             sealed,
             admission: None,
+            framed,
             lent: Vec::new(),
         };
         stream.set_timeout(DEFAULT_TIMEOUT)?;
@@ -111,24 +124,32 @@ impl Stream {
         service: Service,
         mut socket: TcpStream,
     ) -> io::Result<Self> {
+        // Two nodes that need a helper have no better way between their cards.
+        let rdma = endpoint.rdma.clone().filter(|rdma| via.is_none() && !rdma.is_tcp_only(peer));
+        let framed = rdma.map(|rdma| Framed::new(Some(rdma)));
         let (stage, sealed) = match &endpoint.security {
             Some(security) => (Stage::OwesHandshake, Some(Sealed::new(security.caller()?))),
             None => {
-                socket.write_all(&Hello::encode(&endpoint, peer, purpose(service, via)))?;
+                socket.write_all(&Hello::encode(&endpoint, peer, purpose(service, via, framed.is_some())))?;
                 (Stage::AwaitsAnswer, None)
             }
         };
-        Ok(Self { stage, ..Self::new(endpoint, peer, via, service, socket, sealed)? })
+        Ok(Self { stage, ..Self::new(endpoint, peer, via, service, socket, Layers { sealed, framed })? })
     }
 
     /// Makes sure of the callee before anything is sent to it.
     fn introduce(&mut self) -> io::Result<()> {
         if self.stage == Stage::OwesHandshake {
-            let hello = Hello::encode(&self.endpoint, self.peer, purpose(self.service, self.via));
+            let purpose = purpose(self.service, self.via, self.framed.is_some());
+            let hello = Hello::encode(&self.endpoint, self.peer, purpose);
             self.stall_while(|| self.endpoint.is_mute_to(self.neighbour()))?;
             self.admission =
                 self.hear(|sealed, socket| sealed.introduce(socket, &hello).map(|()| sealed.admission()))?;
             self.stage = Stage::AwaitsAnswer;
+            if let Some(rdma) = self.endpoint.rdma.as_ref().filter(|_| self.cipher().is_some()) {
+                rdma.fall_back(self.peer, Setback::Never, "payloads are encrypted");
+                self.framed = None;
+            }
         }
         Ok(())
     }
@@ -137,10 +158,12 @@ impl Stream {
     pub(super) fn take_answer(&mut self, urgency: Urgency) -> io::Result<()> {
         self.introduce()?;
         self.stage = Stage::Greeted;
+        let framed = self.framed.take();
         let answer: Answer = match self.sealed {
             None => self.receive_within(handshake::MAX_BYTES, urgency)?,
             Some(_) => frame::decode(&self.hear(Sealed::first_frame)?).map_err(invalid_data)?,
         };
+        self.framed = framed;
         self.sealed.take_if(|sealed| !sealed.get_mut().covers_payloads());
         Ok(answer.map(drop)?)
     }
@@ -178,8 +201,14 @@ impl Stream {
 
     /// Whether a payload of these parts should go through [`Self::write_packed`], given the link and a sample of them.
     pub fn should_pack<'a>(&self, parts: impl IntoIterator<Item = &'a [u8], IntoIter: Clone>) -> bool {
-        *self.packs.get_or_init(|| self.endpoint.packing.packs_on(&self.wire.socket))
+        !self.is_direct()
+            && *self.packs.get_or_init(|| self.endpoint.packing.packs_on(&self.wire.socket))
             && tensorkeel_packing::pays(parts)
+    }
+
+    /// Whether payloads move without a processor's help, so that they are best read straight into their place.
+    pub fn is_direct(&self) -> bool {
+        self.framed.as_ref().is_some_and(|framed| framed.expects_rdma(self))
     }
 
     /// A way to interrupt this stream.
@@ -191,6 +220,11 @@ impl Stream {
     pub fn read(&mut self, buffer: &mut [u8], urgency: Urgency) -> io::Result<usize> {
         if self.stage != Stage::Greeted {
             self.take_answer(urgency)?;
+        }
+        if let Some(mut framed) = self.framed.take() {
+            let outcome = framed.read(self, buffer, urgency);
+            self.framed = Some(framed);
+            return outcome;
         }
         let len = buffer.len().min(self.endpoint.inbound.piece_bytes());
         let outcome = self.transfer(|mut socket| match self.cipher() {
@@ -227,6 +261,18 @@ impl Stream {
         urgency: Urgency,
     ) -> io::Result<()> {
         self.introduce()?;
+        let Some(mut framed) = self.framed.take() else { return self.write_to_socket(parts, urgency) };
+        let outcome =
+            framed.write(self, parts.into_iter().filter(|part| !part.is_empty()).collect(), urgency);
+        self.framed = Some(framed);
+        outcome
+    }
+
+    pub(super) fn write_to_socket<'a>(
+        &mut self,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+        urgency: Urgency,
+    ) -> io::Result<()> {
         let piece_bytes = self.endpoint.outbound.piece_bytes();
         let (mut piece, mut len) = (SmallVec::<[_; 4]>::new(), 0);
         for mut part in parts {
@@ -247,19 +293,39 @@ impl Stream {
         if len > 0 { self.write_piece(&mut piece, len, urgency) } else { Ok(()) }
     }
 
-    /// Writes a range of `file` without copying it, for about half the CPU time of a write, unless it is encrypted.
+    /// Writes `parts`, each of which is also a range of `file`. Large ones are not copied, unless they are encrypted.
     ///
     /// The kernel refers to the file's pages after this returns, so the stream keeps `owner`, which must keep them
     /// unchanged. It does so until the peer next sends something, which it must do only once it has read them, or
     /// until the connection ends. Only a handler may call this: its stream outlives a failed exchange.
-    pub fn write_file(
+    pub fn write_mapped(
+        &mut self,
+        file: BorrowedFd,
+        parts: &[(Range<u64>, &[u8])],
+        owner: Arc<dyn Send + Sync>,
+        urgency: Urgency,
+    ) -> io::Result<()> {
+        let mut gathered = Vec::new();
+        for adjacent in parts.chunk_by(|(before, _), (after, _)| before.end == after.start) {
+            let range = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
+            if range.end - range.start < MIN_UNCOPIED_BYTES || self.framed.is_some() {
+                gathered.extend(adjacent.iter().map(|(_, bytes)| *bytes));
+            } else {
+                self.write_all_vectored(gathered.drain(..), urgency)?;
+                self.write_file(file, range, owner.clone(), urgency)?;
+            }
+        }
+        self.write_all_vectored(gathered, urgency)
+    }
+
+    /// It takes about half the CPU time of a write.
+    fn write_file(
         &mut self,
         file: BorrowedFd,
         range: Range<u64>,
         owner: Arc<dyn Send + Sync>,
         urgency: Urgency,
     ) -> io::Result<()> {
-        self.introduce()?;
         if self.cipher().is_none() {
             self.lent.push(owner);
         }
@@ -313,7 +379,11 @@ impl Stream {
         self.receive_within(MAX_MESSAGE_BYTES, urgency)
     }
 
-    fn receive_within<M: DeserializeOwned>(&mut self, limit: usize, urgency: Urgency) -> io::Result<M> {
+    pub(super) fn receive_within<M: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        urgency: Urgency,
+    ) -> io::Result<M> {
         let mut header = [0; frame::HEADER_BYTES];
         self.read_exact(&mut header, urgency)?;
         let len = frame::body_len(header, limit).map_err(invalid_data)?;
@@ -335,6 +405,11 @@ impl Stream {
         self.via.is_some() && self.via != self.endpoint.via(self.peer)
     }
 
+    /// For watching while the stream is borrowed.
+    pub(super) fn socket(&self) -> Arc<impl AsFd + use<>> {
+        self.wire.clone()
+    }
+
     /// The node at the other end of the socket.
     fn neighbour(&self) -> NodeId {
         self.via.unwrap_or(self.peer)
@@ -350,14 +425,16 @@ impl Stream {
     }
 
     pub(super) fn becomes_readable(&self, within: Duration) -> io::Result<bool> {
-        if self.sealed.as_ref().is_some_and(|sealed| sealed.borrow().has_unread()) {
+        if self.sealed.as_ref().is_some_and(|sealed| sealed.borrow().has_unread())
+            || self.framed.as_ref().is_some_and(|framed| framed.has_unread())
+        {
             return Ok(true);
         }
         let within = Timespec::try_from(within).map_err(io::Error::other)?;
         Ok(retry_on_intr(|| poll(&mut [PollFd::new(&self.wire.socket, PollFlags::IN)], Some(&within)))? > 0)
     }
 
-    /// Closes a failed stream, as soon as the kernel has no more use for the pages that [`Self::write_file`] gave it.
+    /// Closes a failed stream, as soon as the kernel has no more use for the pages that [`Self::write_mapped`] gave it.
     ///
     /// No timeout proves that, nor does an empty send queue: a socket on the same machine acknowledges pages without
     /// copying them, and its paused reader can read them even after a reset.
@@ -377,13 +454,20 @@ impl Stream {
         drop(self.lent);
     }
 
-    pub(super) fn into_parts(self) -> io::Result<(TcpStream, Option<Sealed>)> {
+    pub(super) fn into_parts(self) -> io::Result<(TcpStream, Layers)> {
         assert!(self.lent.is_empty(), "an exchange that sends a file ends with the peer's receipt");
-        Ok((self.wire.socket.try_clone()?, self.sealed.map(RefCell::into_inner)))
+        Ok((
+            self.wire.socket.try_clone()?,
+            Layers { sealed: self.sealed.map(RefCell::into_inner), framed: self.framed },
+        ))
     }
 
     /// The stream as its next user should find it, out of the reach of its cancellers.
     pub(super) fn renew(mut self) -> Option<Self> {
+        // A stream without frames sends files for less.
+        if self.framed.is_some() && self.endpoint.rdma.as_ref()?.is_tcp_only(self.peer) {
+            return None;
+        }
         self.set_timeout(DEFAULT_TIMEOUT).ok()?;
         let wire = Arc::into_inner(self.wire).filter(|wire| !wire.cancelled.load(Ordering::Relaxed))?;
         Some(Self { wire: Arc::new(wire), express: false, ..self })
@@ -415,7 +499,7 @@ impl Stream {
         Ok(())
     }
 
-    fn check_cancelled(&self) -> io::Result<()> {
+    pub(super) fn check_cancelled(&self) -> io::Result<()> {
         if self.wire.cancelled.load(Ordering::Relaxed) {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the stream was cancelled"));
         }
@@ -434,8 +518,18 @@ impl Canceller {
     }
 }
 
-fn purpose(service: Service, via: Option<NodeId>) -> Purpose {
-    via.map_or(Purpose::Stream(service), |helper| Purpose::StreamVia(service, helper))
+impl AsFd for Wire {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn purpose(service: Service, via: Option<NodeId>, is_framed: bool) -> Purpose {
+    match via {
+        Some(helper) => Purpose::StreamVia(service, helper),
+        None if is_framed => Purpose::FramedStream(service),
+        None => Purpose::Stream(service),
+    }
 }
 
 /// A blocking socket reports its timeout as `WouldBlock`.

@@ -1,6 +1,9 @@
 //! Links and streams between nodes that share a process, over real sockets.
+//!
+//! With `TENSORKEEL_TEST_RDMA` set, as it is in `make test-rdma`, every node has RDMA.
 
 mod links;
+mod rdma;
 mod relays;
 mod renewals;
 mod security;
@@ -9,10 +12,11 @@ mod versions;
 
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
-use tensorkeel_transport::{Channel, Down, Links, Listener, Payloads, Security, Streams};
+use tensorkeel_transport::{Channel, Down, Links, Listener, Payloads, Rdma, Security, Streams};
 use tensorkeel_trust::{Authority, Credentials, Role};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::LocalSet;
@@ -25,6 +29,7 @@ struct Node {
     member: Member,
     links: Rc<Links>,
     streams: Streams,
+    rdma: Option<Arc<Rdma>>,
     events: UnboundedReceiver<Event>,
 }
 
@@ -69,10 +74,22 @@ impl Network {
         link_bytes_per_s: Option<u64>,
         advertised: Option<String>,
     ) -> Node {
-        let listener = Listener::bind("127.0.0.1:0").unwrap().secured(self.0.clone());
+        let rdma = std::env::var_os("TENSORKEEL_TEST_RDMA").map(|_| Rdma::open(&[]).unwrap());
+        self.start_with(cluster, name, link_bytes_per_s, advertised, rdma)
+    }
+
+    fn start_with(
+        &self,
+        cluster: ClusterId,
+        name: &str,
+        link_bytes_per_s: Option<u64>,
+        advertised: Option<String>,
+        rdma: Option<Arc<Rdma>>,
+    ) -> Node {
+        let listener = Listener::bind("127.0.0.1:0").unwrap().secured(self.0.clone()).rdma(rdma.clone());
         let member = member(name, listener.local_addr().unwrap());
         let told = Member { address: advertised.unwrap_or(member.address.clone()), ..member.clone() };
-        Node { member, ..Node::start(listener, told, cluster, link_bytes_per_s) }
+        Node { member, rdma, ..Node::start(listener, told, cluster, link_bytes_per_s) }
     }
 }
 
@@ -84,7 +101,7 @@ impl Node {
         let links = transport.links;
         links.subscribe(Channel::Policy, move |from, text| drop(messages.send(Event::Message(from, text))));
         links.on_down(move |peer, down| drop(downs.send(Event::Down(peer, down))));
-        Node { member, links, streams: transport.streams, events }
+        Node { member, links, streams: transport.streams, rdma: None, events }
     }
 
     fn id(&self) -> NodeId {

@@ -134,7 +134,7 @@ fn the_wire_never_shows_a_message_and_shows_payloads_only_if_both_ends_allow_it(
             b.streams.serve(Service::Chunks, move |_, stream| {
                 let len = stream.receive(Turn)?;
                 stream.send(&"from a file", Turn)?;
-                stream.write_file(file.as_fd(), 0..len, Arc::new(()), Turn)?;
+                stream.write_mapped(file.as_fd(), &[(0..len, &pattern(len as usize))], Arc::new(()), Turn)?;
                 stream.receive(Turn)
             });
             let tap = seen.clone();

@@ -12,8 +12,6 @@ use super::forwarding::Offers;
 use super::wire::{Description, Length, Lengths, MAX_CHUNKS, MAX_INLINE_BYTES, Pull, Receipt};
 use crate::store::partial::Partial;
 
-/// Shorter stretches of the arena are gathered and copied, which saves a system call for each.
-const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
 /// A reply with bytes goes in parts of this many chunks, so that neither end holds all of it both encoded and decoded.
 const PART_CHUNKS: usize = 16;
 const SAMPLE_BYTES: usize = 64 << 10;
@@ -73,22 +71,22 @@ pub(super) fn send_chunks(
     let lengths: Lengths = chunks.iter().zip(&arriving).map(length).collect::<io::Result<_>>()?;
     stream.send(&lengths, urgency)?;
 
-    let mut raw = Vec::new();
+    let ([file, _], mut raw) = (arena.descriptors(), Vec::new());
     for ((chunk, partial), length) in chunks.iter().zip(arriving).zip(lengths) {
         match (chunk, partial) {
             (Some(chunk), _) if !length.is_packed => raw.extend(placed_blocks(chunk)),
             (Some(chunk), _) => {
-                send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
+                stream.write_mapped(file, &std::mem::take(&mut raw), chunks.clone(), urgency)?;
                 stream.write_packed(&[], chunk.blocks(), urgency)?;
             }
             (None, Some(partial)) => {
-                send_raw(arena, stream, &std::mem::take(&mut raw), &chunks, urgency)?;
+                stream.write_mapped(file, &std::mem::take(&mut raw), chunks.clone(), urgency)?;
                 send_arriving(stream, &partial, length.is_packed, urgency)?;
             }
             (None, None) => {}
         }
     }
-    send_raw(arena, stream, &raw, &chunks, urgency)?;
+    stream.write_mapped(file, &raw, chunks.clone(), urgency)?;
     // The socket reads the arena itself, so the stream holds the chunks until this arrives or the peer is gone.
     stream.receive(Urgency::Turn).map(|Receipt| ())
 }
@@ -118,27 +116,6 @@ fn send_arriving(
         }
     }
     Ok(())
-}
-
-/// Sends blocks of `chunks` as they are.
-fn send_raw(
-    arena: &Arena,
-    stream: &mut Stream,
-    placed: &[(Range<u64>, &[u8])],
-    chunks: &Arc<Vec<Option<Chunk>>>,
-    urgency: Urgency,
-) -> io::Result<()> {
-    let ([file, _], mut small) = (arena.descriptors(), Vec::new());
-    for adjacent in placed.chunk_by(|(before, _), (after, _)| before.end == after.start) {
-        let range = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
-        if range.end - range.start < MIN_UNCOPIED_BYTES {
-            small.extend(adjacent.iter().map(|(_, data)| *data));
-        } else {
-            stream.write_all_vectored(small.drain(..), urgency)?;
-            stream.write_file(file, range, chunks.clone(), urgency)?;
-        }
-    }
-    stream.write_all_vectored(small, urgency)
 }
 
 /// Each block's place in the arena, and its bytes.

@@ -9,7 +9,7 @@ use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, NodeKey, SessionId, Version};
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::residency::Class;
-use tensorkeel_transport::{Listener, Urgency};
+use tensorkeel_transport::{Listener, Rdma, Urgency};
 use tokio::task::LocalSet;
 use tokio::time::timeout;
 
@@ -29,7 +29,11 @@ struct Node {
 
 impl Node {
     fn start(name: &str, link_bytes_per_s: Option<u64>) -> Self {
-        let listener = Listener::bind("127.0.0.1:0").unwrap();
+        let store = Arena::new(32 << 20).unwrap();
+        let rdma = std::env::var_os("TENSORKEEL_TEST_RDMA").map(|_| Rdma::open(&[]).unwrap());
+        // SAFETY: the arena is new, and its clone keeps it mapped.
+        rdma.iter().for_each(|rdma| unsafe { rdma.register(store.addresses(), store.clone()) }.unwrap());
+        let listener = Listener::bind("127.0.0.1:0").unwrap().rdma(rdma);
         let (name, address) = (Name::new(name).unwrap(), listener.local_addr().unwrap().to_string());
         let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
         let member = Member {
@@ -43,7 +47,7 @@ impl Node {
             protocols: None,
         };
         let transport = listener.start(&member, ClusterId(1), link_bytes_per_s).unwrap();
-        Self { member, transport, store: Arena::new(32 << 20).unwrap(), held: Vec::new() }
+        Self { member, transport, store, held: Vec::new() }
     }
 
     /// A node that serves `chunks`.

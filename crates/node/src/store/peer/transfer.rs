@@ -33,7 +33,7 @@ pub(super) fn run(
         if lengths.len() != batch.len() || !lengths.iter().zip(&batch).all(expected) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the source announced wrong lengths"));
         }
-        let mut buffer = Buffer::new();
+        let (mut buffer, is_direct) = (Buffer::new(), stream.is_direct());
         let mut read = |mut gap: &mut [u8], is_packed| {
             if is_packed {
                 const { assert!(size_of::<Buffer>().is_multiple_of(PACKED_PIECE_BYTES)) };
@@ -48,10 +48,12 @@ pub(super) fn run(
         };
         for (incoming, len) in batch.into_iter().zip(lengths) {
             let (id, read) = (incoming.id, |gap: &mut [u8]| read(gap, len.is_packed));
-            outcomes.push((
-                id,
-                if len.bytes == 0 { Outcome::Lacking } else { incoming.fill(&mut buffer, read)? },
-            ));
+            let outcome = match len {
+                Length { bytes: 0, .. } => Outcome::Lacking,
+                Length { is_packed: false, .. } if is_direct => incoming.fill_in_place(read)?,
+                Length { .. } => incoming.fill(&mut buffer, read)?,
+            };
+            outcomes.push((id, outcome));
         }
         stream.send(&Receipt, Urgency::Turn)?;
         streams.release(stream);

@@ -53,6 +53,7 @@ pub(super) async fn node(config: &Config) -> Node {
         ),
     ];
     findings.extend(drives(&status.disk));
+    findings.extend(status.rdma.as_ref().map(super::rdma::of_node));
     Node { is_running: true, findings }
 }
 

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod machine;
+mod rdma;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let config = args.resolve()?;
     let (node, metadata) = tokio::join!(cluster::node(&config), cluster::metadata(&config));
     let mut findings = machine::examine(&config, node.is_running);
+    findings.extend(rdma::examine(&config));
     findings.extend(metadata.into_iter().chain(node.findings));
 
     let failures = findings.iter().filter(|finding| finding.verdict == Verdict::Failure).count();

@@ -1,0 +1,140 @@
+//! The reader's part: it chooses the path, paces the payload, and decides when to give RDMA up.
+
+use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tensorkeel_verbs::{Address, QueuePair};
+
+use super::connection::{Broken, Connection};
+use super::{Frame, Framed, Inbound, NO_RDMA, declined, unexpected};
+use crate::rdma::{Path, Setback};
+use crate::{Stream, Urgency};
+
+impl Framed {
+    /// As [`Stream::read`].
+    pub(in crate::streams) fn read(
+        &mut self,
+        stream: &mut Stream,
+        buffer: &mut [u8],
+        urgency: Urgency,
+    ) -> io::Result<usize> {
+        loop {
+            stream.check_cancelled()?;
+            if !self.early.is_empty() {
+                return self.early.read(buffer);
+            } else if let Some(connection) = self.connection.as_mut().filter(|it| it.has_staged()) {
+                return Ok(connection.unstage(buffer));
+            }
+            match self.inbound {
+                Inbound::Nothing => self.read_frame(stream, urgency)?,
+                Inbound::OnSocket { left } => {
+                    let len = left.min(buffer.len());
+                    let count = stream.read(&mut buffer[..len], urgency)?;
+                    self.inbound = if count < left {
+                        Inbound::OnSocket { left: left - count }
+                    } else {
+                        Inbound::Nothing
+                    };
+                    return Ok(count);
+                }
+                Inbound::ByRdma { taken, len } => {
+                    let count = self.take_message(stream, buffer, len - taken, urgency)?;
+                    self.inbound = Inbound::ByRdma { taken: taken + count, len };
+                    if count == 0 || taken + count == len {
+                        self.inbound = Inbound::Nothing;
+                        stream.send(&Frame::Taken(taken + count), urgency)?;
+                    }
+                    if self.connection.as_ref().is_some_and(|it| !it.has_staged()) {
+                        return Ok(count);
+                    }
+                }
+            }
+        }
+    }
+
+    fn read_frame(&mut self, stream: &mut Stream, urgency: Urgency) -> io::Result<()> {
+        match self.next_frame(stream, urgency)? {
+            Frame::Unable => {}
+            Frame::Bytes(left @ 1..) => self.inbound = Inbound::OnSocket { left },
+            Frame::Payload(len @ 1..) => self.inbound = Inbound::ByRdma { taken: 0, len },
+            Frame::Offer(ports) => {
+                (self.connection, self.accepted) = (None, None);
+                let answer = self.accept(stream, &ports);
+                stream.send(&answer, urgency)?;
+            }
+            Frame::Connect(end) => {
+                self.finish_connecting(stream, |pair| Connection::new(pair, &end))?;
+            }
+            Frame::Decline(reason) => self.finish_connecting(stream, |_| Err(declined(&reason)))?,
+            _ => return Err(unexpected()),
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, stream: &Stream, ports: &[Address]) -> Frame {
+        let Some(rdma) = &self.rdma else { return Frame::Decline(NO_RDMA.into()) };
+        match rdma.choose(stream.peer, ports).and_then(|(ours, theirs)| Ok((QueuePair::new(&ours)?, theirs)))
+        {
+            Ok((pair, theirs)) => {
+                let path = Path::new(&pair.port().address, &ports[theirs]);
+                Frame::Accept(theirs, self.accepted.insert((pair, path)).0.end())
+            }
+            Err(error) => {
+                rdma.fall_back(stream.peer, Setback::NoPath, &error);
+                Frame::Decline(error.to_string())
+            }
+        }
+    }
+
+    fn finish_connecting(
+        &mut self,
+        stream: &Stream,
+        connect: impl FnOnce(QueuePair) -> io::Result<Connection>,
+    ) -> io::Result<()> {
+        let ((pair, path), rdma) = self.accepted.take().zip(self.rdma.as_ref()).ok_or_else(unexpected)?;
+        self.connection =
+            connect(pair).map_err(|error| rdma.fall_back(stream.peer, Setback::Failed(path), error)).ok();
+        Ok(())
+    }
+
+    /// Receives up to `limit` bytes. If none come, the connection is gone.
+    fn take_message(
+        &mut self,
+        stream: &mut Stream,
+        buffer: &mut [u8],
+        limit: usize,
+        urgency: Urgency,
+    ) -> io::Result<usize> {
+        let (peer, socket) = (stream.peer, stream.socket());
+        let Some((rdma, connection)) = self.rdma.as_ref().zip(self.connection.take()) else { return Ok(0) };
+        let (limit, mut asked) = (limit.min(stream.endpoint.inbound.piece_bytes()), Ok(()));
+        let outcome = if rdma.is_avoided(peer, connection.path) {
+            drop(connection);
+            Err(None)
+        } else {
+            let ask = |room| {
+                asked = stream.send(&Frame::Ask(room), urgency);
+                asked.is_ok()
+            };
+            connection.receive(buffer, limit, socket.as_fd(), ask).map_err(Some)
+        };
+        asked?;
+        match outcome {
+            Ok((connection, count)) => {
+                rdma.worked(peer, connection.path);
+                rdma.received_bytes.fetch_add(count as u64, Relaxed);
+                self.connection = Some(connection);
+                stream.endpoint.inbound.pass(count, urgency, stream.express);
+                return Ok(count);
+            }
+            Err(Some(Broken { reason: None, .. })) => return Ok(0),
+            Err(Some(Broken { path, reason: Some(reason) })) => {
+                rdma.fall_back(peer, Setback::Failed(path), reason)
+            }
+            Err(None) => {}
+        }
+        rdma.fallbacks.fetch_add(1, Relaxed);
+        Ok(0)
+    }
+}

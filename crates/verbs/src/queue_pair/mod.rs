@@ -1,0 +1,278 @@
+//! One end of a reliable connection, with one operation at a time.
+//!
+//! An operation takes the queue pair by value and gives it back only if it has completed. On every other way out,
+//! a panic included, the queue pair is destroyed before the borrow of the bytes ends. The kernel returns from that
+//! only once the card has let go of all that was posted.
+
+#[cfg(test)]
+mod tests;
+
+use std::ffi::CStr;
+use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
+use std::{io, mem, ptr};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::sys::{self, *};
+use crate::{Address, Buffer, Network, Port};
+
+/// The card repeats a packet after 4.096 µs times two to this power, which is 67 ms, and then six times more.
+const ACK_TIMEOUT: u8 = 14;
+const RETRIES: u8 = 7;
+const HOP_LIMIT: u8 = 64;
+/// Sequence numbers have 24 bits.
+const SEQUENCES: u32 = 1 << 24;
+const PROBE_BYTES: usize = 64 << 10;
+
+/// A queue pair with a completion queue of its own.
+pub struct QueuePair {
+    // Dropped in this order.
+    pair: Owned<ibv_qp>,
+    completions: Owned<ibv_cq>,
+    channel: Owned<ibv_comp_channel>,
+    port: Port,
+    first_sequence: u32,
+}
+
+/// What the other end needs in order to connect.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct End {
+    /// Its port's.
+    pub address: Address,
+    number: u32,
+    /// It is random, so that a late packet for an earlier queue pair of this number does not fit.
+    first_sequence: u32,
+}
+
+/// When an operation is given up.
+#[derive(Clone, Copy)]
+pub struct Wait<'a> {
+    /// With `TimedOut`, after this long.
+    pub timeout: Duration,
+    /// With `ConnectionAborted`, once either end has shut this socket down.
+    pub socket: Option<BorrowedFd<'a>>,
+}
+
+impl QueuePair {
+    /// One that is not connected yet.
+    pub fn new(port: &Port) -> io::Result<Self> {
+        let (verbs, context) = (port.device.verbs, port.device.context.as_ptr());
+        // SAFETY: each object is dropped before those that it was made from, here as in `Self`. Zero is valid for
+        // every attribute.
+        let this = unsafe {
+            let channel = (verbs.ibv_create_comp_channel)(context);
+            let channel = Owned::new("make a completion channel", channel, verbs.ibv_destroy_comp_channel)?;
+            let completions = (verbs.ibv_create_cq)(context, 2, ptr::null_mut(), channel.as_ptr(), 0);
+            let completions = Owned::new("make a completion queue", completions, verbs.ibv_destroy_cq)?;
+            let mut attributes = ibv_qp_init_attr {
+                send_cq: completions.as_ptr(),
+                recv_cq: completions.as_ptr(),
+                cap: ibv_qp_cap {
+                    max_send_wr: 1,
+                    max_recv_wr: 1,
+                    max_send_sge: 1,
+                    max_recv_sge: 1,
+                    ..mem::zeroed()
+                },
+                qp_type: IBV_QPT_RC,
+                sq_sig_all: 1,
+                ..mem::zeroed()
+            };
+            let pair = (verbs.ibv_create_qp)(port.device.domain.as_ptr(), &mut attributes);
+            let pair = Owned::new("make a queue pair", pair, verbs.ibv_destroy_qp)?;
+            let first_sequence = rand::random_range(0..SEQUENCES);
+            Self { pair, completions, channel, port: port.clone(), first_sequence }
+        };
+        this.enter(IBV_QPS_INIT, IBV_QP_PKEY_INDEX | IBV_QP_PORT | IBV_QP_ACCESS_FLAGS, |it| {
+            // The peer may neither read nor write anything of its own accord.
+            (it.port_num, it.qp_access_flags) = (port.number, 0);
+        })?;
+        Ok(this)
+    }
+
+    /// The port that it was made on.
+    pub fn port(&self) -> &Port {
+        &self.port
+    }
+
+    /// What to tell the other end.
+    pub fn end(&self) -> End {
+        // SAFETY: the queue pair is alive.
+        let number = unsafe { (*self.pair.as_ptr()).qp_num };
+        End { address: self.port.address, number, first_sequence: self.first_sequence }
+    }
+
+    /// Gets ready to talk to `other`, which must do the same before anything is sent.
+    pub fn connect(self, other: &End) -> io::Result<Self> {
+        let (port, address) = (&self.port, &other.address);
+        let path = IBV_QP_AV | IBV_QP_PATH_MTU | IBV_QP_DEST_QPN | IBV_QP_RQ_PSN;
+        self.enter(IBV_QPS_RTR, path | IBV_QP_MAX_DEST_RD_ATOMIC | IBV_QP_MIN_RNR_TIMER, |it| {
+            (it.dest_qp_num, it.rq_psn) = (other.number, other.first_sequence);
+            (it.path_mtu, it.min_rnr_timer) = (port.address.mtu.min(address.mtu).into(), 1);
+            (it.ah_attr.port_num, it.ah_attr.dlid) = (port.number, address.lid);
+            it.ah_attr.is_global = u8::from(address.network != Network::InfiniBand);
+            let route = &mut it.ah_attr.grh;
+            (route.dgid.0, route.sgid_index, route.hop_limit) =
+                (address.gid.octets(), port.gid_index, HOP_LIMIT);
+        })?;
+        let retries = IBV_QP_TIMEOUT | IBV_QP_RETRY_CNT | IBV_QP_RNR_RETRY;
+        self.enter(IBV_QPS_RTS, retries | IBV_QP_SQ_PSN | IBV_QP_MAX_QP_RD_ATOMIC, |it| {
+            // A message for which no receive is posted is an error.
+            (it.timeout, it.retry_cnt, it.rnr_retry) = (ACK_TIMEOUT, RETRIES, 0);
+            it.sq_psn = self.first_sequence;
+            // This end may have one read under way, which only a test of the other end's refusal makes use of.
+            it.max_rd_atomic = 1;
+        })?;
+        Ok(self)
+    }
+
+    /// Sends registered `bytes` as one message, for which the other end must have posted a receive.
+    pub fn send(self, bytes: &[u8], wait: Wait) -> io::Result<Self> {
+        self.post_and_wait(bytes, wait, |request| request.opcode = IBV_WR_SEND)
+    }
+
+    /// Posts a receive into registered `buffer`, calls `posted`, and waits for the message. Returns its length.
+    pub fn receive(
+        self,
+        buffer: &mut [u8],
+        wait: Wait,
+        posted: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<(Self, usize)> {
+        let mut part = self.port.device.describe(ptr::from_mut(buffer))?;
+        // SAFETY: the buffer stays borrowed until the receive has completed or `self` has been dropped.
+        sys::check("post a receive", unsafe {
+            let mut request = ibv_recv_wr { sg_list: &mut part, num_sge: 1, ..mem::zeroed() };
+            (self.operations().post_recv)(self.pair.as_ptr(), &mut request, &mut ptr::null_mut())
+        })?;
+        posted()?;
+        let len = self.complete(wait)?.byte_len as usize;
+        Ok((self, len))
+    }
+
+    fn post_and_wait(
+        self,
+        bytes: &[u8],
+        wait: Wait,
+        fill: impl FnOnce(&mut ibv_send_wr),
+    ) -> io::Result<Self> {
+        let mut part = self.port.device.describe(bytes)?;
+        // SAFETY: the bytes stay borrowed until the request has completed or `self` has been dropped.
+        sys::check("post a send", unsafe {
+            let mut request = ibv_send_wr { sg_list: &mut part, num_sge: 1, ..mem::zeroed() };
+            fill(&mut request);
+            (self.operations().post_send)(self.pair.as_ptr(), &mut request, &mut ptr::null_mut())
+        })?;
+        self.complete(wait).map(|_| self)
+    }
+
+    fn complete(&self, wait: Wait) -> io::Result<ibv_wc> {
+        let (verbs, queue, channel) =
+            (self.port.device.verbs, self.completions.as_ptr(), self.channel.as_ptr());
+        let (deadline, mut reason_to_stop) = (Instant::now() + wait.timeout, None);
+        loop {
+            // SAFETY: the queue is alive. Asking for an event before looking leaves no gap in which one is lost.
+            sys::check("ask for an event", unsafe { (self.operations().req_notify_cq)(queue, 0) })?;
+            // The last look comes after the time is up, so that a process which was paused does not blame the network.
+            if let Some(completion) = self.take_completion()? {
+                return Ok(completion);
+            } else if let Some(reason) = reason_to_stop {
+                return Err(reason);
+            }
+            // SAFETY: the channel is alive, and so is its descriptor.
+            let events = unsafe { BorrowedFd::borrow_raw((*channel).fd) };
+            let mut watched = vec![PollFd::new(&events, PollFlags::IN)];
+            watched.extend(wait.socket.as_ref().map(|socket| PollFd::new(socket, PollFlags::RDHUP)));
+            let left = Timespec::try_from(deadline.saturating_duration_since(Instant::now()));
+            match poll(&mut watched, Some(&left.map_err(io::Error::other)?)) {
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+                Ok(0) => {
+                    let text = format!("the card did not finish within {:?}", wait.timeout);
+                    reason_to_stop = Some(io::Error::new(io::ErrorKind::TimedOut, text));
+                }
+                Ok(_) if watched[0].revents().is_empty() => {
+                    reason_to_stop = Some(io::ErrorKind::ConnectionAborted.into());
+                }
+                // SAFETY: the channel serves only this queue, and has an event or an error, so this does not block.
+                Ok(_) => unsafe {
+                    let status =
+                        (verbs.ibv_get_cq_event)(channel, &mut ptr::null_mut(), &mut ptr::null_mut());
+                    sys::check("read an event", status)?;
+                    (verbs.ibv_ack_cq_events)(queue, 1);
+                },
+            }
+        }
+    }
+
+    fn take_completion(&self) -> io::Result<Option<ibv_wc>> {
+        // SAFETY: the queue is alive, a completion holds only integers, and a status's name is a static string.
+        unsafe {
+            let mut completion: ibv_wc = mem::zeroed();
+            match (self.operations().poll_cq)(self.completions.as_ptr(), 1, &mut completion) {
+                0 => Ok(None),
+                1 if completion.status == IBV_WC_SUCCESS => Ok(Some(completion)),
+                1 => {
+                    let status =
+                        CStr::from_ptr((self.port.device.verbs.ibv_wc_status_str)(completion.status));
+                    Err(io::Error::other(format!("the card reports: {}", status.to_string_lossy())))
+                }
+                _ => Err(io::Error::other("cannot poll a completion queue")),
+            }
+        }
+    }
+
+    fn enter(&self, state: u32, mask: u32, fill: impl FnOnce(&mut ibv_qp_attr)) -> io::Result<()> {
+        // SAFETY: zero is valid for every attribute, and the queue pair is alive.
+        sys::check(&format!("connect a queue pair on {}", self.port), unsafe {
+            let mut attributes = ibv_qp_attr { qp_state: state, ..mem::zeroed() };
+            fill(&mut attributes);
+            (self.port.device.verbs.ibv_modify_qp)(self.pair.as_ptr(), &mut attributes, mask | IBV_QP_STATE)
+        })
+    }
+
+    fn operations(&self) -> &ibv_context_ops {
+        // SAFETY: the port keeps the context open, and its table never changes.
+        unsafe { &(*self.port.device.context.as_ptr()).ops }
+    }
+}
+
+impl Port {
+    /// Sends some bytes from this port to itself and back, checks them, and returns how long that took.
+    pub fn round_trip(&self, timeout: Duration) -> io::Result<Duration> {
+        let (mut there, mut back) =
+            (Buffer::new(&self.device, PROBE_BYTES)?, Buffer::new(&self.device, PROBE_BYTES)?);
+        let mut sent = Buffer::new(&self.device, PROBE_BYTES)?;
+        rand::fill(&mut sent[..]);
+        let (a, b) = self.pair_with_itself()?;
+        let start = Instant::now();
+        let (a, b) = pass(a, &sent, b, &mut there, timeout)?;
+        pass(b, &there, a, &mut back, timeout)?;
+        if back[..] == sent[..] {
+            Ok(start.elapsed())
+        } else {
+            Err(io::Error::other("other bytes came back"))
+        }
+    }
+
+    fn pair_with_itself(&self) -> io::Result<(QueuePair, QueuePair)> {
+        let (a, b) = (QueuePair::new(self)?, QueuePair::new(self)?);
+        let ends = (a.end(), b.end());
+        Ok((a.connect(&ends.1)?, b.connect(&ends.0)?))
+    }
+}
+
+/// One message between two queue pairs of this process.
+fn pass(
+    from: QueuePair,
+    bytes: &[u8],
+    to: QueuePair,
+    buffer: &mut [u8],
+    timeout: Duration,
+) -> io::Result<(QueuePair, QueuePair)> {
+    let (wait, mut sender) = (Wait { timeout, socket: None }, None);
+    let (to, _) = to.receive(buffer, wait, || from.send(bytes, wait).map(|from| sender = Some(from)))?;
+    Ok((sender.expect("the send has completed"), to))
+}
