@@ -17,6 +17,7 @@ from tensorkeel.cache import Cache
 from tensorkeel.client import Client, connect
 from tensorkeel.cluster import LocalCluster
 from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retryable, Unavailable, Unconfirmed
+from tensorkeel.fetch_limit import FetchLimit
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream
 from tensorkeel.turn import Turn
@@ -32,6 +33,7 @@ __all__ = [
     "Conflict",
     "Denied",
     "Error",
+    "FetchLimit",
     "Full",
     "LocalCluster",
     "Miss",

@@ -1,6 +1,9 @@
 """What the blocking and the asyncio classes have in common: all that asks the node nothing."""
 
+from typing import Self
+
 from tensorkeel import _native
+from tensorkeel.fetch_limit import FetchLimit
 
 
 class ClientHandle:
@@ -24,6 +27,13 @@ class CacheHandle:
     def namespace(self) -> str:
         """The namespace."""
         return self._native.namespace
+
+    def with_fetch_limit(self, limit: FetchLimit | None) -> Self:
+        """The same cache, whose resolves, streams and reads miss what cannot arrive within ``limit``.
+
+        Its sessions inherit that. No copy is deleted, and forks, moves and prefetches are never cut short.
+        """
+        return type(self)(self._native.with_fetch_limit(limit))
 
     def __repr__(self) -> str:
         return f"<Cache {self.namespace!r}>"

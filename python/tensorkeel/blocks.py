@@ -30,6 +30,11 @@ class Blocks(Sequence[Block]):
         return self._pin.arriving
 
     @property
+    def shed(self) -> bool:
+        """Whether the missed blocks were given up because of a `FetchLimit`. They may still exist."""
+        return self._pin.shed
+
+    @property
     def stale(self) -> bool:
         """Whether this is a local copy that the directory could not confirm to be current."""
         return self._pin.stale

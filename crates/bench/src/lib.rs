@@ -38,7 +38,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tensorkeel_cluster::{ClusterError, ClusterOptions, LocalCluster};
 
 pub use groups::Groups;
-pub use record::{Errors, Phases};
+pub use record::{Errors, FETCH_LIMIT, Phases};
 pub use report::{Report, Waits};
 pub use share::{Part, Share};
 pub use trace::Trace;
@@ -48,6 +48,7 @@ pub use weights::Rollout;
 use crate::replay::Replay;
 use crate::stage::Stage;
 use crate::threads::Threads;
+use tensorkeel_client::FetchLimit;
 
 /// How to replay.
 #[derive(Debug, Clone, Default)]
@@ -62,6 +63,8 @@ pub struct Options {
     pub withhold_after: bool,
     /// Redirects a host's turns from its SIGTERM until it is ready again, and not only once it has been gone for a second.
     pub announce_stops: bool,
+    /// What the engines say that a fetch is worth, such as [`FETCH_LIMIT`]. Without, nothing is shed.
+    pub fetch_limit: Option<FetchLimit>,
     /// Shows progress on standard error, if that is a terminal.
     pub progress: bool,
 }
@@ -144,7 +147,11 @@ impl Bench {
             client
         };
         let clients = try_join_all((0..trace.header.hosts).map(connect)).await?;
-        let replay = Replay::new(Stage::new(trace, clients, threads, options.verify)?, cluster, &options);
+        let replay = Replay::new(
+            Stage::new(trace, clients, threads, options.verify, options.fetch_limit)?,
+            cluster,
+            &options,
+        );
         let bench = Self { replay, options, turns_file, seconds };
         bench.replay.set_up(&progress).await?;
         Ok(bench)

@@ -7,12 +7,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tensorkeel_client::FetchLimit;
 use tensorkeel_core::Error;
 
 use crate::trace::Host;
 
 /// What recomputing one missed block is taken to cost.
 const RECOMPUTE: Duration = Duration::from_millis(2);
+/// What a fetch is worth to engines that recompute at that cost.
+pub const FETCH_LIMIT: FetchLimit =
+    FetchLimit { base: Duration::from_secs(1), per_block: RECOMPUTE, max: Duration::from_secs(4) };
 /// How long anything is retried, and the wait of a turn that never succeeds.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tensorkeel_client::{Cache, Client};
+use tensorkeel_client::{Cache, Client, FetchLimit};
 use tensorkeel_core::{Error, Name, Result};
 
 use crate::BenchError;
@@ -53,9 +53,10 @@ impl Stage {
         clients: Vec<Client>,
         threads: Threads,
         verify: Verify,
+        fetch_limit: Option<FetchLimit>,
     ) -> Result<Self, BenchError> {
         let engine = |client: Client| {
-            let (cache, node) = (client.cache(NAMESPACE)?, client.node());
+            let (cache, node) = (client.cache(NAMESPACE)?.with_fetch_limit(fetch_limit), client.node());
             Ok(Engine { client, cache, node, shared: SharedBlocks::default() })
         };
         let contents = Arc::new(Contents::new(trace.header.block_bytes, trace.header.values()));

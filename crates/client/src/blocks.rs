@@ -100,6 +100,11 @@ impl Blocks {
         self.0.view.arriving
     }
 
+    /// Whether the missed blocks were given up because of a [`FetchLimit`](crate::FetchLimit). They may still exist.
+    pub fn shed(&self) -> bool {
+        self.0.view.shed
+    }
+
     /// Whether this is a copy that the directory could not confirm to be current.
     pub fn stale(&self) -> bool {
         self.0.view.stale

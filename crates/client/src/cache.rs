@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tensorkeel_core::engine::{Fork, MAX_CALL_BLOCKS, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{FetchLimit, Fork, MAX_CALL_BLOCKS, Request, Response, SessionRequest};
 use tensorkeel_core::{Error, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
@@ -26,6 +26,14 @@ impl Cache {
         Self::new(self.client.with_timeout(timeout), self.namespace.clone())
     }
 
+    /// The same cache, whose resolves and reads miss what cannot arrive within `limit`. Its sessions inherit it.
+    ///
+    /// An open starts to fetch only that much. Forks, moves and prefetches are never cut short.
+    #[must_use]
+    pub fn with_fetch_limit(&self, limit: Option<FetchLimit>) -> Self {
+        Self::new(self.client.with_fetch_limit(limit), self.namespace.clone())
+    }
+
     /// The namespace.
     pub fn namespace(&self) -> &Namespace {
         &self.namespace
@@ -34,12 +42,12 @@ impl Cache {
     /// Creates the session, or brings it to this host. Earlier handles, on any host, are superseded.
     pub async fn open(&self, name: &str) -> Result<Session> {
         let session = self.session_id(name)?;
-        self.session(session.clone(), SessionRequest::Open(session)).await
+        self.session(session.clone(), SessionRequest::Open(session, self.client.fetch_limit)).await
     }
 
     /// The session's blocks in local memory, without moving it. [`Error::Miss`] if there is no such session.
     pub async fn read(&self, name: &str) -> Result<Blocks> {
-        let request = SessionRequest::Read(self.session_id(name)?);
+        let request = SessionRequest::Read(self.session_id(name)?, self.client.fetch_limit);
         self.client.view(&self.namespace, Request::Session(request)).await
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{AdminRequest, ClusterMap, NodeStatus, Partition, Request, Response};
+use tensorkeel_core::engine::{
+    AdminRequest, ClusterMap, FetchLimit, NodeStatus, Partition, Request, Response,
+};
 use tensorkeel_core::{Error, Name, Namespace, Result};
 
 use crate::connection::{Connection, Effect, answered};
@@ -25,6 +27,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Client {
     endpoint: Arc<Endpoint>,
     timeout: Duration,
+    pub(crate) fetch_limit: Option<FetchLimit>,
 }
 
 struct Endpoint {
@@ -59,13 +62,17 @@ impl Client {
         let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
         let endpoint =
             Endpoint { path, paging, current: Mutex::new(connection), reconnecting: Default::default() };
-        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT })
+        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT, fetch_limit: None })
     }
 
     /// The same client with another timeout for each call. Its caches and sessions inherit it.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { endpoint: self.endpoint.clone(), timeout }
+        Self { timeout, ..self.clone() }
+    }
+
+    pub(crate) fn with_fetch_limit(&self, fetch_limit: Option<FetchLimit>) -> Self {
+        Self { fetch_limit, ..self.clone() }
     }
 
     /// The name of the node.

@@ -35,18 +35,17 @@ impl Cache {
     /// A key that was put is found wherever it stands in `keys`. A session's blocks are found at the
     /// positions that they have in the session.
     pub async fn resolve(&self, keys: &[Key]) -> Result<Blocks> {
-        self.client.view(self.namespace(), Request::Keys(KeyRequest::Resolve(self.query(keys, None)?))).await
+        self.resolve_query(self.query(keys, None)?).await
     }
 
     /// As [`Self::resolve`], ending at the first key that does not have its version.
     pub async fn resolve_exact(&self, keys: &[Key], versions: &[Version]) -> Result<Blocks> {
-        let request = KeyRequest::Resolve(self.query(keys, Some(versions))?);
-        self.client.view(self.namespace(), Request::Keys(request)).await
+        self.resolve_query(self.query(keys, Some(versions))?).await
     }
 
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
     pub fn stream(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Stream> {
-        let request = Request::Keys(KeyRequest::Stream(self.query(keys, versions)?));
+        let request = Request::Keys(KeyRequest::Stream(self.query(keys, versions)?, self.client.fetch_limit));
         Ok(Stream::new(self.client.clone(), self.namespace().clone(), None, request))
     }
 
@@ -54,6 +53,11 @@ impl Cache {
     pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
         let request = Request::Keys(KeyRequest::PrefixLen(self.query(keys, None)?));
         answered!(self.client.call(request, Effect::Reads).await?, Response::Count(blocks) => blocks)
+    }
+
+    async fn resolve_query(&self, query: Query) -> Result<Blocks> {
+        let request = KeyRequest::Resolve(query, self.client.fetch_limit);
+        self.client.view(self.namespace(), Request::Keys(request)).await
     }
 
     pub(crate) fn query(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Query> {

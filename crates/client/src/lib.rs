@@ -51,8 +51,8 @@ pub use safetensors::Dtype;
 pub use session::Session;
 pub use stream::Stream;
 pub use tensorkeel_core::engine::{
-    ClusterMap, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout, SessionInfo,
-    Tier,
+    ClusterMap, FetchLimit, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout,
+    SessionInfo, Tier,
 };
 pub use tensorkeel_core::policy;
 pub use tensorkeel_core::{Error, Key, Name, Namespace, Result, Version};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{Append, Handle, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{Append, FetchLimit, Handle, Request, Response, SessionRequest};
 use tensorkeel_core::{Key, Name, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
@@ -67,6 +67,12 @@ impl Session {
         Turn::new(Cache::new(self.client.clone(), id.namespace.clone()), id, Some(self.clone()))
     }
 
+    /// The same handle with another limit for its resolves. See [`Cache::with_fetch_limit`](crate::Cache::with_fetch_limit).
+    #[must_use]
+    pub fn with_fetch_limit(&self, limit: Option<FetchLimit>) -> Self {
+        Self { client: self.client.with_fetch_limit(limit), shared: self.shared.clone() }
+    }
+
     /// The session's name.
     pub fn name(&self) -> &Name {
         &self.shared.id.name
@@ -122,14 +128,20 @@ impl Session {
     /// As [`Self::resolve_first`], but returns once `at_least` blocks are local. See [`Blocks::arriving`].
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
         let (session, handle) = (self.shared.id.clone(), self.handle());
-        let request = SessionRequest::Resolve { session, handle, limit, at_least: at_least.min(limit) };
+        let (at_least, fetch_limit) = (at_least.min(limit), self.client.fetch_limit);
+        let request = SessionRequest::Resolve { session, handle, limit, at_least, fetch_limit };
         self.client.view(&self.shared.id.namespace, Request::Session(request)).await
     }
 
     /// The blocks of [`Self::resolve_first`], each as soon as it is local.
     pub fn stream(&self, limit: u32) -> Stream {
         let (id, handle) = (&self.shared.id, self.handle());
-        let request = Request::Session(SessionRequest::Stream { session: id.clone(), handle, limit });
+        let request = Request::Session(SessionRequest::Stream {
+            session: id.clone(),
+            handle,
+            limit,
+            fetch_limit: self.client.fetch_limit,
+        });
         Stream::new(self.client.clone(), id.namespace.clone(), Some(id.clone()), request)
     }
 

@@ -55,7 +55,7 @@ impl Service for Dispatcher {
 
 impl Dispatcher {
     async fn route(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
-        if let Request::Session(SessionRequest::Open(_) | SessionRequest::Fork(_))
+        if let Request::Session(SessionRequest::Open(..) | SessionRequest::Fork(_))
         | Request::Keys(KeyRequest::Put(..)) = request
         {
             self.steering.drain.admit()?;

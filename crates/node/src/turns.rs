@@ -16,6 +16,7 @@ use crate::engines::Engine;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::Gauges;
+use crate::store::Purpose;
 
 pub(crate) struct Turns {
     pub(crate) sessions: Rc<Sessions>,
@@ -40,18 +41,22 @@ impl Turns {
             )));
         }
         let (sessions, done) = (&self.sessions, |()| Response::Done);
+        let turn = |limit| Purpose::of_call(limit, deadline);
         match request {
-            SessionRequest::Open(session) => self.open(session, deadline).await.map(Response::Session),
+            SessionRequest::Open(session, limit) => {
+                self.open(session, turn(limit), deadline).await.map(Response::Session)
+            }
             SessionRequest::Append(append) => {
                 self.append(engine, append, deadline).await.map(Response::Session)
             }
-            SessionRequest::Resolve { session, handle, limit, at_least } => sessions
-                .resolve(engine, &session, handle, limit, at_least, deadline)
+            SessionRequest::Resolve { session, handle, limit, at_least, fetch_limit } => sessions
+                .resolve(engine, &session, handle, at_least..=limit, turn(fetch_limit), deadline)
                 .await
                 .map(Response::View),
-            SessionRequest::Stream { session, handle, limit } => {
-                sessions.stream(engine, session, handle, limit, deadline).await.map(Response::View)
-            }
+            SessionRequest::Stream { session, handle, limit, fetch_limit } => sessions
+                .stream(engine, session, handle, limit, turn(fetch_limit), deadline)
+                .await
+                .map(Response::View),
             SessionRequest::Next(_, after) => engine.next(after).await.map(Response::View),
             SessionRequest::PrefixLen { session, handle, keys } => {
                 let blocks =
@@ -60,8 +65,8 @@ impl Turns {
                     .map(Response::Count)
                     .map_err(|_| Error::Unavailable(format!("no holder of {session} answered")))
             }
-            SessionRequest::Read(session) => {
-                sessions.read(engine, &session, deadline).await.map(Response::View)
+            SessionRequest::Read(session, limit) => {
+                sessions.read(engine, &session, turn(limit), deadline).await.map(Response::View)
             }
             SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
             SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
@@ -82,9 +87,9 @@ impl Turns {
         }
     }
 
-    async fn open(&self, session: SessionId, deadline: Instant) -> Result<Handle> {
+    async fn open(&self, session: SessionId, purpose: Purpose, deadline: Instant) -> Result<Handle> {
         let was_here = self.sessions.role(&session) == Some(Role::Home);
-        let handle = self.sessions.open(&session, deadline).await?;
+        let handle = self.sessions.open(&session, purpose, deadline).await?;
         if !was_here && handle.epoch != handle.incarnation {
             self.gauges.pull();
             self.sessions.note_pull(session);

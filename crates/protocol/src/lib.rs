@@ -14,6 +14,7 @@ pub mod residency;
 mod safeguard;
 pub mod saving;
 pub mod sessions;
+pub mod shedding;
 pub mod spares;
 pub mod state;
 mod time;

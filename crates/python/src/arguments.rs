@@ -29,6 +29,20 @@ impl FromPyObject<'_, '_> for Timeout {
     }
 }
 
+/// A `tensorkeel.FetchLimit`.
+#[derive(FromPyObject)]
+pub(crate) struct FetchLimit {
+    base: Timeout,
+    per_block: Timeout,
+    max: Timeout,
+}
+
+impl From<FetchLimit> for tensorkeel_client::FetchLimit {
+    fn from(FetchLimit { base, per_block, max }: FetchLimit) -> Self {
+        Self { base: base.0, per_block: per_block.0, max: max.0 }
+    }
+}
+
 /// A count or a position.
 #[derive(Clone, Copy)]
 pub(crate) struct Count(pub(crate) u32);

@@ -21,6 +21,8 @@ pub(crate) struct Pin {
     #[pyo3(get)]
     arriving: u32,
     #[pyo3(get)]
+    shed: bool,
+    #[pyo3(get)]
     stale: bool,
 }
 
@@ -31,9 +33,9 @@ impl Pin {
             let blocks = blocks.clone();
             tokio::task::spawn_blocking(move || blocks.verify()).await.expect("hashing does not panic")?;
         }
-        let (len, missed, arriving, stale) =
-            (blocks.len(), blocks.missed(), blocks.arriving(), blocks.stale());
-        Ok(Self { blocks: Local::new(Mutex::new(Some(blocks))), len, missed, arriving, stale })
+        let (len, missed, arriving, shed, stale) =
+            (blocks.len(), blocks.missed(), blocks.arriving(), blocks.shed(), blocks.stale());
+        Ok(Self { blocks: Local::new(Mutex::new(Some(blocks))), len, missed, arriving, shed, stale })
     }
 }
 

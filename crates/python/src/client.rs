@@ -6,7 +6,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tensorkeel_core::engine::default_socket;
 
-use crate::arguments::{self, Count, Timeout};
+use crate::arguments::{self, Count, FetchLimit, Timeout};
 use crate::blocks::{Pin, version_bytes};
 use crate::call::Call;
 use crate::errors::OrRaise;
@@ -61,6 +61,10 @@ impl Cache {
     #[getter]
     fn namespace(&self) -> PyResult<String> {
         Ok(self.0.get()?.namespace().to_string())
+    }
+
+    fn with_fetch_limit(&self, limit: Option<FetchLimit>) -> PyResult<Self> {
+        Ok(Self(Local::new(self.0.get()?.with_fetch_limit(limit.map(Into::into)))))
     }
 
     fn open(&self, name: String, timeout: Timeout) -> PyResult<Call> {

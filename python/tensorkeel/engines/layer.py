@@ -27,12 +27,17 @@ class Layer:
     the requests of the first ``timeout`` seconds or so. The node need not be up when the engine starts.
     """
 
-    def __init__(self, socket: StrPath | None = None, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+    def __init__(
+        self,
+        socket: StrPath | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+        fetch_limit: tk.FetchLimit | None = None,
+    ) -> None:
         self.timeout = timeout
         """What to pass to each call, and so the longest that the layer may hold up a request."""
         self.arena: tk.Arena | None = None
         """The node's memory, or `None` while the node is down."""
-        self._socket = socket
+        self._socket, self._fetch_limit = socket, fetch_limit
         self._client: tk.Client | None = None
         self._closed = threading.Event()
         self._quiet_until = 0.0
@@ -42,15 +47,19 @@ class Layer:
 
     @classmethod
     def from_options(cls, options: Mapping[str, Any]) -> Self:
-        """Takes ``socket`` and ``timeout`` from an engine's extra configuration."""
-        return cls(options.get("socket"), float(options.get("timeout", DEFAULT_TIMEOUT_S)))
+        """Takes ``socket``, ``timeout`` and ``fetch_limit`` from an engine's extra configuration."""
+        limit = options.get("fetch_limit")
+        if limit is not None:
+            fields = limit if isinstance(limit, Mapping) else {"max": limit}
+            limit = tk.FetchLimit(**{name: float(seconds) for name, seconds in fields.items()})
+        return cls(options.get("socket"), float(options.get("timeout", DEFAULT_TIMEOUT_S)), limit)
 
     def attempt(self, namespace: str, call: Callable[[tk.Cache], T]) -> T | None:
         """The result of ``call``, or `None` if the layer is down or fails it."""
         if self._client is None or self.arena is None or self._closed.is_set():
             return None
         try:
-            return call(self._client.cache(namespace))
+            return call(self._client.cache(namespace).with_fetch_limit(self._fetch_limit))
         except tk.Moved:
             return None  # The conversation has gone on elsewhere, which is no fault.
         except _FAILURES as error:

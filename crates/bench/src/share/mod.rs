@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tensorkeel_client::Client;
+use tensorkeel_client::{Client, FetchLimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -62,12 +62,15 @@ pub struct Share {
     pub verify: Verify,
     /// Does not tell the layer which key a request's new ones follow.
     pub withhold_after: bool,
+    /// What the engine says that a fetch is worth.
+    pub fetch_limit: Option<FetchLimit>,
 }
 
 impl Share {
     /// Runs the set-up and the timed part. Turns run on the caller's runtime.
     pub async fn replay(self, trace: &Trace) -> Result<Part, BenchError> {
-        let Self { host, socket, peers, names, listener, salt, start, verify, withhold_after } = self;
+        let Self { host, socket, peers, names, listener, salt, start, verify, withhold_after, fetch_limit } =
+            self;
         let (header, duration) = (trace.header.clone(), trace.duration());
         if peers.len() != header.hosts || names.len() != header.hosts || host >= header.hosts {
             return Err(BenchError::Share(format!("the trace has hosts 0 to {}", header.hosts - 1)));
@@ -80,7 +83,7 @@ impl Share {
             Arc::new(Contents::salted(header.block_bytes, header.values(), salt)),
         );
         let engine = Arc::new(Engine {
-            cache: client.cache(NAMESPACE)?,
+            cache: client.cache(NAMESPACE)?.with_fetch_limit(fetch_limit),
             checker: Checker::new(contents.clone(), verify).map_err(std::io::Error::other)?,
             recorder: Recorder::new(header.hosts),
             relay: Relay::new(salt, host, peers),

@@ -136,6 +136,7 @@ pub(crate) fn view_of(pin: u64, parts: &[(&Chunk, std::ops::Range<u32>)]) -> Res
         bytes: 0,
         missed: 0,
         arriving: 0,
+        shed: false,
         stale: false,
     })
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{NewBlocks, PinId};
+use super::{FetchLimit, NewBlocks, PinId};
 use crate::{Key, Namespace, Version};
 
 /// What an engine that knows no sessions can ask.
@@ -11,11 +11,11 @@ pub enum KeyRequest {
     /// Stores each block unless its key has one. Answers the version that each key then has.
     Put(Put),
     /// Answers a view of the longest prefix that can be had.
-    Resolve(Query),
+    Resolve(Query, Option<FetchLimit>),
     /// Answers the length of the longest prefix that is stored, and moves no payload.
     PrefixLen(Query),
     /// As `Resolve`, but answers as soon as any block is local. While more are arriving, `Next` gives them.
-    Stream(Query),
+    Stream(Query, Option<FetchLimit>),
     /// Answers the blocks that follow the view of a stream. That view must still be pinned, and is followed only once.
     Next(PinId),
 }

@@ -4,6 +4,7 @@
 //! memory attached. Then [`Call`]s and [`Answer`]s flow in [`crate::frame`]s, answered in any order.
 
 mod admin;
+mod fetch_limit;
 mod inspect;
 mod keys;
 mod models;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, RdmaStatus};
+pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
 pub use keys::{KeyRequest, Put, Query};
 pub use models::ModelsRequest;
@@ -236,6 +238,8 @@ pub struct View {
     pub missed: u32,
     /// How many blocks follow that are still on their way. Zero if any were missed.
     pub arriving: u32,
+    /// The first missed block was not waited for, because of the caller's [`FetchLimit`]. It may still exist.
+    pub shed: bool,
     /// The directory could not confirm that this copy is current.
     pub stale: bool,
 }

@@ -2,14 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{NewBlocks, PinId, Query};
+use super::{FetchLimit, NewBlocks, PinId, Query};
 use crate::{Key, Name, SessionId, Slot, Stamp, Version};
 
 /// What an engine can ask about a session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SessionRequest {
     /// Creates the session or makes this node its home, and starts fetching it. Answers a handle.
-    Open(SessionId),
+    Open(SessionId, Option<FetchLimit>),
     /// Truncates, appends, or both in one commit. Answers the updated handle.
     Append(Append),
     /// Answers a view of the blocks that a handle lists, without asking the directory.
@@ -22,9 +22,11 @@ pub enum SessionRequest {
         limit: u32,
         /// Answer as soon as this many blocks are local, even if more are arriving.
         at_least: u32,
+        /// What waiting for them is worth.
+        fetch_limit: Option<FetchLimit>,
     },
     /// Answers a view of the session as the directory confirms it, without moving it.
-    Read(SessionId),
+    Read(SessionId, Option<FetchLimit>),
     /// Creates a session here from another's first blocks. Answers a handle.
     Fork(Fork),
     /// Frees the session. Freeing one that does not exist succeeds.
@@ -53,6 +55,8 @@ pub enum SessionRequest {
         handle: Handle,
         /// Blocks beyond this many are of no interest.
         limit: u32,
+        /// What waiting for them is worth.
+        fetch_limit: Option<FetchLimit>,
     },
     /// Answers the blocks that follow the view of a stream. That view must still be pinned, and is followed only once.
     Next(SessionId, PinId),
@@ -84,13 +88,13 @@ impl SessionRequest {
                 Some(SessionId { name: name.clone(), namespace: query.namespace.clone() }).filter(is_chain)
             }
             Self::IsDown(_) => None,
-            Self::Open(session)
+            Self::Open(session, _)
             | Self::Append(Append { session, .. })
             | Self::Resolve { session, .. }
             | Self::Stream { session, .. }
             | Self::Next(session, _)
             | Self::PrefixLen { session, .. }
-            | Self::Read(session)
+            | Self::Read(session, _)
             | Self::Free(session)
             | Self::Home(session)
             | Self::Move { session, .. }

@@ -86,6 +86,7 @@ impl Engine {
             bytes,
             missed: 0,
             arriving: 0,
+            shed: false,
             stale: false,
         })
     }
@@ -167,7 +168,7 @@ impl Engine {
             self.grants.borrow_mut().pins.get_mut(&view.pin).expect("it was just pinned").backlog =
                 Some(backlog);
         }
-        Ok(View { missed, arriving, ..view })
+        Ok(View { missed: missed.blocks, shed: missed.is_shed, arriving, ..view })
     }
 
     async fn draft_of(

@@ -23,8 +23,7 @@ pub(super) struct Backlog {
     parts: RefCell<Vec<(Chunk, Range<u32>, Charge)>>,
     /// How many of the wanted blocks have not been pushed.
     awaited: Cell<u32>,
-    /// How many blocks were missed.
-    end: OnceCell<Result<u32>>,
+    end: OnceCell<Result<Missed>>,
     changed: Notify,
     guard: Guard,
 }
@@ -35,9 +34,23 @@ type Guard = Rc<OnceCell<Box<dyn Any>>>;
 /// The makings of one view.
 pub(super) struct Batch {
     pub(super) parts: Vec<(Chunk, Range<u32>)>,
-    pub(super) missed: u32,
+    pub(super) missed: Missed,
     pub(super) arriving: u32,
     pub(super) guard: Guard,
+}
+
+/// The blocks that follow the last view, and could not be had.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Missed {
+    pub(crate) blocks: u32,
+    /// They were not worth waiting for.
+    pub(crate) is_shed: bool,
+}
+
+impl Missed {
+    pub(crate) fn new(blocks: u32, is_shed: bool) -> Self {
+        Self { blocks, is_shed: is_shed && blocks > 0 }
+    }
 }
 
 impl Feed {
@@ -55,7 +68,7 @@ impl Feed {
     }
 
     /// Nothing follows. Success says how many blocks were missed, and what is to last as long as the views.
-    pub(crate) fn end(self, outcome: Result<(u32, impl Any)>) {
+    pub(crate) fn end(self, outcome: Result<(Missed, impl Any)>) {
         let Some(backlog) = self.0.upgrade() else { return };
         let missed = outcome.map(|(missed, guard)| {
             backlog.guard.get_or_init(|| Box::new(guard));
@@ -84,7 +97,7 @@ impl Backlog {
         let (missed, arriving) = match self.end.get() {
             Some(Ok(missed)) => (*missed, 0),
             Some(Err(error)) if parts.is_empty() => return Err(error.clone()),
-            _ => (0, self.awaited.get().max(1)),
+            _ => (Missed::default(), self.awaited.get().max(1)),
         };
         Ok(Batch { parts, missed, arriving, guard: self.guard.clone() })
     }

@@ -35,7 +35,7 @@ use tokio::time::{Instant, sleep};
 pub use self::access::Access;
 use self::account::{Accounts, Seat};
 pub use self::engine::Engine;
-pub(crate) use self::feed::Feed;
+pub(crate) use self::feed::{Feed, Missed};
 use self::socket::Socket;
 use crate::store::Memory;
 

@@ -73,7 +73,8 @@ pub(super) fn render(figures: &Figures) -> String {
         ("session_blocks_total", counts.session_blocks, "Blocks of sessions that engines asked for."),
         ("key_blocks_total", counts.key_blocks, "Blocks that engines asked for by their keys."),
     ] {
-        out.family(name, help, [(label("outcome", "found"), blocks.found), (label("outcome", "missed"), blocks.missed)]);
+        let outcomes = [("found", blocks.found), ("missed", blocks.missed), ("shed", blocks.shed)];
+        out.family(name, help, outcomes.map(|(outcome, count)| (label("outcome", outcome), count)));
     }
     let errors = Counts::ERRORS.iter().map(|error| label("error", error)).zip(counts.errors);
     out.family("call_errors_total", "Calls of engines that failed.", errors);

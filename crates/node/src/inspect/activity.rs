@@ -36,6 +36,7 @@ pub(crate) struct Counts {
 pub(crate) struct Blocks {
     pub(crate) found: u64,
     pub(crate) missed: u64,
+    pub(crate) shed: u64,
 }
 
 /// The calls that are told apart.
@@ -66,14 +67,14 @@ pub(crate) struct Begun {
 impl Activity {
     pub(crate) fn begin(request: &Request) -> Begun {
         let (kind, session) = match request {
-            Request::Session(SessionRequest::Open(session)) => (Kind::Open, Some(session)),
+            Request::Session(SessionRequest::Open(session, _)) => (Kind::Open, Some(session)),
             Request::Session(
                 SessionRequest::Resolve { session, .. }
                 | SessionRequest::Stream { session, .. }
                 | SessionRequest::Next(session, _),
             ) => (Kind::Resolve, Some(session)),
             Request::Session(SessionRequest::Append(append)) => (Kind::Append, Some(&append.session)),
-            Request::Session(SessionRequest::Read(_)) => (Kind::Read, None),
+            Request::Session(SessionRequest::Read(..)) => (Kind::Read, None),
             Request::Session(SessionRequest::ResolveStale(..)) => (Kind::Fallback, None),
             Request::Session(SessionRequest::Move { .. } | SessionRequest::Prefetch { .. }) => {
                 (Kind::Move, None)
@@ -86,7 +87,7 @@ impl Activity {
         let is_streamed = matches!(
             request,
             Request::Session(SessionRequest::Stream { .. } | SessionRequest::Next(..))
-                | Request::Keys(KeyRequest::Stream(_) | KeyRequest::Next(_))
+                | Request::Keys(KeyRequest::Stream(..) | KeyRequest::Next(_))
         );
         Begun { kind, turn: session.map(|session| session.slot()), is_streamed, at: Instant::now() }
     }
@@ -102,7 +103,7 @@ impl Activity {
                     _ => &mut counts.session_blocks,
                 };
                 blocks.found += view.spans.iter().map(|span| u64::from(span.blocks)).sum::<u64>();
-                blocks.missed += u64::from(view.missed);
+                *(if view.shed { &mut blocks.shed } else { &mut blocks.missed }) += u64::from(view.missed);
             }
             Ok(_) => {}
             Err(error) => counts.errors[place_of(error)] += 1,

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::message::Place;
 use super::search::Search;
-use crate::store::Arrival;
+use crate::store::{Arrival, FetchError};
 
 /// Long enough for a shard to change hands.
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -66,9 +66,11 @@ impl Search<'_> {
         }
         self.walk();
         while let Some((_, (_, arrival))) = self.followed.requested.range(start..=self.len).next_back()
-            && let Some(arrival) = arrival.clone().filter(|arrival| arrival.peek().is_none())
+            && let Some(arrival) =
+                arrival.clone().filter(|it| matches!(it.peek(), None | Some(Err(FetchError::Shed))))
+            && !self.is_shed
         {
-            drop(arrival.await);
+            self.is_shed = matches!(arrival.wait().await, Err(FetchError::Shed));
             self.walk();
         }
         // What was asked for at the place where it has ended is of no use, but another chain's chunk may be.
@@ -139,7 +141,7 @@ impl Search<'_> {
             position.is_some()
         };
         let requests: Vec<_> = if self.will_fetch {
-            let taken = prefixes.sessions.take_chunks(&chain, is_needed);
+            let taken = prefixes.sessions.take_chunks(&chain, is_needed, self.purpose);
             taken.into_iter().map(|(chunk, arrival)| (chunk.id, Some(arrival))).collect()
         } else {
             let wants = prefixes.sessions.locate(&chain, is_needed);

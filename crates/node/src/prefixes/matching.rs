@@ -152,7 +152,8 @@ impl Search<'_> {
 
     /// Takes the blocks of `session` up to `end`, for as long as they are what was asked for. The match may be old.
     async fn take(&mut self, session: &SessionId, end: u32) {
-        let (prefixes, blocks, deadline) = (self.prefixes, self.len as u32..end, self.deadline);
+        let (prefixes, blocks, purpose, deadline) =
+            (self.prefixes, self.len as u32..end, self.purpose, self.deadline);
         let arrived = |position, part: ChunkRef, chunk: &Chunk| {
             if let Some(first) = (self.len as u32).checked_sub(position).filter(|first| *first < part.blocks)
             {
@@ -162,8 +163,12 @@ impl Search<'_> {
                 }
             }
         };
-        let in_use = prefixes.sessions.take(session, blocks, deadline, arrived).await;
-        self.sessions.extend(in_use);
+        if let Ok((in_use, shed_at)) =
+            prefixes.sessions.take(session, blocks, purpose, deadline, arrived).await
+        {
+            self.sessions.push(in_use);
+            self.is_shed = shed_at.is_some_and(|position| position as usize <= self.len);
+        }
     }
 
     async fn ask(&self, nodes: impl IntoIterator<Item = NodeId>, asked: &mut Vec<NodeId>) -> Vec<Match> {

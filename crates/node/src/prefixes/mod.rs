@@ -50,7 +50,7 @@ use crate::directory::{Directory, News};
 use crate::engines::Engine;
 use crate::session_lock::SessionLocks;
 use crate::sessions::{Sessions, Spares};
-use crate::store::Store;
+use crate::store::{Purpose, Store};
 
 /// This node's part in finding blocks by key.
 pub(crate) struct Prefixes {
@@ -131,10 +131,15 @@ impl Prefixes {
         request: KeyRequest,
         deadline: Instant,
     ) -> Result<Response> {
+        let turn = |limit| Purpose::of_call(limit, deadline);
         Ok(match request {
             KeyRequest::Put(put) => Response::Versions(self.put(engine, put, deadline).await?),
-            KeyRequest::Resolve(query) => Response::View(self.resolve(engine, &query, deadline).await?),
-            KeyRequest::Stream(query) => Response::View(self.clone().stream(engine, query, deadline).await?),
+            KeyRequest::Resolve(query, limit) => {
+                Response::View(self.resolve(engine, &query, turn(limit), deadline).await?)
+            }
+            KeyRequest::Stream(query, limit) => {
+                Response::View(self.clone().stream(engine, query, turn(limit), deadline).await?)
+            }
             KeyRequest::Next(after) => Response::View(engine.next(after).await?),
             KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
         })

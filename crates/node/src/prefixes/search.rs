@@ -19,8 +19,9 @@ use super::Prefixes;
 use super::follow::Followed;
 use super::message::Listing;
 use super::recent::Found;
-use crate::engines::{Engine, Feed};
+use crate::engines::{Engine, Feed, Missed};
 use crate::sessions::{InUse, Part};
+use crate::store::Purpose;
 
 /// The most keys that are looked up at once.
 pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
@@ -34,6 +35,9 @@ pub(super) struct Search<'a> {
     pub(super) will_fetch: bool,
     /// Gets each block as soon as it is found.
     feed: Option<&'a Feed>,
+    pub(super) purpose: Purpose,
+    /// The next block exists, but is not worth waiting for.
+    pub(super) is_shed: bool,
     /// How many have been found.
     pub(super) len: usize,
     /// Those blocks, pinned, if they are fetched.
@@ -48,9 +52,15 @@ pub(super) struct Search<'a> {
 }
 
 impl Prefixes {
-    pub(super) async fn resolve(&self, engine: &Engine, query: &Query, deadline: Instant) -> Result<View> {
-        let (parts, missed, sessions) = self.fetch(query, None, deadline).await;
-        Ok(View { missed, ..engine.view(parts, sessions)? })
+    pub(super) async fn resolve(
+        &self,
+        engine: &Engine,
+        query: &Query,
+        purpose: Purpose,
+        deadline: Instant,
+    ) -> Result<View> {
+        let (parts, missed, sessions) = self.fetch(query, None, purpose, deadline).await;
+        Ok(View { missed: missed.blocks, shed: missed.is_shed, ..engine.view(parts, sessions)? })
     }
 
     /// The first view of what [`Self::resolve`] would give in one.
@@ -58,18 +68,19 @@ impl Prefixes {
         self: Rc<Self>,
         engine: &Engine,
         query: Query,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
         let wanted = query.keys.len() as u32;
         let fetch = async move |feed| {
-            let (_, missed, sessions) = self.fetch(&query, Some(&feed), deadline).await;
+            let (_, missed, sessions) = self.fetch(&query, Some(&feed), purpose, deadline).await;
             feed.end(Ok((missed, sessions)));
         };
         engine.stream(wanted, fetch).await
     }
 
     pub(super) async fn prefix_len(&self, query: &Query, deadline: Instant) -> u32 {
-        self.search(query, false, None, deadline).await.len as u32
+        self.search(query, false, None, Purpose::Turn, deadline).await.len as u32
     }
 
     /// The blocks, how many were missed, and the named sessions that some are from.
@@ -77,16 +88,18 @@ impl Prefixes {
         &self,
         query: &Query,
         feed: Option<&Feed>,
+        purpose: Purpose,
         deadline: Instant,
-    ) -> (Vec<Part>, u32, Vec<InUse>) {
-        let Search { len, parts, sessions, .. } = self.search(query, true, feed, deadline).await;
+    ) -> (Vec<Part>, Missed, Vec<InUse>) {
+        let Search { len, parts, sessions, is_shed, .. } =
+            self.search(query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         self.store.memory().touch_read(chunks());
         if let Some((missed, (_, last))) = query.keys.get(len).zip(parts.last()) {
             let found = Found { chunks: chunks().collect(), last_block: last.end - 1 };
             self.recent.borrow_mut().insert(KeyId::of(&query.namespace, missed.as_bytes()), found);
         }
-        (parts, (query.keys.len() - len) as u32, sessions)
+        (parts, Missed::new((query.keys.len() - len) as u32, is_shed), sessions)
     }
 
     /// Whatever has been found by `deadline` is still a prefix.
@@ -95,6 +108,7 @@ impl Prefixes {
         query: &'a Query,
         will_fetch: bool,
         feed: Option<&'a Feed>,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Search<'a> {
         let (parts, sessions, listings, followed, positions) = Default::default();
@@ -104,6 +118,8 @@ impl Prefixes {
             deadline,
             will_fetch,
             feed,
+            purpose,
+            is_shed: false,
             len: 0,
             parts,
             sessions,
@@ -124,8 +140,8 @@ impl Search<'_> {
         let matches = self.prefixes.local_matches(self.query);
         self.follow_best(matches).await;
         self.walk();
-        while !self.is_done() {
-            if !self.follow_chains().await {
+        while !self.is_done() && !self.is_shed {
+            if !self.follow_chains().await && !self.is_shed {
                 let matches = self.remote_matches().await;
                 if !self.follow_best(matches).await {
                     return;

@@ -30,26 +30,26 @@ impl Sessions {
         look(self.holdings.copies.borrow().get(session).map(LocalCopy))
     }
 
-    /// Fetches as many of these blocks of a listed session as can be had, from the first on.
+    /// Fetches as many of these blocks of a listed session as can be had, from the first on. Says where the rest was shed, if it was.
     ///
     /// `arrived` sees each chunk with the position of its first block, and may see a position again.
     pub(crate) async fn take(
         self: &Rc<Self>,
         session: &SessionId,
         blocks: Range<u32>,
+        purpose: Purpose,
         deadline: Instant,
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
-    ) -> Result<InUse> {
+    ) -> Result<(InUse, Option<u32>)> {
         let attempt = async || {
             let start = self.look_at(session, |copy| copy?.locate(blocks.start));
             let first_chunk = start.map_or(usize::MAX, |(chunk, _)| chunk);
-            let gathered =
-                self.holdings.gather_from(session, first_chunk, blocks.end, Purpose::Turn, Tiers::All);
+            let gathered = self.holdings.gather_from(session, first_chunk, blocks.end, purpose, Tiers::All);
             Ok((gathered.wait_showing(session, u32::MAX, deadline, &mut arrived).await?, ()))
         };
         let (prefix, ()) = self.following_sources(session, deadline, attempt).await?;
         self.holdings.changed(session);
-        Ok(prefix.in_use)
+        Ok((prefix.in_use, prefix.is_shed.then_some(prefix.blocks)))
     }
 }
 

@@ -185,8 +185,9 @@ impl Sessions {
         &self,
         chain: &SessionId,
         wanted: impl FnMut(usize, &ChunkRef) -> bool,
+        purpose: Purpose,
     ) -> Vec<(ChunkRef, Arrival)> {
-        let gathered = self.holdings.fetch(chain, u32::MAX, wanted, Purpose::Turn, Tiers::All);
+        let gathered = self.holdings.fetch(chain, u32::MAX, wanted, purpose, Tiers::All);
         let arrival = |bytes| match bytes {
             Bytes::Here(chunk) => Arrival::ready(Ok(chunk)),
             Bytes::Coming(arrival) => arrival,

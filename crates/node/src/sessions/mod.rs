@@ -18,6 +18,7 @@ mod streaming;
 mod upkeep;
 
 use std::convert::identity;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,32 +104,38 @@ impl Sessions {
         self.holdings.with_copy(session, SessionCopy::listed_bytes).unwrap_or(0)
     }
 
-    pub(crate) async fn open(self: &Rc<Self>, session: &SessionId, deadline: Instant) -> Result<Handle> {
+    pub(crate) async fn open(
+        self: &Rc<Self>,
+        session: &SessionId,
+        purpose: Purpose,
+        deadline: Instant,
+    ) -> Result<Handle> {
         let lock = self.enter(session, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
-        self.opened(session, &reply)
+        self.opened(session, &reply, purpose)
     }
 
     /// The handle that the reply to an open or a fork gives.
-    fn opened(self: &Rc<Self>, id: &SessionId, reply: &Reply) -> Result<Handle> {
+    fn opened(self: &Rc<Self>, id: &SessionId, reply: &Reply, purpose: Purpose) -> Result<Handle> {
         let handle = reply.handle_for(self.me);
         let handle = handle
             .ok_or_else(|| Error::Unconfirmed(format!("{id} was opened, and at once taken away or freed")))?;
-        self.settle_after(id, self.holdings.gather(id, handle.len, Purpose::Turn));
+        self.settle_after(id, self.holdings.gather(id, handle.len, purpose));
         Ok(handle)
     }
 
+    /// Answers once as many `blocks` are here as the range begins with, and with no more than it ends with.
     pub(crate) async fn resolve(
         self: &Rc<Self>,
         engine: &Engine,
         session: &SessionId,
         handle: Handle,
-        limit: u32,
-        at_least: u32,
+        blocks: RangeInclusive<u32>,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
         let (prefix, wanted) =
-            self.prefix_for(session, handle, limit, at_least, deadline, |_, _, _| ()).await?;
+            self.prefix_for(session, handle, blocks, purpose, deadline, |_, _, _| ()).await?;
         self.pin(engine, session, prefix, wanted)
     }
 
@@ -142,11 +149,12 @@ impl Sessions {
         self: &Rc<Self>,
         session: &SessionId,
         handle: Handle,
-        limit: u32,
-        at_least: u32,
+        blocks: RangeInclusive<u32>,
+        purpose: Purpose,
         deadline: Instant,
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
     ) -> Result<(Prefix, u32)> {
+        let (at_least, limit) = blocks.into_inner();
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
             let local =
@@ -156,7 +164,7 @@ impl Sessions {
                 Some((listed, false)) => (listed, listed.max(handle.len)),
                 None => (0, handle.len),
             };
-            let gathered = self.holdings.gather(session, listed.min(limit), Purpose::Turn);
+            let gathered = self.holdings.gather(session, listed.min(limit), purpose);
             let prefix = gathered.wait_showing(session, at_least, deadline, &mut arrived).await?;
             Ok::<_, Error>((prefix, wanted.min(limit)))
         };
@@ -170,12 +178,13 @@ impl Sessions {
         self: &Rc<Self>,
         engine: &Engine,
         session: &SessionId,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
         let mut listing = None;
         let attempt = async || {
             let (len, stale) = self.list_or_recall(session, &mut listing, deadline).await?;
-            let gathered = self.holdings.gather(session, len, Purpose::Turn);
+            let gathered = self.holdings.gather(session, len, purpose);
             Ok((gathered.wait(session, len, deadline).await?, (len, stale)))
         };
         let (prefix, (len, stale)) = self.following_sources(session, deadline, attempt).await?;

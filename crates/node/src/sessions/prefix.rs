@@ -16,6 +16,8 @@ pub(crate) struct Prefix {
     pub(crate) blocks: u32,
     /// The next block is on its way, as opposed to missing.
     continues: bool,
+    /// The next block was given up, because of the caller's limit.
+    pub(super) is_shed: bool,
     /// If no holder gave the next block, those that were asked for it.
     pub(super) asked_in_vain: Option<Vec<NodeId>>,
     pub(super) in_use: InUse,
@@ -46,7 +48,8 @@ impl Gathered {
             }
             let Some(chunk) = prefix.arrival(session, bytes, deadline).await? else {
                 let listed = self.sources.iter().filter(|holder| holder.blocks > prefix.blocks);
-                prefix.asked_in_vain = Some(listed.map(|holder| holder.node).take(MAX_SOURCES).collect());
+                let asked = listed.map(|holder| holder.node).take(MAX_SOURCES);
+                prefix.asked_in_vain = (!prefix.is_shed).then(|| asked.collect());
                 break;
             };
             arrived(prefix.blocks, part, &chunk);
@@ -61,7 +64,8 @@ impl Gathered {
         let mut prefix = Prefix::new(self.start, self.in_use);
         for (part, bytes) in self.parts {
             prefix.blocks += part.blocks;
-            prefix.chunks.extend(prefix.arrival(session, bytes, deadline).await?.map(|chunk| (part, chunk)));
+            let chunk = prefix.arrival(session, bytes, deadline).await?;
+            prefix.chunks.extend(chunk.map(|chunk| (part, chunk)));
         }
         Ok(prefix)
     }
@@ -79,19 +83,34 @@ impl Gathered {
 
 impl Prefix {
     fn new(start: u32, in_use: InUse) -> Self {
-        Self { chunks: Vec::new(), blocks: start, continues: false, asked_in_vain: None, in_use }
+        Self {
+            chunks: Vec::new(),
+            blocks: start,
+            continues: false,
+            is_shed: false,
+            asked_in_vain: None,
+            in_use,
+        }
     }
 
     /// Waits for the next chunk; `None` if it is missing.
-    async fn arrival(&self, session: &SessionId, bytes: Bytes, deadline: Instant) -> Result<Option<Chunk>> {
+    async fn arrival(
+        &mut self,
+        session: &SessionId,
+        bytes: Bytes,
+        deadline: Instant,
+    ) -> Result<Option<Chunk>> {
         let late =
             |_| Error::Unavailable(format!("only {} blocks of {session} arrived in time", self.blocks));
         match bytes {
             Bytes::Here(chunk) => Ok(Some(chunk)),
-            Bytes::Coming(arrival) => match timeout_at(deadline, arrival).await.map_err(late)? {
+            Bytes::Coming(arrival) => match timeout_at(deadline, arrival.wait()).await.map_err(late)? {
                 // Not a miss: that would make the caller truncate blocks which still exist.
                 Err(FetchError::Full) => Err(Error::Full(format!("there is no room here for {session}"))),
-                outcome => Ok(outcome.ok()),
+                outcome => {
+                    self.is_shed = matches!(outcome, Err(FetchError::Shed));
+                    Ok(outcome.ok())
+                }
             },
         }
     }
@@ -101,7 +120,7 @@ impl Prefix {
         let rest = wanted.saturating_sub(self.blocks);
         let (missed, arriving) = if self.continues { (0, rest) } else { (rest, 0) };
         let parts = self.chunks.into_iter().map(|(part, chunk)| (chunk, 0..part.blocks));
-        Ok(View { missed, arriving, ..engine.view(parts, self.in_use)? })
+        Ok(View { missed, arriving, shed: self.is_shed, ..engine.view(parts, self.in_use)? })
     }
 }
 
@@ -115,7 +134,7 @@ pub(super) fn versions(chunks: impl IntoIterator<Item = (ChunkRef, Chunk)>) -> i
 async fn arrivals(parts: Vec<(ChunkRef, Bytes)>) {
     for (_, bytes) in parts {
         if let Bytes::Coming(arrival) = bytes {
-            drop(arrival.await);
+            drop(arrival.wait().await);
         }
     }
 }

@@ -9,7 +9,8 @@ use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::{Tiers, resident, want};
-use crate::engines::{Engine, Feed};
+use crate::engines::{Engine, Feed, Missed};
+use crate::store::Purpose;
 
 /// What has been pushed to a feed. A later attempt begins at the start again, and with the copy as it is by then.
 struct Pushed {
@@ -29,17 +30,18 @@ impl Sessions {
         session: SessionId,
         handle: Handle,
         limit: u32,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
         let this = self.clone();
         let fetch = async move |feed| {
             let mut pushed = Pushed { feed, chunks: Vec::new(), blocks: 0, has_diverged: false };
             let arrived = |position, part, chunk: &_| pushed.offer(position, part, chunk);
-            let outcome = this.prefix_for(&session, handle, limit, u32::MAX, deadline, arrived).await;
+            let outcome = this.prefix_for(&session, handle, limit..=limit, purpose, deadline, arrived).await;
             pushed.feed.end(outcome.map(|(prefix, wanted)| {
                 let missed = wanted.saturating_sub(pushed.blocks);
                 this.note_miss(&session, pushed.blocks, missed);
-                (missed, prefix.in_use)
+                (Missed::new(missed, prefix.is_shed), prefix.in_use)
             }));
         };
         engine.stream(handle.len.min(limit), fetch).await

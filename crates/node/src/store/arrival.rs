@@ -6,12 +6,15 @@ use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use tensorkeel_memory::Chunk;
+use tokio::time::{Instant, timeout_at};
 
 /// The outcome of one want, now or later. While it lives, so does the chunk that it got.
 #[derive(Debug, Clone)]
 pub struct Arrival {
     slot: Rc<Slot>,
     _insistence: Option<Rc<()>>,
+    /// When it is no longer worth waiting for.
+    due: Option<Instant>,
 }
 
 /// Why a chunk did not arrive.
@@ -23,6 +26,9 @@ pub enum FetchError {
     /// There is no room for it here.
     #[error("there is no room for the chunk")]
     Full,
+    /// Its caller would rather recompute it. It may still come.
+    #[error("the chunk cannot arrive within its caller's limit")]
+    Shed,
 }
 
 /// The fetch's end of some arrivals.
@@ -40,7 +46,23 @@ struct Slot {
 impl Arrival {
     /// One that is settled already.
     pub fn ready(result: Result<Chunk, FetchError>) -> Self {
-        Self { slot: Rc::new(Slot { result: result.into(), ..Slot::default() }), _insistence: None }
+        Self {
+            slot: Rc::new(Slot { result: result.into(), ..Slot::default() }),
+            _insistence: None,
+            due: None,
+        }
+    }
+
+    pub(super) fn due_by(self, due: Instant) -> Self {
+        Self { due: Some(due), ..self }
+    }
+
+    /// The outcome, or [`FetchError::Shed`] once its caller's limit has passed.
+    pub async fn wait(self) -> Result<Chunk, FetchError> {
+        match self.due {
+            Some(due) => timeout_at(due, self).await.unwrap_or(Err(FetchError::Shed)),
+            None => self.await,
+        }
     }
 
     /// The outcome, if there is one yet.
@@ -67,7 +89,7 @@ impl Future for Arrival {
 impl Promise {
     pub(super) fn arrival(&self, insists: bool) -> Arrival {
         let _insistence = insists.then(|| self.0.insistence.get_or_init(Rc::default).clone());
-        Arrival { slot: self.0.clone(), _insistence }
+        Arrival { slot: self.0.clone(), _insistence, due: None }
     }
 
     /// Others hold this too for as long as any arrival insists. `None` if none does now.

@@ -17,11 +17,14 @@ mod remote;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::iter::repeat_n;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use tensorkeel_core::engine::FetchLimit;
 use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace};
 use tensorkeel_transport::{Transport, Urgency};
+use tokio::time::Instant;
 
 pub use self::arrival::{Arrival, FetchError};
 pub(crate) use self::disk::Disks;
@@ -48,6 +51,8 @@ pub(crate) struct Store {
 pub enum Purpose {
     /// An engine waits. For as long as the arrivals are held, even an idle session may be evicted for it.
     Turn,
+    /// A turn's too, but what cannot arrive within the limit is shed, and nothing is waited for beyond the instant.
+    LimitedTurn(FetchLimit, Instant),
     /// It is as urgent, because appends wait for it, but evicts no session.
     Handover,
     /// Nobody waits, and only spares are evicted.
@@ -95,8 +100,24 @@ impl Store {
     /// Brings chunks into memory, with one arrival for each want. Earlier wants tend to arrive first.
     ///
     /// A chunk keeps coming for as long as its arrival or a [`Cached`] reference to it lives.
-    pub(crate) fn fetch(&self, namespace: &Namespace, wants: Vec<Want>, purpose: Purpose) -> Vec<Arrival> {
-        self.fetcher.fetch(namespace, wants, purpose)
+    /// `at_stake` says how many blocks each saves its caller from recomputing, given those before it.
+    pub(crate) fn fetch(
+        &self,
+        namespace: &Namespace,
+        mut wants: Vec<Want>,
+        at_stake: impl Iterator<Item = u32>,
+        purpose: Purpose,
+    ) -> Vec<Arrival> {
+        let (Purpose::LimitedTurn(limit, latest), count @ 1..) = (purpose, wants.len()) else {
+            return self.fetcher.fetch(namespace, wants, purpose);
+        };
+        let now = Instant::now();
+        let limit = FetchLimit { max: latest.saturating_duration_since(now), ..limit };
+        let (admitted, worth) = self.promises.admit(wants.iter().map(|want| want.chunk).zip(at_stake), limit);
+        wants.truncate(admitted);
+        let arrivals =
+            self.fetcher.fetch(namespace, wants, purpose).into_iter().map(|it| it.due_by(now + worth));
+        arrivals.chain(repeat_n(Arrival::ready(Err(FetchError::Shed)), count - admitted)).collect()
     }
 
     /// Whether a chunk is on its way.
@@ -122,6 +143,18 @@ impl Store {
 }
 
 impl Purpose {
+    /// That of an engine's call. With a limit, it ends in a miss before its `deadline` could make it fail.
+    pub(crate) fn of_call(limit: Option<FetchLimit>, deadline: Instant) -> Self {
+        limit.map_or(Self::Turn, |limit| {
+            let now = Instant::now();
+            Self::LimitedTurn(limit, now + limit.max.min(deadline.saturating_duration_since(now)))
+        })
+    }
+
+    fn is_turn(self) -> bool {
+        matches!(self, Self::Turn | Self::LimitedTurn(..))
+    }
+
     fn urgency(self) -> Urgency {
         if self == Self::Background { Urgency::Background } else { Urgency::Turn }
     }

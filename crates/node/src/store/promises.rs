@@ -6,21 +6,28 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
+use tensorkeel_core::engine::FetchLimit;
 use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::shedding::{Absent, Backlog, FetchId};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 
 use super::arrival::{Arrival, FetchError, Promise};
 use super::incoming::IncomingChunk;
 use super::{Memory, Need, Purpose};
+use crate::clock::Clock;
 
 /// One promise for each chunk, however many want it.
 pub(super) struct Promises {
     memory: Rc<Memory>,
     pending: RefCell<HashMap<ChunkId, Pending>>,
+    /// Those of them that are urgent.
+    backlog: RefCell<Backlog>,
+    clock: Clock,
     /// The chunks that the disk tier has yet to hear of.
     for_disk: RefCell<Vec<ChunkRef>>,
     has_some_for_disk: Notify,
@@ -31,6 +38,8 @@ struct Pending {
     chunk: ChunkRef,
     namespace: Namespace,
     urgency: Urgency,
+    /// The first urgent fetch that asked for it, and the size that it gave.
+    fetch: Option<(FetchId, u64)>,
     peers_may_have: bool,
     disks: Disks,
 }
@@ -43,19 +52,47 @@ enum Disks {
 }
 
 impl Promises {
-    pub(super) fn new(memory: Rc<Memory>) -> Rc<Self> {
+    pub(super) fn new(memory: Rc<Memory>, link_bytes_per_s: Option<u64>) -> Rc<Self> {
         let (pending, for_disk, has_some_for_disk) = Default::default();
-        Rc::new(Self { memory, pending, for_disk, has_some_for_disk })
+        let backlog = RefCell::new(Backlog::new(link_bytes_per_s));
+        Rc::new(Self { memory, pending, backlog, clock: Clock::start(), for_disk, has_some_for_disk })
+    }
+
+    /// See [`Backlog::admit`]. Each chunk comes with the blocks that it saves.
+    pub(super) fn admit(
+        &self,
+        chunks: impl Iterator<Item = (ChunkRef, u32)>,
+        limit: FetchLimit,
+    ) -> (usize, Duration) {
+        let pending = self.pending.borrow();
+        let absent = chunks.map(|(chunk, blocks)| Absent {
+            bytes: chunk.bytes.into(),
+            blocks,
+            fetch: pending.get(&chunk.id).and_then(|it| Some(it.fetch?.0)),
+        });
+        self.backlog.borrow_mut().admit(self.clock.now(), &Vec::from_iter(absent), limit)
+    }
+
+    /// A name for the chunks that one caller is about to [expect](Self::expect).
+    pub(super) fn next_fetch(&self) -> FetchId {
+        self.backlog.borrow_mut().next_id()
     }
 
     /// The peers are about to be asked for `chunk`. It is sought on disk too if it has a stripe.
-    pub(super) fn expect(&self, namespace: &Namespace, chunk: ChunkRef, purpose: Purpose) -> Arrival {
+    pub(super) fn expect(
+        &self,
+        namespace: &Namespace,
+        chunk: ChunkRef,
+        fetch: FetchId,
+        purpose: Purpose,
+    ) -> Arrival {
         let (mut all, urgency) = (self.pending.borrow_mut(), purpose.urgency());
         let pending = all.entry(chunk.id).or_insert_with(|| Pending {
             promise: Promise::default(),
             chunk,
             namespace: namespace.clone(),
             urgency,
+            fetch: None,
             peers_may_have: true,
             disks: Disks::OutOfTheQuestion,
         });
@@ -66,7 +103,11 @@ impl Promises {
             self.tell_disks(pending.chunk);
         }
         (pending.urgency, pending.peers_may_have) = (urgency.min(pending.urgency), true);
-        pending.promise.arrival(purpose == Purpose::Turn)
+        if urgency == Urgency::Turn && pending.fetch.is_none() {
+            pending.fetch = Some((fetch, chunk.bytes.into()));
+            self.backlog.borrow_mut().add(self.clock.now(), fetch, chunk.bytes.into());
+        }
+        pending.promise.arrival(purpose.is_turn())
     }
 
     /// Whether a chunk is on its way.
@@ -76,11 +117,11 @@ impl Promises {
 
     /// The same, but a chunk that nobody waits for or refers to is given up first.
     pub(super) fn is_wanted(&self, chunk: ChunkId) -> bool {
-        let mut all = self.pending.borrow_mut();
-        if all.get(&chunk).is_some_and(|it| it.promise.is_abandoned() && !self.memory.is_wanted(chunk)) {
-            all.remove(&chunk);
+        let is_abandoned = self.pending.borrow().get(&chunk).is_some_and(|it| it.promise.is_abandoned());
+        if is_abandoned && !self.memory.is_wanted(chunk) {
+            self.remove(chunk, false);
         }
-        all.contains_key(&chunk)
+        self.is_pending(chunk)
     }
 
     pub(super) fn chunk(&self, chunk: ChunkId) -> Option<ChunkRef> {
@@ -105,8 +146,7 @@ impl Promises {
     }
 
     pub(super) fn settle(&self, chunk: ChunkId, result: Result<Chunk, FetchError>) {
-        let pending = self.pending.borrow_mut().remove(&chunk);
-        if let Some(Pending { promise, .. }) = pending {
+        if let Some(promise) = self.remove(chunk, result.is_ok()) {
             // An engine may have written the same chunk here in the meantime.
             let result = result.or_else(|error| self.memory.arena().get(chunk).ok_or(error));
             result.iter().for_each(|chunk| self.memory.admit(chunk));
@@ -139,6 +179,14 @@ impl Promises {
             self.has_some_for_disk.notified().await;
         }
         self.for_disk.take()
+    }
+
+    fn remove(&self, chunk: ChunkId, has_arrived: bool) -> Option<Promise> {
+        let Pending { promise, fetch, .. } = self.pending.borrow_mut().remove(&chunk)?;
+        if let Some((fetch, bytes)) = fetch {
+            self.backlog.borrow_mut().remove(self.clock.now(), fetch, bytes, has_arrived);
+        }
+        Some(promise)
     }
 
     fn tell_disks(&self, chunk: ChunkRef) {

@@ -86,7 +86,7 @@ impl Service for List {
                     engine.take_payload(&append.session.namespace, append.new, None, deadline).await?;
                 self.chunks.borrow_mut().extend(chunks);
             }
-            Request::Session(SessionRequest::Read(_)) => return view().map(Response::View),
+            Request::Session(SessionRequest::Read(..)) => return view().map(Response::View),
             Request::Session(SessionRequest::Free(_)) => {
                 self.chunks.take();
                 self.freed.notify_waiters();

@@ -133,7 +133,7 @@ pub(crate) fn append(blocks: Vec<BlockInfo>, payload: Payload) -> Request {
 }
 
 pub(crate) fn read() -> Request {
-    Request::Session(SessionRequest::Read(session()))
+    Request::Session(SessionRequest::Read(session(), None))
 }
 
 pub(crate) fn status() -> Request {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use tensorkeel_bench::{Bench, Options, Trace, Verify};
+use tensorkeel_bench::{Bench, FETCH_LIMIT, Options, Trace, Verify};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 
 use crate::output::Output;
@@ -34,6 +34,9 @@ pub(crate) struct Args {
     /// Redirects a host's turns from its SIGTERM until it is ready again [default: once it has been gone for 1 s]
     #[arg(long)]
     announce_stops: bool,
+    /// Waits for every block that exists, even if recomputing it would be quicker
+    #[arg(long)]
+    no_shedding: bool,
     /// Limits what each host writes to its cache on disk, averaged over the long run
     #[arg(long, value_name = "BYTES_PER_S")]
     write_budget: Option<ByteSize>,
@@ -88,6 +91,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
         turns_file: args.turns_file,
         withhold_after: args.no_after,
         announce_stops: args.announce_stops,
+        fetch_limit: (!args.no_shedding).then_some(FETCH_LIMIT),
         progress: true,
     };
 

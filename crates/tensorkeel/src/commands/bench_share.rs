@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use tensorkeel_bench::{Report, Share};
+use tensorkeel_bench::{FETCH_LIMIT, Report, Share};
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
 use tokio::net::TcpListener;
 
@@ -44,6 +44,9 @@ pub(crate) struct Args {
     /// Does not tell the layer which key a request's new ones follow
     #[arg(long)]
     no_after: bool,
+    /// Waits for every block that exists, even if recomputing it would be quicker
+    #[arg(long)]
+    no_shedding: bool,
 }
 
 #[derive(Debug, clap::Args)]
@@ -66,6 +69,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         start: args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)),
         verify: args.verify.into(),
         withhold_after: args.no_after,
+        fetch_limit: (!args.no_shedding).then_some(FETCH_LIMIT),
         listener,
     };
     let part = share.replay(&trace).await?;

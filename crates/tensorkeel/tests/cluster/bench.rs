@@ -352,6 +352,7 @@ async fn replay_in_shares(events: &[&[Value]]) -> Report {
             start: None,
             verify: Verify::All,
             withhold_after: false,
+            fetch_limit: None,
         }
         .replay(&traces[host])
     });

@@ -97,9 +97,9 @@ impl Fetcher {
             workers: WorkerPool::new(limits.lanes, links.id().key.0 as usize),
             referrals: RefCell::default(),
             forwarding,
+            promises: Promises::new(memory.clone(), links.bytes_per_s()),
             links,
             streams,
-            promises: Promises::new(memory.clone()),
             memory,
             plan: RefCell::new(Plan::new(limits)),
             transfers: RefCell::default(),
@@ -121,7 +121,7 @@ impl Fetcher {
     ///
     /// A chunk is given up once all of its arrivals have been dropped, and nothing in memory refers to it.
     pub fn fetch(&self, namespace: &Namespace, mut wants: Vec<Want>, purpose: Purpose) -> Vec<Arrival> {
-        let mut arrivals = Vec::with_capacity(wants.len());
+        let (mut arrivals, fetch) = (Vec::with_capacity(wants.len()), self.promises.next_fetch());
         wants.retain_mut(|want| {
             let resident = self.memory.arena().get(want.chunk.id);
             let absent = resident.is_none();
@@ -131,7 +131,7 @@ impl Fetcher {
                     self.memory.admit(&chunk);
                     Arrival::ready(Ok(chunk))
                 }
-                None => self.promises.expect(namespace, want.chunk, purpose),
+                None => self.promises.expect(namespace, want.chunk, fetch, purpose),
             });
             absent
         });
