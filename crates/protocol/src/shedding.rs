@@ -84,6 +84,9 @@ impl Backlog {
     pub fn admit(&mut self, now: Time, absent: &[Absent], limit: FetchLimit) -> (usize, Duration) {
         self.advance(now);
         let mut blocks = absent.iter().map(|chunk| chunk.blocks).sum();
+        if limit.max.is_zero() {
+            return (0, Duration::ZERO);
+        }
         let Some(bytes_per_s) = self.bytes_per_s() else { return (absent.len(), limit.worth(blocks)) };
         let mut others = self.fetches.clone();
         for chunk in absent {
@@ -100,6 +103,13 @@ impl Backlog {
             (bytes, blocks) = (bytes - last.bytes, blocks - last.blocks);
         }
         (0, Duration::ZERO)
+    }
+
+    /// How long all fetches will take, and `more_bytes` after them.
+    pub fn time_to_fetch(&mut self, now: Time, more_bytes: u64) -> Duration {
+        self.advance(now);
+        let bytes = self.fetches.values().sum::<u64>() + more_bytes;
+        self.bytes_per_s().map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate))
     }
 
     /// `None` if nothing is known to hold fetches back.

@@ -74,7 +74,7 @@ impl Sessions {
         if reply.handle_for(self.me).is_some() {
             // Its other branches come too, since the former home is about to let go of them.
             let others = self.holdings.fetch(chain, u32::MAX, |_, _| true, Purpose::Turn, Tiers::Memory);
-            self.settle_after(chain, others);
+            self.settle_after(chain, others.finish());
         }
         Ok(reply)
     }

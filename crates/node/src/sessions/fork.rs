@@ -46,6 +46,6 @@ impl Sessions {
         if reply.verdict == Verdict::Conflict {
             return Err(Error::Conflict(format!("{child} exists, with other blocks")));
         }
-        self.opened(&child, &reply, Purpose::Turn)
+        self.opened(&child, &reply, Purpose::Turn, deadline)
     }
 }

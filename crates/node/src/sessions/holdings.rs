@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use super::LocalCopy;
 use crate::clock::Clock;
 use crate::session_lock::SessionLocks;
-use crate::store::{Arrival, Cached, Purpose, Store, Want};
+use crate::store::{Arrival, Cached, Purpose, Store, Ticket, Want};
 
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(crate) const MAX_SOURCES: usize = 8;
@@ -35,7 +35,8 @@ pub(crate) struct Holdings {
     pub(super) change: Notify,
     /// The spares that are kept on purpose, and not just left over.
     replicas: RefCell<HashSet<SessionId>>,
-    users: RefCell<HashMap<SessionId, usize>>,
+    /// How many use each session, and the ticket of its turns.
+    users: RefCell<HashMap<SessionId, (usize, Option<Rc<Ticket>>)>>,
 }
 
 /// A chunk that was asked for.
@@ -253,9 +254,16 @@ impl Holdings {
 }
 
 impl InUse {
-    fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
-        *holdings.users.borrow_mut().entry(session.clone()).or_default() += 1;
+    pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
+        holdings.users.borrow_mut().entry(session.clone()).or_default().0 += 1;
         Self { holdings: holdings.clone(), session: session.clone() }
+    }
+
+    /// The ticket that the session has, or a `new` one. It lasts until the last use ends.
+    pub(super) fn ticket(&self, new: impl FnOnce() -> Ticket) -> Rc<Ticket> {
+        let mut users = self.holdings.users.borrow_mut();
+        let (_, ticket) = users.get_mut(&self.session).expect("a use has its entry");
+        ticket.get_or_insert_with(|| new().into()).clone()
     }
 }
 
@@ -263,7 +271,7 @@ impl Drop for InUse {
     fn drop(&mut self) {
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some(count @ 2..) => *count -= 1,
+            Some((count @ 2.., _)) => *count -= 1,
             _ => drop(users.remove(&self.session)),
         }
     }

@@ -3,6 +3,7 @@
 //! Only `resolve` is answered from the local copy and its holders alone, if they suffice. Everything else is confirmed by the session's
 //! owner and a backup, and the reply is applied to the local copy before anything that arrived after it.
 
+mod admission;
 mod append;
 mod by_key;
 mod chains;
@@ -112,15 +113,15 @@ impl Sessions {
     ) -> Result<Handle> {
         let lock = self.enter(session, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
-        self.opened(session, &reply, purpose)
+        self.opened(session, &reply, purpose, deadline)
     }
 
     /// The handle that the reply to an open or a fork gives.
-    fn opened(self: &Rc<Self>, id: &SessionId, reply: &Reply, purpose: Purpose) -> Result<Handle> {
+    fn opened(self: &Rc<Self>, id: &SessionId, reply: &Reply, purpose: Purpose, deadline: Instant) -> Result<Handle> {
         let handle = reply.handle_for(self.me);
         let handle = handle
             .ok_or_else(|| Error::Unconfirmed(format!("{id} was opened, and at once taken away or freed")))?;
-        self.settle_after(id, self.holdings.gather(id, handle.len, purpose));
+        self.fetch_and_settle(id, handle.len, purpose, deadline);
         Ok(handle)
     }
 
@@ -155,6 +156,11 @@ impl Sessions {
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
     ) -> Result<(Prefix, u32)> {
         let (at_least, limit) = blocks.into_inner();
+        if handle.len.min(limit) > 0 && self.role(session).is_none() {
+            Box::pin(self.list_again(session, deadline)).await;
+        }
+        let call = self.holdings.enter(session, limit);
+        let purpose = self.holdings.admit(&call, purpose, deadline).await;
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
             let local =
@@ -168,9 +174,6 @@ impl Sessions {
             let prefix = gathered.wait_showing(session, at_least, deadline, &mut arrived).await?;
             Ok::<_, Error>((prefix, wanted.min(limit)))
         };
-        if handle.len.min(limit) > 0 && self.role(session).is_none() {
-            Box::pin(self.list_again(session, deadline)).await;
-        }
         self.following_sources(session, deadline, attempt).await
     }
 
@@ -183,7 +186,13 @@ impl Sessions {
     ) -> Result<View> {
         let mut listing = None;
         let attempt = async || {
-            let (len, stale) = self.list_or_recall(session, &mut listing, deadline).await?;
+            let (mut len, mut stale) = self.list_or_recall(session, &mut listing, deadline).await?;
+            let (call, mut purpose) = (self.holdings.enter(session, len), purpose);
+            if call.is_waiting() {
+                purpose = self.holdings.admit(&call, purpose, deadline).await;
+                // The copy may have changed meanwhile.
+                (len, stale) = self.list_or_recall(session, &mut listing, deadline).await?;
+            }
             let gathered = self.holdings.gather(session, len, purpose);
             Ok((gathered.wait(session, len, deadline).await?, (len, stale)))
         };

@@ -16,9 +16,9 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::holdings::{Gathered, first_own_chunk, is_resident};
+use super::holdings::{first_own_chunk, is_resident};
 use crate::directory::News;
-use crate::store::Cached;
+use crate::store::{Cached, Purpose};
 
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
@@ -60,11 +60,21 @@ impl Sessions {
         }
     }
 
-    /// Releases the former homes of a session that has just become at home here, once it has been `gathered`.
-    pub(super) fn settle_after(self: &Rc<Self>, session: &SessionId, gathered: Gathered) {
+    /// Fetches the first `blocks` of a session that has just been opened here, as soon as that is admitted.
+    pub(super) fn fetch_and_settle(self: &Rc<Self>, session: &SessionId, blocks: u32, purpose: Purpose, deadline: Instant) {
+        let (holdings, id, call) = (self.holdings.clone(), session.clone(), self.holdings.enter(session, blocks));
+        let gathered = (!call.is_waiting()).then(|| holdings.gather(session, blocks, purpose));
+        self.settle_after(session, async move {
+            let purpose = holdings.admit(&call, purpose, deadline).await;
+            gathered.unwrap_or_else(|| holdings.gather(&id, blocks, purpose)).finish().await;
+        });
+    }
+
+    /// Releases the former homes of a session that has just become at home here, once its `fetch` has ended.
+    pub(super) fn settle_after(self: &Rc<Self>, session: &SessionId, fetch: impl Future<Output = ()> + 'static) {
         let (this, session) = (self.clone(), session.clone());
         spawn_local(async move {
-            gathered.finish().await;
+            fetch.await;
             this.holdings.changed(&session);
             if this.holdings.with_copy(&session, SessionCopy::owes_settlement) == Some(true) {
                 sleep(SETTLEMENT_RIDE).await;

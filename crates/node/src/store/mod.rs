@@ -20,6 +20,7 @@ use std::io;
 use std::iter::repeat_n;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tensorkeel_core::engine::FetchLimit;
 use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace};
@@ -30,6 +31,7 @@ pub use self::arrival::{Arrival, FetchError};
 pub(crate) use self::disk::Disks;
 pub(crate) use self::memory::Watches;
 pub use self::memory::{Allowance, Cached, Memory, Need};
+pub(crate) use self::memory::Ticket;
 pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests};
 use self::promises::Promises;
@@ -118,6 +120,11 @@ impl Store {
         let arrivals =
             self.fetcher.fetch(namespace, wants, purpose).into_iter().map(|it| it.due_by(now + worth));
         arrivals.chain(repeat_n(Arrival::ready(Err(FetchError::Shed)), count - admitted)).collect()
+    }
+
+    /// How long it will take to bring all that turns are waiting for, and then `more_bytes`.
+    pub(crate) fn time_to_fetch(&self, more_bytes: u64) -> Duration {
+        self.promises.time_to_fetch(more_bytes)
     }
 
     /// Whether a chunk is on its way.

@@ -73,6 +73,11 @@ impl Promises {
         self.backlog.borrow_mut().admit(self.clock.now(), &Vec::from_iter(absent), limit)
     }
 
+    /// See [`Backlog::time_to_fetch`].
+    pub(super) fn time_to_fetch(&self, more_bytes: u64) -> Duration {
+        self.backlog.borrow_mut().time_to_fetch(self.clock.now(), more_bytes)
+    }
+
     /// A name for the chunks that one caller is about to [expect](Self::expect).
     pub(super) fn next_fetch(&self) -> FetchId {
         self.backlog.borrow_mut().next_id()

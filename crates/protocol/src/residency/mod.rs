@@ -6,9 +6,10 @@
 //! them, unless a peer has ample capacity.
 //!
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
-//! `migration` chooses the sessions that leave.
+//! `migration` chooses the sessions that leave. [`Admission`] keeps turns from pinning everything.
 
 mod change_log;
+mod admission;
 mod compaction;
 mod migration;
 mod table;
@@ -19,6 +20,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use admission::{Admission, Demand, TicketId};
 use compaction::Compaction;
 use migration::Migration;
 use table::Cursor;
@@ -47,6 +49,8 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     release_wait: Duration,
     /// The cached entries. Call [`Self::poll`] after making any of them evictable.
     pub table: Table<P, T>,
+    /// The turns in flight.
+    pub admission: Admission,
     migration: Migration,
     waiters: VecDeque<Waiter<A::Request>>,
     /// Memory that nothing refers to any more but a pin, and since when.
@@ -150,6 +154,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             allocator,
             release_wait,
             table,
+            admission: Admission::new(capacity_bytes),
             migration,
             waiters,
             leaving,
@@ -291,7 +296,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     fn serve(&mut self, now: Time, mut waiter: Waiter<A::Request>) {
-        match self.attempt(now, &waiter) {
+        let attempt = self.attempt(now, &waiter);
+        if waiter.claim.is_urgent && !matches!(attempt, Attempt::Granted(_)) {
+            self.admission.last_shortage = now;
+        }
+        match attempt {
             Attempt::Granted(grant) => self.outcomes.push_back((waiter.request, Some(grant))),
             Attempt::Refused => self.outcomes.push_back((waiter.request, None)),
             Attempt::Waits(reason, until) => {

@@ -6,6 +6,7 @@ mod cached;
 mod content;
 mod quotas;
 mod watch;
+mod ticket;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use self::content::{Content, KeyIndex, Tag};
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
 pub(crate) use self::watch::Watches;
+pub(crate) use self::ticket::Ticket;
 use crate::clock::Clock;
 
 thread_local! {
@@ -46,6 +48,7 @@ pub struct Memory {
     released: Arc<Notify>,
     acted: Notify,
     unannounced: Notify,
+    admission_changed: Notify,
 }
 
 /// Who needs memory, and so what may be evicted for it.
@@ -96,7 +99,7 @@ impl Memory {
             }
         });
         let residency = RefCell::new(Residency::new(ArenaAllocator(arena.clone()), release_wait));
-        let (entries, keys, quotas, is_serving_waiters, acted, unannounced) = Default::default();
+        let (entries, keys, quotas, is_serving_waiters, acted, unannounced, admission_changed) = Default::default();
         let clock = Clock::start();
         Rc::new(Self {
             arena,
@@ -109,6 +112,7 @@ impl Memory {
             released,
             acted,
             unannounced,
+            admission_changed,
         })
     }
 

@@ -1,0 +1,67 @@
+//! A turn's place among those in flight. [`Admission`] decides.
+
+use std::rc::Rc;
+
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::residency::{Admission, Demand, TicketId};
+use tokio::time::{Instant, timeout_at};
+
+use super::Memory;
+
+/// It waits to be let in, or counts against those that do, until it is dropped.
+pub(crate) struct Ticket {
+    memory: Rc<Memory>,
+    id: TicketId,
+}
+
+impl Memory {
+    pub(crate) fn ticket(self: &Rc<Self>, demand: Demand) -> Ticket {
+        Ticket { memory: self.clone(), id: self.change_admission(|it, now| it.enter(now, demand)) }
+    }
+
+    fn change_admission<T>(&self, change: impl FnOnce(&mut Admission, Time) -> T) -> T {
+        let admission = &mut self.residency.borrow_mut().admission;
+        if admission.has_waiters() {
+            self.admission_changed.notify_waiters();
+        }
+        change(admission, self.clock.now())
+    }
+}
+
+impl Ticket {
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.memory.residency.borrow().admission.is_waiting(self.id)
+    }
+
+    /// See [`Admission::absent_bytes_ahead`].
+    pub(crate) fn absent_bytes_ahead(&self) -> Option<u64> {
+        self.memory.residency.borrow().admission.absent_bytes_ahead(self.id)
+    }
+
+    /// Waits to be let in, and goes in regardless at `until`.
+    pub(crate) async fn wait(&self, until: Instant) {
+        let Memory { residency, clock, admission_changed, .. } = &*self.memory;
+        while Instant::now() < until {
+            let due = residency.borrow_mut().admission.poll(clock.now());
+            if !self.is_waiting() {
+                break;
+            }
+            let due = due.map_or(until, |due| until.min(clock.instant(due)));
+            drop(timeout_at(due, admission_changed.notified()).await);
+        }
+        self.memory.change_admission(|it, _| it.force(self.id));
+        // Its poll may have let in others too.
+        admission_changed.notify_waiters();
+    }
+
+    /// See [`Admission::fetched`].
+    pub(crate) fn fetched(&self) {
+        self.memory.change_admission(|it, now| it.fetched(now, self.id));
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.memory.change_admission(|it, _| it.leave(self.id));
+    }
+}

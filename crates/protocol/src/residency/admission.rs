@@ -1,0 +1,220 @@
+//! Lets in only as many turns as memory can see through to their end.
+//!
+//! A turn pins its session from its fetch until its engine releases the view, and needs more memory in between, to
+//! append. If turns pinned all of it, none could finish, and no session could migrate. So each takes a *ticket* for its
+//! session's whole size first, and waits with nothing pinned.
+//!
+//! Turns that have much to fetch go in order and share half of the memory, since they hold it for long. The others pass
+//! them. A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::Time;
+
+/// Turns that fetch share this fraction of the memory, unless one is alone.
+const FETCHING_DIVISOR: u64 = 2;
+/// This fraction is left for appends. A turn is also let in while the others take no more than that.
+const HEADROOM_DIVISOR: u64 = 8;
+/// A turn that lacks less than this fraction does not count as fetching.
+const BRIEF_DIVISOR: u64 = 32;
+/// For how long smaller turns may pass one that lacks only memory.
+const PASSING: Duration = Duration::from_millis(250);
+/// A ticket lapses this long after its fetch, and as long after a reservation was last held up,
+const LAPSE: Duration = Duration::from_secs(1);
+/// but no later than this after its fetch.
+const LONGEST_HOLD: Duration = Duration::from_secs(5);
+
+/// A node's turns in flight, and those that wait to be.
+pub struct Admission {
+    capacity_bytes: u64,
+    /// In the order of their arrival.
+    waiting: BTreeMap<TicketId, (Time, Demand)>,
+    admitted: BTreeMap<TicketId, Admitted>,
+    admitted_bytes: u64,
+    last_id: u64,
+    /// When a turn's reservation last waited or was refused.
+    pub(super) last_shortage: Time,
+}
+
+/// Names one turn. Never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TicketId(u64);
+
+/// What a turn will pin.
+#[derive(Debug, Clone, Copy)]
+pub struct Demand {
+    /// All of it, including what it may miss and append again.
+    pub bytes: u64,
+    /// The part that it will fetch.
+    pub absent_bytes: u64,
+}
+
+struct Admitted {
+    demand: Demand,
+    /// When its fetch ended.
+    fetched: Option<Time>,
+}
+
+impl Admission {
+    pub(super) fn new(capacity_bytes: u64) -> Self {
+        let (waiting, admitted, last_shortage) = Default::default();
+        Self { capacity_bytes, waiting, admitted, admitted_bytes: 0, last_id: 0, last_shortage }
+    }
+
+    /// A turn has come. It is let in at once if it can be.
+    pub fn enter(&mut self, now: Time, demand: Demand) -> TicketId {
+        self.last_id += 1;
+        let id = TicketId(self.last_id);
+        if self.waiting.is_empty()
+            && self.admitted_bytes + demand.bytes <= self.capacity_bytes / FETCHING_DIVISOR
+        {
+            self.admit(id, demand);
+        } else {
+            self.waiting.insert(id, (now, demand));
+            self.poll(now);
+        }
+        id
+    }
+
+    /// Whether it has yet to be let in.
+    pub fn is_waiting(&self, id: TicketId) -> bool {
+        self.waiting.contains_key(&id)
+    }
+
+    /// What the turns that wait ahead of it will fetch, if it has to wait for them.
+    pub fn absent_bytes_ahead(&self, id: TicketId) -> Option<u64> {
+        self.waiting.get(&id).filter(|(_, demand)| self.is_fetching(demand))?;
+        Some(self.waiting.range(..id).map(|(_, (_, demand))| demand.absent_bytes).sum())
+    }
+
+    /// It will not wait any longer, and so counts from now on.
+    pub fn force(&mut self, id: TicketId) {
+        if let Some((_, demand)) = self.waiting.remove(&id) {
+            self.admit(id, demand);
+        }
+    }
+
+    /// Its fetch has ended, or will never begin.
+    pub fn fetched(&mut self, now: Time, id: TicketId) {
+        self.waiting.entry(id).and_modify(|(_, demand)| demand.absent_bytes = 0);
+        self.admitted.entry(id).and_modify(|it| it.fetched = Some(now));
+    }
+
+    /// It pins nothing any more, or has gone without being let in.
+    pub fn leave(&mut self, id: TicketId) {
+        self.waiting.remove(&id);
+        self.admitted_bytes -= self.admitted.remove(&id).map_or(0, |it| it.demand.bytes);
+    }
+
+    /// Whether any turn waits.
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Lets in all who can be. Returns when to call it again at the latest, unless only another call can change anything.
+    pub fn poll(&mut self, now: Time) -> Option<Time> {
+        let shortage = self.last_shortage;
+        let lapse = |it: &Admitted| it.fetched.map(|end| (end.max(shortage) + LAPSE).min(end + LONGEST_HOLD));
+        let lapsed = self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now));
+        self.admitted_bytes -= lapsed.map(|(_, it)| it.demand.bytes).sum::<u64>();
+
+        let fetching =
+            self.admitted.values().filter(|it| it.fetched.is_none() && self.is_fetching(&it.demand));
+        let (mut fetching_bytes, mut fetches_wait) = (fetching.map(|it| it.demand.bytes).sum::<u64>(), false);
+        let (share, headroom) =
+            (self.capacity_bytes / FETCHING_DIVISOR, self.capacity_bytes / HEADROOM_DIVISOR);
+        for (id, (since, demand)) in self.waiting.clone() {
+            let is_fetching = self.is_fetching(&demand);
+            if is_fetching && (fetches_wait || fetching_bytes > 0 && fetching_bytes + demand.bytes > share) {
+                fetches_wait = true;
+            } else if self.admitted_bytes <= headroom
+                || self.admitted_bytes + demand.bytes + headroom <= self.capacity_bytes
+            {
+                self.force(id);
+                fetching_bytes += if is_fetching { demand.bytes } else { 0 };
+            } else if now.since(since) < PASSING {
+                fetches_wait |= is_fetching;
+            } else {
+                break;
+            }
+        }
+        self.admitted.values().filter_map(lapse).min()
+    }
+
+    fn admit(&mut self, id: TicketId, demand: Demand) {
+        self.admitted.insert(id, Admitted { demand, fetched: None });
+        self.admitted_bytes += demand.bytes;
+    }
+
+    fn is_fetching(&self, demand: &Demand) -> bool {
+        demand.absent_bytes > self.capacity_bytes / BRIEF_DIVISOR
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(Duration::ZERO);
+
+    fn local(bytes: u64) -> Demand {
+        Demand { bytes, absent_bytes: 0 }
+    }
+
+    fn absent(bytes: u64) -> Demand {
+        Demand { bytes, absent_bytes: bytes }
+    }
+
+    #[test]
+    fn turns_leave_room_for_their_appends() {
+        let mut admission = Admission::new(80);
+        let ids = [30, 30, 20, 10].map(|bytes| admission.enter(START, local(bytes)));
+        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, true, false]);
+
+        admission.leave(ids[0]);
+        admission.poll(START);
+
+        assert!(!admission.has_waiters());
+    }
+
+    #[test]
+    fn fetches_go_in_order_and_local_turns_pass_them() {
+        let mut admission = Admission::new(80);
+        let ids = [absent(30), absent(20), absent(5), local(20)].map(|demand| admission.enter(START, demand));
+        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, true, true, false]);
+        assert_eq!(admission.absent_bytes_ahead(ids[2]), Some(20));
+
+        admission.fetched(START, ids[0]);
+        admission.poll(START);
+
+        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, true, false]);
+    }
+
+    #[test]
+    fn a_large_turn_is_passed_only_for_a_while_and_any_size_gets_in() {
+        let mut admission = Admission::new(80);
+        let [first, large] = [20, 100].map(|bytes| admission.enter(START, local(bytes)));
+        let [early, late] = [START, START + PASSING].map(|now| admission.enter(now, local(5)));
+        assert_eq!([large, early, late].map(|id| admission.is_waiting(id)), [true, false, true]);
+
+        admission.leave(first);
+        admission.poll(START + PASSING);
+
+        assert!(!admission.is_waiting(large));
+    }
+
+    #[test]
+    fn a_view_that_is_kept_stops_counting_but_later_while_memory_is_short() {
+        for (shortage, lapse) in [(Duration::ZERO, LAPSE), (2 * LAPSE, 3 * LAPSE), (9 * LAPSE, LONGEST_HOLD)]
+        {
+            let mut admission = Admission::new(80);
+            let [kept, next] = [60, 20].map(|bytes| admission.enter(START, local(bytes)));
+            admission.fetched(START, kept);
+            admission.last_shortage = START + shortage;
+
+            assert_eq!((admission.poll(START), admission.is_waiting(next)), (Some(START + lapse), true));
+            assert_eq!((admission.poll(START + lapse), admission.is_waiting(next)), (None, false));
+        }
+    }
+}
