@@ -143,7 +143,7 @@ impl Inspector {
             takeovers: status.takeovers,
             sent_bytes: status.sent_bytes,
             found_blocks: counts.session_blocks.found,
-            missed_blocks: counts.session_blocks.missed,
+            missed_blocks: counts.session_blocks.missed + counts.session_blocks.shed,
             turn_waits: counts.turn_waits,
             replicas: self.weights.replicas(),
         }

@@ -7,7 +7,7 @@
 //! Moving one would only push out another, so they go only to a peer that is far from full.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,8 +32,9 @@ const SLOW_MOVE: Duration = Duration::from_secs(1);
 /// Where evictions are the rule, a survey that is no older than this will do.
 const FRESH: Duration = Duration::from_millis(750);
 const MAX_MOVES: usize = 8;
-/// Bounds the search for sessions to move.
+/// The search for sessions to move ends at this many, once they take this fraction of the memory.
 const MAX_CANDIDATES: usize = 256;
+const CANDIDATES_DIVISOR: u64 = 4;
 const MAX_SCANNED_ENTRIES: usize = 16_384;
 const MAX_REFUSED: usize = 256;
 
@@ -95,17 +96,15 @@ impl Migration {
 
     /// Whether a reservation that came at `since` should wait, rather than evict an only copy.
     ///
-    /// It waits for a round that began after it came. Where evictions are the rule, or only chains are at stake, a recent one will do.
+    /// It waits until a round that began after it came, and that a turn waited for, has found nothing to move. Where
+    /// evictions are the rule, or only chains are at stake, it is enough that the peers lately had no capacity.
     pub(super) fn may_help(&self, since: Time, evictions_are_the_rule: bool, only_chains: bool) -> bool {
+        let peers_are_full =
+            only_chains && !self.peers_take_chains || evictions_are_the_rule && !self.peers_have_capacity;
         match self.planned {
             _ if !self.is_enabled => false,
-            Some((began, _)) if only_chains && !self.peers_take_chains && since.since(began) <= FRESH => {
-                false
-            }
-            Some((began, is_exhausted)) if evictions_are_the_rule && since.since(began) <= FRESH => {
-                (!is_exhausted || !self.was_awaited) && self.peers_have_capacity
-            }
-            Some((began, true)) => began < since,
+            Some((began, _)) if peers_are_full && since.since(began) <= FRESH => false,
+            Some((began, true)) => began < since || !self.was_awaited,
             _ => true,
         }
     }
@@ -153,7 +152,11 @@ impl Migration {
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
         self.peers_take_chains = most >= self.capacity_bytes / CHAINS_DIVISOR;
         let is_needed = wanted_bytes > 0 && self.moving.is_empty();
-        let (mut idle, mut busy) = if most > margin { candidates(table) } else { Default::default() };
+        let (mut idle, mut busy) = if most > margin {
+            candidates(table, self.capacity_bytes / CANDIDATES_DIVISOR)
+        } else {
+            Default::default()
+        };
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
         busy.retain(|_| is_awaited && self.moving.is_empty() && self.peers_have_capacity);
         // One that has been used here since it was tried has come back.
@@ -213,8 +216,9 @@ impl Migration {
 }
 
 /// The sessions whose only copies would be evicted next, and apart from them those of the busiest quarter.
-fn candidates<P: Payload, T>(table: &mut Table<P, T>) -> (Vec<Candidate>, Vec<Candidate>) {
+fn candidates<P: Payload, T>(table: &mut Table<P, T>, enough_bytes: u64) -> (Vec<Candidate>, Vec<Candidate>) {
     let (mut cursor, mut sessions) = (Cursor::default(), Vec::<Candidate>::new());
+    let (mut places, mut seen_bytes) = (BTreeMap::new(), 0);
     for _ in 0..MAX_SCANNED_ENTRIES {
         let Some(id) = table.next(&mut cursor) else {
             // Blocks that were put and never read come first however new they are, so the order does not show this.
@@ -226,15 +230,16 @@ fn candidates<P: Payload, T>(table: &mut Table<P, T>) -> (Vec<Candidate>, Vec<Ca
         let entry = table.get(id);
         let Some(session) = entry.session().filter(|_| entry.is_only_copy()) else { continue };
         let (bytes, last_use, is_pinned) = (entry.bytes(), entry.last_use(), entry.is_pinned());
-        match sessions.iter().rposition(|known| known.session == *session) {
-            Some(known) => {
+        seen_bytes += bytes;
+        match *places.entry(session.clone()).or_insert(sessions.len()) {
+            known if known < sessions.len() => {
                 let known = &mut sessions[known];
                 known.bytes += bytes;
                 known.last_use = known.last_use.max(last_use);
                 known.is_pinned |= is_pinned;
             }
-            None if sessions.len() == MAX_CANDIDATES => break,
-            None => sessions.push(Candidate {
+            MAX_CANDIDATES.. if seen_bytes >= enough_bytes => break,
+            _ => sessions.push(Candidate {
                 session: session.clone(),
                 bytes,
                 last_use,

@@ -468,3 +468,56 @@ fn a_node_s_only_session_does_not_move_away_while_nobody_waits() {
 
     assert_eq!(node.residency.poll_action(), None);
 }
+
+#[test]
+fn a_session_moves_although_hundreds_of_tiny_ones_are_idler() {
+    let mut node = Node::new();
+    (0..300).for_each(|number| drop(node.write_sized(&format!("tiny-{number}"), 1, 0, Origin::Named)));
+    node.write("large", 16, Origin::Named);
+    (0..200).for_each(|number| drop(node.write_sized(&format!("busy-{number}"), 1, 0, Origin::Named)));
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(20, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, 2 * CAPACITY)]);
+
+    assert_eq!(
+        node.residency.poll_action(),
+        Some(Action::Migrate { session: session("large").into(), to: PEER })
+    );
+}
+
+#[test]
+fn a_round_that_nobody_waited_for_does_not_permit_an_eviction() {
+    let mut node = Node::new();
+    let busy = node.write_sized("busy", 31, 5, Origin::Named);
+    node.residency.allocator.1.set(1);
+    node.residency.allow_migration(true);
+    assert!(node.reserve(5, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.allocator.1.set(100);
+    node.residency.surveyed(node.now, vec![(PEER, 2 * CAPACITY)]);
+    assert_eq!(node.residency.poll_action(), None);
+
+    assert!(node.after(COMPACTION_WAIT).is_none());
+
+    assert_eq!((node.resident(&busy), node.residency.poll_action()), (vec![true; 31], Some(Action::Survey)));
+}
+
+#[test]
+fn a_node_that_overflows_asks_again_while_a_peer_has_ample_room() {
+    let mut node = Node::new();
+    node.write("too-large", 16, Origin::Named);
+    node.residency.allow_migration(true);
+    assert!(node.reserve(140, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY / 4)]);
+    let _first = node.outcome().unwrap().unwrap();
+    node.after(Duration::from_millis(1));
+
+    assert!(node.reserve(10, true).is_none());
+
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY / 4)]);
+    assert!(matches!(node.residency.poll_action(), Some(Action::Migrate { .. })));
+}
