@@ -5,14 +5,17 @@ use std::rc::Rc;
 use tensorkeel_core::engine::{Append, Handle};
 use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::copies::{Held, SessionCopy};
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
 use tensorkeel_protocol::state::Verdict;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
+use super::holdings::is_resident;
 use super::prefix::versions;
 use crate::engines::Engine;
 use crate::session_lock::SessionLock;
+use crate::store::Cached;
 
 impl Sessions {
     pub(crate) async fn append(
@@ -48,8 +51,10 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Result<u32, Verdict>> {
         let session = lock.session().clone();
-        let previous = self.holdings.with_copy(&session, |copy| copy.prefix(appending.at()).last());
-        let listing = self.listing_of(chunks, previous.flatten());
+        let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
+        let follows_disk =
+            self.holdings.with_copy(&session, |copy| follows_disk(copy, appending.at(), blocks));
+        let listing = self.listing_of(chunks, follows_disk.flatten());
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
         let len = loop {
@@ -89,6 +94,19 @@ impl Sessions {
         let new: Vec<_> =
             versions(chunks.iter().map(|chunk| (chunk.whole(), chunk.clone()))).take(overlap).collect();
         overlap > 0 && here.get(at as usize..).is_some_and(|here| here.starts_with(&new))
+    }
+}
+
+/// Whether `blocks` at position `at` would continue what is on disk, unless they begin the session.
+///
+/// Those that were on disk and are stored again after a miss count as if they did not. Writing them takes the drives
+/// longer than reading them would have, so they would prolong the very overload in which they were shed.
+fn follows_disk(copy: &SessionCopy<Cached>, at: u32, blocks: u32) -> Option<bool> {
+    let (before, previous) = copy.prefix(at).fold((0, None), |(count, _), chunk| (count + 1, Some(chunk)));
+    let was_missed = |held: &Held<Cached>| held.chunk.stripe.is_some() && !is_resident(held);
+    match copy.chunks().get(before).is_some_and(was_missed) && at + blocks >= copy.handle().len {
+        true => Some(false),
+        false => previous.map(|chunk| chunk.stripe.is_some()),
     }
 }
 

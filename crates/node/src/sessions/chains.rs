@@ -60,7 +60,7 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.enter(chain, deadline).await?;
-        let listing = self.listing_of(new, inherited.last().copied());
+        let listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
         let op = SessionOp::Create([inherited, &listing].concat());
         let reply = self.commit(lock, op, new.to_vec(), deadline).await?.0;
         self.holdings.store.disks().throttle(&listing, deadline).await;

@@ -117,7 +117,13 @@ impl Sessions {
     }
 
     /// The handle that the reply to an open or a fork gives.
-    fn opened(self: &Rc<Self>, id: &SessionId, reply: &Reply, purpose: Purpose, deadline: Instant) -> Result<Handle> {
+    fn opened(
+        self: &Rc<Self>,
+        id: &SessionId,
+        reply: &Reply,
+        purpose: Purpose,
+        deadline: Instant,
+    ) -> Result<Handle> {
         let handle = reply.handle_for(self.me);
         let handle = handle
             .ok_or_else(|| Error::Unconfirmed(format!("{id} was opened, and at once taken away or freed")))?;
@@ -277,10 +283,10 @@ impl Sessions {
         versions.unwrap_or_default()
     }
 
-    /// How new chunks are listed in the directory, if they follow `previous`. That decides whether they go to disk.
-    fn listing_of(&self, chunks: &[Chunk], previous: Option<ChunkRef>) -> Vec<ChunkRef> {
+    /// How new chunks are listed in the directory. That decides whether they go to disk.
+    fn listing_of(&self, chunks: &[Chunk], follows_disk: Option<bool>) -> Vec<ChunkRef> {
         let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
-        let stripe = self.holdings.store.disks().choose_stripe(bytes, previous);
+        let stripe = self.holdings.store.disks().choose_stripe(bytes, follows_disk);
         chunks.iter().map(|chunk| ChunkRef { stripe, ..chunk.whole() }).collect()
     }
 

@@ -61,8 +61,15 @@ impl Sessions {
     }
 
     /// Fetches the first `blocks` of a session that has just been opened here, as soon as that is admitted.
-    pub(super) fn fetch_and_settle(self: &Rc<Self>, session: &SessionId, blocks: u32, purpose: Purpose, deadline: Instant) {
-        let (holdings, id, call) = (self.holdings.clone(), session.clone(), self.holdings.enter(session, blocks));
+    pub(super) fn fetch_and_settle(
+        self: &Rc<Self>,
+        session: &SessionId,
+        blocks: u32,
+        purpose: Purpose,
+        deadline: Instant,
+    ) {
+        let (holdings, id, call) =
+            (self.holdings.clone(), session.clone(), self.holdings.enter(session, blocks));
         let gathered = (!call.is_waiting()).then(|| holdings.gather(session, blocks, purpose));
         self.settle_after(session, async move {
             let purpose = holdings.admit(&call, purpose, deadline).await;
@@ -71,7 +78,11 @@ impl Sessions {
     }
 
     /// Releases the former homes of a session that has just become at home here, once its `fetch` has ended.
-    pub(super) fn settle_after(self: &Rc<Self>, session: &SessionId, fetch: impl Future<Output = ()> + 'static) {
+    pub(super) fn settle_after(
+        self: &Rc<Self>,
+        session: &SessionId,
+        fetch: impl Future<Output = ()> + 'static,
+    ) {
         let (this, session) = (self.clone(), session.clone());
         spawn_local(async move {
             fetch.await;

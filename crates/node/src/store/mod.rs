@@ -29,9 +29,8 @@ use tokio::time::Instant;
 
 pub use self::arrival::{Arrival, FetchError};
 pub(crate) use self::disk::Disks;
-pub(crate) use self::memory::Watches;
 pub use self::memory::{Allowance, Cached, Memory, Need};
-pub(crate) use self::memory::Ticket;
+pub(crate) use self::memory::{Ticket, Watches};
 pub use self::peer::Want;
 use self::peer::{Fetcher, Manifests};
 use self::promises::Promises;

@@ -5,6 +5,7 @@
 //!
 //! Engines can append far faster than drives write, and a memory full of unwritten chunks has no room for anything else.
 //! So beyond a limit large appends are throttled, as the kernel does with dirty pages, and writes stop yielding to turns.
+//! That bridges a burst. Drives that stay behind hold nobody up: chunks are left unwritten instead, the least useful first.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +24,8 @@ const MAX_BATCH_CHUNKS: usize = 256;
 const MAX_BATCHES: usize = 4;
 /// Nothing more is accepted while a chunk has waited for this long. That bounds the memory that slow drives tie up.
 const MAX_LAG: Duration = Duration::from_secs(20);
+/// Drives are *behind* while more than the limit is queued, and a chunk has waited for this long.
+const LAG: Duration = Duration::from_secs(3);
 /// The limit is one part in this many of a node's memory.
 const LIMIT_DIVISOR: u64 = 4;
 /// A throttled append waits for no more than this many times its own size to be written.
@@ -77,6 +80,22 @@ impl<B> WriteQueue<B> {
     /// Whether the drives are so far behind that no further chunk should be meant for them.
     pub fn is_full(&self, now: Time) -> bool {
         self.waiting.front().is_some_and(|(since, _)| now.since(*since) >= MAX_LAG)
+    }
+
+    /// Whether further chunks should be meant for the drives. `follows_disk` is as for [`super::WriteBudget::admit`].
+    pub fn admits(&self, now: Time, follows_disk: Option<bool>) -> bool {
+        !self.is_full(now)
+            && match follows_disk {
+                Some(false) => self.queued_bytes() <= self.limit_bytes / 4,
+                None => !self.is_behind(now),
+                // A hole would make all the rest of the session useless.
+                Some(true) => !self.is_behind(now) || self.queued_bytes() <= 2 * self.limit_bytes,
+            }
+    }
+
+    /// Whether the drives have not kept up for so long that waiting for them is of no use.
+    pub fn is_behind(&self, now: Time) -> bool {
+        self.is_urgent() && self.waiting.front().is_some_and(|(since, _)| now.since(*since) >= LAG)
     }
 
     /// The size of the chunks that wait or are being written.

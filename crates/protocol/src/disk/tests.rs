@@ -216,6 +216,20 @@ mod writers {
     }
 
     #[test]
+    fn drives_that_stay_behind_keep_up_only_the_sessions_that_they_have_whole() {
+        let mut queue = WriteQueue::new(40 << 20);
+        let mut admits = |numbers: std::ops::Range<u32>, seconds| {
+            numbers.for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
+            [Some(false), None, Some(true)].map(|follows_disk| queue.admits(at(seconds), follows_disk))
+        };
+
+        assert_eq!(admits(0..2, 5.0), [true, true, true]);
+        assert_eq!(admits(2..15, 1.0), [false, true, true]);
+        assert_eq!(admits(15..15, 5.0), [false, false, true]);
+        assert_eq!(admits(15..25, 5.0), [false, false, false]);
+    }
+
+    #[test]
     fn small_chunks_wait_for_company_and_those_cut_off_meanwhile_are_never_written() {
         let mut queue = WriteQueue::new(40 << 20);
         let references = [("s", 1, 0), ("s", 2, 1), ("other", 2, 1), ("s", 4, 1)];

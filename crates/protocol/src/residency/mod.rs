@@ -8,8 +8,8 @@
 //! Eviction only drops a handle, so nothing that is pinned is ever freed. [`Table`] has the order of eviction, and
 //! `migration` chooses the sessions that leave. [`Admission`] keeps turns from pinning everything.
 
-mod change_log;
 mod admission;
+mod change_log;
 mod compaction;
 mod migration;
 mod table;

@@ -135,9 +135,11 @@ impl Disks {
         Ok(this)
     }
 
-    /// The stripe for chunks of `bytes` in all that are about to be appended after `previous`, if they are to be written.
-    pub(crate) fn choose_stripe(&self, bytes: u64, previous: Option<ChunkRef>) -> Option<Stripe> {
-        self.stripe.filter(|_| bytes > 0 && self.writer.admit(bytes, previous.map(|it| it.stripe.is_some())))
+    /// The stripe for chunks of `bytes` in all that are about to be appended, if they are to be written.
+    ///
+    /// `follows_disk` is as for [`WriteBudget::admit`](tensorkeel_protocol::disk::WriteBudget::admit).
+    pub(crate) fn choose_stripe(&self, bytes: u64, follows_disk: Option<bool>) -> Option<Stripe> {
+        self.stripe.filter(|_| bytes > 0 && self.writer.admit(bytes, follows_disk))
     }
 
     /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.

@@ -26,8 +26,8 @@ use crate::store::{Cached, Memory};
 
 /// How often a batch is cut anew, for the holders that are left, if too few of its fragments were taken.
 const MAX_ATTEMPTS: usize = 3;
-/// No append waits for drives that have taken nothing for this long.
-const STALL: Duration = Duration::from_secs(1);
+/// No append waits longer for the drives.
+const MAX_THROTTLE: Duration = Duration::from_secs(1);
 
 /// This node's write-behind.
 pub(super) struct Writer {
@@ -81,7 +81,7 @@ impl Writer {
     /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
     pub(super) fn admit(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
-        let is_admitted = !self.queue.borrow().is_full(now)
+        let is_admitted = self.queue.borrow().admits(now, follows_disk)
             && self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, follows_disk));
         self.unwritten_bytes.update(|total| total + if is_admitted { 0 } else { bytes });
         is_admitted
@@ -114,11 +114,12 @@ impl Writer {
 
     /// Holds up an append of `bytes` that has just been pushed. See [`WriteQueue::throttle`].
     pub(super) async fn throttle(&self, bytes: u64, until: Instant) {
-        let enough = self.queue.borrow().throttle(bytes);
-        while self.queue.borrow().progress() < enough
-            && timeout_at(until.min(Instant::now() + STALL), self.has_progressed.notified()).await.is_ok()
-        {
-        }
+        let (enough, until) = (self.queue.borrow().throttle(bytes), until.min(Instant::now() + MAX_THROTTLE));
+        let should_wait =
+            |queue: &WriteQueue<_>| queue.progress() < enough && !queue.is_behind(self.clock.now());
+        while should_wait(&self.queue.borrow())
+            && timeout_at(until, self.has_progressed.notified()).await.is_ok()
+        {}
     }
 
     /// From now on nothing waits for company.

@@ -5,8 +5,8 @@
 mod cached;
 mod content;
 mod quotas;
-mod watch;
 mod ticket;
+mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -27,8 +27,8 @@ pub use self::cached::Cached;
 use self::content::{Content, KeyIndex, Tag};
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
-pub(crate) use self::watch::Watches;
 pub(crate) use self::ticket::Ticket;
+pub(crate) use self::watch::Watches;
 use crate::clock::Clock;
 
 thread_local! {
@@ -99,7 +99,8 @@ impl Memory {
             }
         });
         let residency = RefCell::new(Residency::new(ArenaAllocator(arena.clone()), release_wait));
-        let (entries, keys, quotas, is_serving_waiters, acted, unannounced, admission_changed) = Default::default();
+        let (entries, keys, quotas, is_serving_waiters, acted, unannounced, admission_changed) =
+            Default::default();
         let clock = Clock::start();
         Rc::new(Self {
             arena,
