@@ -45,7 +45,7 @@ impl Blocks {
             true => spans.extend(&rest.0.view.spans),
             false => missed += rest.len() + std::mem::take(&mut arriving),
         }
-        let view = View { spans, missed, arriving, ..*view };
+        let view = View { spans, missed, arriving, shed: rest.shed(), ..*view };
         Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone(), rest.clone()])
     }
 

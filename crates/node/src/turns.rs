@@ -78,9 +78,9 @@ impl Turns {
                 self.moves.prefetch(session, &to, deadline).await.map(done)
             }
             SessionRequest::IsDown(slot) => Ok(Response::Holds(self.directory.is_down(slot))),
-            SessionRequest::ResolveStale(name, query) => {
+            SessionRequest::ResolveStale(name, query, limit) => {
                 let session = SessionId { name, namespace: query.namespace.clone() };
-                Box::pin(self.stale_reads.resolve(engine, session, &query, deadline))
+                Box::pin(self.stale_reads.resolve(engine, session, &query, turn(limit), deadline))
                     .await
                     .map(Response::View)
             }

@@ -216,7 +216,8 @@ impl Turn {
 
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
         let (keys, versions) = stretch(prompt, 0);
-        let request = SessionRequest::ResolveStale(self.id.name.clone(), self.cache.query(&keys, versions)?);
+        let (query, limit) = (self.cache.query(&keys, versions)?, self.cache.client.fetch_limit);
+        let request = SessionRequest::ResolveStale(self.id.name.clone(), query, limit);
         self.cache.client.view(&self.id.namespace, Request::Session(request)).await
     }
 
@@ -288,7 +289,7 @@ impl fmt::Debug for Turn {
 
 /// Whether keys may find what follows a session's blocks. After a miss they would lead back to the holders that have failed.
 fn is_exhausted(listed: &Blocks) -> bool {
-    listed.stale() || listed.arriving() + listed.missed() == 0
+    listed.stale() && !listed.shed() || listed.arriving() + listed.missed() == 0
 }
 
 /// How many of the first of `blocks` are what `prompt` asks for, given that the first `known` are.

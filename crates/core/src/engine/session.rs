@@ -72,7 +72,7 @@ pub enum SessionRequest {
     /// Answers whether the shard of this slot has no quorum, or has long kept this node waiting.
     IsDown(Slot),
     /// Answers a stale view of the session of this name, from any copy, as far as it has what the query asks for.
-    ResolveStale(Name, Query),
+    ResolveStale(Name, Query, Option<FetchLimit>),
 }
 
 impl SessionRequest {
@@ -84,7 +84,7 @@ impl SessionRequest {
                 let child = SessionId { name: child.clone(), namespace: parent.namespace.clone() };
                 [parent.clone(), child].into_iter().find(is_chain)
             }
-            Self::ResolveStale(name, query) => {
+            Self::ResolveStale(name, query, _) => {
                 Some(SessionId { name: name.clone(), namespace: query.namespace.clone() }).filter(is_chain)
             }
             Self::IsDown(_) => None,

@@ -26,7 +26,7 @@ use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::peer_calls::Calls;
 use crate::sessions::{MAX_SOURCES, Part, Sessions};
-use crate::store::{Arrival, Cached, Purpose, Store, Want};
+use crate::store::{Arrival, Cached, FetchError, Purpose, Store, Want};
 
 /// How long those who are asked for a list are waited for.
 const LIST_TIMEOUT: Duration = Duration::from_millis(250);
@@ -68,6 +68,9 @@ struct Reading<'a> {
     store: &'a Store,
     session: Arc<SessionId>,
     query: &'a Query,
+    purpose: Purpose,
+    /// The next block was not worth waiting for.
+    is_shed: bool,
     /// How many blocks have been found.
     len: u32,
     parts: Vec<Part>,
@@ -94,18 +97,28 @@ impl StaleReads {
         engine: &Engine,
         session: SessionId,
         query: &Query,
+        purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
         let (parts, references) = Default::default();
         let owner = Arc::new(session.clone());
-        let mut reading = Reading { store: &self.store, session: owner, query, len: 0, parts, references };
+        let mut reading = Reading {
+            store: &self.store,
+            session: owner,
+            query,
+            purpose,
+            is_shed: false,
+            len: 0,
+            parts,
+            references,
+        };
         let search = self.search(&session, &mut reading);
         // What has been found by then is still a prefix.
         drop(timeout_at(deadline, search).await);
-        let Reading { len, parts, references, .. } = reading;
+        let Reading { len, parts, references, is_shed: shed, .. } = reading;
         self.store.memory().touch(&session, references.iter());
         self.keep(session, references);
-        Ok(View { missed: query.keys.len() as u32 - len, stale: true, ..engine.view(parts, ())? })
+        Ok(View { missed: query.keys.len() as u32 - len, shed, stale: true, ..engine.view(parts, ())? })
     }
 
     async fn search(&self, session: &SessionId, reading: &mut Reading<'_>) -> Option<()> {
@@ -182,7 +195,7 @@ impl Reading<'_> {
     /// Goes on through a list of the session's chunks. `None` if nothing is left to look for.
     async fn follow(&mut self, list: Vec<Want>) -> Option<()> {
         self.take(list).await;
-        ((self.len as usize) < self.query.keys.len()).then_some(())
+        (!self.is_shed && (self.len as usize) < self.query.keys.len()).then_some(())
     }
 
     /// Takes chunks for as long as they are what is asked for.
@@ -203,10 +216,14 @@ impl Reading<'_> {
                 self.references.push(reference);
             }
         }
-        let mut arrivals = self.store.fetch(&self.session.namespace, absent, Purpose::Turn).into_iter();
+        let blocks = chunks.iter().map(|(start, end, here)| (end - start, here.is_some()));
+        let mut arrivals =
+            self.store.fetch(&self.session.namespace, absent, blocks, self.purpose).into_iter();
         for (start, end, here) in chunks {
             let arrival = here.map(|chunk| Arrival::ready(Ok(chunk))).or_else(|| arrivals.next());
-            let Ok(chunk) = arrival.expect("each absent chunk was wanted").await else { return };
+            let outcome = arrival.expect("each absent chunk was wanted").wait().await;
+            self.is_shed = matches!(outcome, Err(FetchError::Shed));
+            let Ok(chunk) = outcome else { return };
             let first = self.len - start;
             let count = accepted(self.query, self.len, &chunk, first..end - start);
             self.parts.extend((count > 0).then_some((chunk, first..first + count)));

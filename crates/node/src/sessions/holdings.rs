@@ -192,11 +192,8 @@ impl Holdings {
                 }
             }
         });
-        // A chunk that is absent makes all those useless that follow it, up to the next such.
-        let stretches =
-            parts.chunk_by(|_, (_, here)| here.is_some()).filter(|stretch| stretch[0].1.is_none());
-        let at_stake = stretches.map(|stretch| stretch.iter().map(|(chunk, _)| chunk.blocks).sum());
-        let mut arrivals = self.store.fetch(&session.namespace, wants, at_stake, purpose).into_iter();
+        let blocks = parts.iter().map(|(chunk, here)| (chunk.blocks, here.is_some()));
+        let mut arrivals = self.store.fetch(&session.namespace, wants, blocks, purpose).into_iter();
         let mut coming = || Bytes::Coming(arrivals.next().expect("each absent chunk was wanted"));
         let parts =
             parts.into_iter().map(|(chunk, here)| (chunk, here.map_or_else(&mut coming, Bytes::Here)));

@@ -101,12 +101,12 @@ impl Store {
     /// Brings chunks into memory, with one arrival for each want. Earlier wants tend to arrive first.
     ///
     /// A chunk keeps coming for as long as its arrival or a [`Cached`] reference to it lives.
-    /// `at_stake` says how many blocks each saves its caller from recomputing, given those before it.
+    /// `context` has the blocks of each chunk that the caller needs, and whether it is here or among the wants.
     pub(crate) fn fetch(
         &self,
         namespace: &Namespace,
         mut wants: Vec<Want>,
-        at_stake: impl Iterator<Item = u32>,
+        context: impl Iterator<Item = (u32, bool)>,
         purpose: Purpose,
     ) -> Vec<Arrival> {
         let (Purpose::LimitedTurn(limit, latest), count @ 1..) = (purpose, wants.len()) else {
@@ -114,7 +114,8 @@ impl Store {
         };
         let now = Instant::now();
         let limit = FetchLimit { max: latest.saturating_duration_since(now), ..limit };
-        let (admitted, worth) = self.promises.admit(wants.iter().map(|want| want.chunk).zip(at_stake), limit);
+        let (admitted, worth) =
+            self.promises.admit(wants.iter().map(|want| want.chunk).zip(at_stake(context)), limit);
         wants.truncate(admitted);
         let arrivals =
             self.fetcher.fetch(namespace, wants, purpose).into_iter().map(|it| it.due_by(now + worth));
@@ -146,6 +147,16 @@ impl Store {
             .available_bytes()
             .saturating_sub(self.fetcher.incoming_bytes() + self.disks.incoming_bytes())
     }
+}
+
+/// For each chunk that is absent, its blocks and those that are here but of no use without it.
+fn at_stake(context: impl Iterator<Item = (u32, bool)>) -> Vec<u32> {
+    let mut stakes = Vec::new();
+    for (blocks, is_here) in context {
+        stakes.extend((!is_here).then_some(0));
+        stakes.last_mut().into_iter().for_each(|stake| *stake += blocks);
+    }
+    stakes
 }
 
 impl Purpose {
