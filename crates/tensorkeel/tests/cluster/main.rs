@@ -19,6 +19,7 @@ mod migration;
 mod migration_faults;
 mod moves;
 mod operator;
+mod overload;
 mod policies;
 mod recorded;
 mod retention;
