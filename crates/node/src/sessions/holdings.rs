@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkRef, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
@@ -131,6 +131,14 @@ impl Holdings {
     pub(super) fn remove(&self, session: &SessionId) {
         self.copies.borrow_mut().remove(session);
         self.changed(session);
+    }
+
+    /// Returns once the copy no longer lists `chunk` at `index`.
+    pub(super) async fn unlisted(&self, session: &SessionId, (index, chunk): (usize, ChunkId)) {
+        let listed = || self.with_copy(session, |copy| Some(copy.chunks().get(index)?.chunk.id)).flatten();
+        while listed() == Some(chunk) {
+            self.change.notified().await;
+        }
     }
 
     /// Takes the first `blocks` blocks of the local copy, and starts to fetch those that are not here.

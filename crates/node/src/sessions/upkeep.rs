@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -73,7 +74,18 @@ impl Sessions {
         let gathered = (!call.is_waiting()).then(|| holdings.gather(session, blocks, purpose));
         self.settle_after(session, async move {
             let purpose = holdings.admit(&call, purpose, deadline).await;
-            gathered.unwrap_or_else(|| holdings.gather(&id, blocks, purpose)).finish().await;
+            let mut gathered = gathered.unwrap_or_else(|| holdings.gather(&id, blocks, purpose));
+            // Its arrivals would keep bringing what has been cut off, such as all that follows a miss.
+            while let Some(last) =
+                gathered.parts.last().map(|(chunk, _)| (gathered.parts.len() - 1, chunk.id))
+            {
+                let mut finish = pin!(gathered.finish());
+                tokio::select! {
+                    biased;
+                    () = &mut finish => break,
+                    () = holdings.unlisted(&id, last) => gathered = holdings.gather(&id, blocks, purpose),
+                }
+            }
         });
     }
 

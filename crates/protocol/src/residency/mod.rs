@@ -30,7 +30,7 @@ use tensorkeel_core::{Namespace, NodeId, SessionId};
 use crate::Time;
 
 /// The longest wait for sessions to move away.
-const MIGRATION_WAIT: Duration = Duration::from_secs(5);
+const MIGRATION_WAIT: Duration = Duration::from_secs(4);
 /// The longest wait for chunks to be written. Drives take them many times faster than an engine could recompute them.
 const WRITE_WAIT: Duration = Duration::from_secs(3);
 /// A view that has outlasted its session by this many times the wait for a release is not waited for.
@@ -215,7 +215,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// An [`Action::Survey`] has ended, with what each peer that answered could take.
     pub fn surveyed(&mut self, now: Time, peers: Vec<(NodeId, u64)>) {
-        let (wanted_bytes, is_awaited) = (self.shortfall_bytes(), self.waits_for(Wait::Migration));
+        let (wanted_bytes, is_awaited) = (self.shortfall_bytes(now), self.waits_for(Wait::Migration));
         let is_growing =
             |id: &SessionId| self.waiters.iter().any(|waiter| waiter.claim.session.as_ref() == Some(id));
         self.actions.extend(self.migration.surveyed(
@@ -371,6 +371,12 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             return None;
         }
         let only_chains = self.table.only_chains_are_at_stake();
+        // Engines that are behind with their releases are short of processors, and moves would only add to that.
+        if let Some(wait) = within(Wait::Release, self.release_wait).filter(|_| !only_chains)
+            && self.all_leaving_bytes(now) >= lacking.max(self.migration.watermark_bytes())
+        {
+            return Some(wait);
+        }
         if self.migration.may_help(since, overflows, only_chains) {
             return within(Wait::Migration, MIGRATION_WAIT);
         }
@@ -382,8 +388,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             return Some(wait);
         }
         let release = within(Wait::Release, self.release_wait).filter(|_| !overflows)?;
-        let (_, leaving) = self.unreachable_bytes(&Claim { is_urgent: false, ..claim.clone() });
-        (leaving + self.leaving_bytes(now) >= lacking.max(1)).then_some(release)
+        (self.all_leaving_bytes(now) >= lacking.max(1)).then_some(release)
     }
 
     /// Whether evicting only copies has become the rule.
@@ -429,6 +434,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         false
     }
 
+    /// All that views of sessions which have left or were freed still hold.
+    fn all_leaving_bytes(&mut self, now: Time) -> u64 {
+        self.unreachable_bytes(&Claim { bytes: u64::MAX, ..Claim::default() }).1 + self.leaving_bytes(now)
+    }
+
     fn leaving_bytes(&self, now: Time) -> u64 {
         let held = self.leaving.iter().filter(|(since, _, weak)| {
             now.since(*since) < VIEW_LIFETIMES * self.release_wait && P::is_held(weak)
@@ -459,19 +469,19 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// Starts to move sessions away if memory is short and only copies would be the next to go.
     fn work_ahead(&mut self, now: Time) {
         let is_awaited = self.waits_for(Wait::Migration);
-        if !is_awaited && self.shortfall_bytes() == 0 {
+        if !is_awaited && self.shortfall_bytes(now) == 0 {
             return self.migration.relax();
         }
         self.actions.extend(self.migration.begin(now, is_awaited));
     }
 
     /// How much has to move away to satisfy those who wait for that, and to restore the watermark.
-    fn shortfall_bytes(&mut self) -> u64 {
+    fn shortfall_bytes(&mut self, now: Time) -> u64 {
         let waiting = self.waiters.iter().filter(|waiter| waiter.wait.0 == Wait::Migration);
         let awaited: u64 = waiting.map(|waiter| waiter.claim.bytes).sum();
         let below = self.migration.watermark_bytes().saturating_sub(self.available_bytes());
         let is_at_stake = below > 0 && self.table.only_copy_is_next();
-        awaited + if is_at_stake { below } else { 0 }
+        awaited + if is_at_stake { below.saturating_sub(self.leaving_bytes(now)) } else { 0 }
     }
 
     fn waits_for(&self, reason: Wait) -> bool {
