@@ -52,7 +52,14 @@ impl Blocks {
     /// The first `len` of these blocks, with another account of what follows them.
     pub(crate) fn cut(&self, len: u32, missed: u32, arriving: u32, stale: bool) -> Self {
         let Pinned { connection, namespace, view, .. } = &*self.0;
-        let view = View { spans: self.first_spans(len), missed, arriving, stale, ..*view };
+        let view = View {
+            spans: self.first_spans(len),
+            missed,
+            arriving,
+            shed: view.shed && missed > 0,
+            stale,
+            ..*view
+        };
         Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone()])
     }
 

@@ -48,19 +48,20 @@ impl Holdings {
         }
         let now = Instant::now();
         let within = |limit: Duration| now + limit.min(deadline.saturating_duration_since(now) / 2);
-        let (until, purpose) = match (call.ticket.absent_bytes_ahead(), purpose) {
-            (None, _) => (within(VIEW_WAIT), purpose),
-            (Some(ahead), Purpose::LimitedTurn(limit, latest)) => {
-                let due = latest.min(now + limit.worth(call.at_stake));
-                if self.store.time_to_fetch(ahead) < due.saturating_duration_since(now) {
-                    (due, Purpose::LimitedTurn(limit, due))
-                } else {
+        let ahead = call.ticket.absent_bytes_ahead();
+        let (mut until, mut purpose) =
+            (within(if ahead.is_some() { FETCH_WAIT } else { VIEW_WAIT }), purpose);
+        if let Purpose::LimitedTurn(limit, latest) = &mut purpose {
+            *latest = (now + limit.worth(call.at_stake)).min(*latest);
+            match ahead {
+                Some(bytes) if now + self.store.time_to_fetch(bytes) >= *latest => {
                     call.ticket.fetched();
-                    (within(VIEW_WAIT), Purpose::LimitedTurn(limit, now))
+                    (until, *latest) = (within(VIEW_WAIT), now);
                 }
+                Some(_) => until = *latest,
+                None => {}
             }
-            (Some(_), _) => (within(FETCH_WAIT), purpose),
-        };
+        }
         Box::pin(call.ticket.wait(until)).await;
         purpose
     }

@@ -35,8 +35,14 @@ pub(crate) struct Holdings {
     pub(super) change: Notify,
     /// The spares that are kept on purpose, and not just left over.
     replicas: RefCell<HashSet<SessionId>>,
-    /// How many use each session, and the ticket of its turns.
-    users: RefCell<HashMap<SessionId, (usize, Option<Rc<Ticket>>)>>,
+    users: RefCell<HashMap<SessionId, Users>>,
+}
+
+/// How many use a session, and the ticket of its turns.
+#[derive(Default)]
+struct Users {
+    count: usize,
+    ticket: Option<Rc<Ticket>>,
 }
 
 /// A chunk that was asked for.
@@ -260,14 +266,14 @@ impl Holdings {
 
 impl InUse {
     pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
-        holdings.users.borrow_mut().entry(session.clone()).or_default().0 += 1;
+        holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
         Self { holdings: holdings.clone(), session: session.clone() }
     }
 
     /// The ticket that the session has, or a `new` one. It lasts until the last use ends.
     pub(super) fn ticket(&self, new: impl FnOnce() -> Ticket) -> Rc<Ticket> {
         let mut users = self.holdings.users.borrow_mut();
-        let (_, ticket) = users.get_mut(&self.session).expect("a use has its entry");
+        let Users { ticket, .. } = users.get_mut(&self.session).expect("a use has its entry");
         ticket.get_or_insert_with(|| new().into()).clone()
     }
 }
@@ -276,7 +282,7 @@ impl Drop for InUse {
     fn drop(&mut self) {
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some((count @ 2.., _)) => *count -= 1,
+            Some(Users { count: count @ 2.., .. }) => *count -= 1,
             _ => drop(users.remove(&self.session)),
         }
     }

@@ -28,6 +28,10 @@ const MAX_LAG: Duration = Duration::from_secs(20);
 const LAG: Duration = Duration::from_secs(3);
 /// The limit is one part in this many of a node's memory.
 const LIMIT_DIVISOR: u64 = 4;
+/// Drives count as idle while no more than this fraction of the limit is queued.
+const IDLE_DIVISOR: u64 = 4;
+/// In the long run, what continues nothing on busy drives may add this fraction to their writes.
+const CREDIT_DIVISOR: u64 = 4;
 /// A throttled append waits for no more than this many times its own size to be written.
 const THROTTLE_FACTOR: u64 = 8;
 
@@ -41,6 +45,8 @@ pub struct WriteQueue<B> {
     taken_bytes: u64,
     pushed_bytes: u64,
     limit_bytes: u64,
+    /// What busy drives were given that continues nothing on them, less a share of all else.
+    debt_bytes: u64,
 }
 
 /// A chunk to write.
@@ -58,7 +64,15 @@ impl<B> WriteQueue<B> {
     /// For a node with this much memory.
     pub fn new(memory_bytes: u64) -> Self {
         let (waiting, limit_bytes) = (VecDeque::new(), memory_bytes / LIMIT_DIVISOR);
-        Self { waiting, waiting_bytes: 0, batches: 0, taken_bytes: 0, pushed_bytes: 0, limit_bytes }
+        Self {
+            waiting,
+            waiting_bytes: 0,
+            batches: 0,
+            taken_bytes: 0,
+            pushed_bytes: 0,
+            limit_bytes,
+            debt_bytes: 0,
+        }
     }
 
     /// Whether so much is queued that engines wait for it.
@@ -82,15 +96,23 @@ impl<B> WriteQueue<B> {
         self.waiting.front().is_some_and(|(since, _)| now.since(*since) >= MAX_LAG)
     }
 
-    /// Whether further chunks should be meant for the drives. `follows_disk` is as for [`super::WriteBudget::admit`].
-    pub fn admits(&self, now: Time, follows_disk: Option<bool>) -> bool {
-        !self.is_full(now)
-            && match follows_disk {
-                Some(false) => self.queued_bytes() <= self.limit_bytes / 4,
-                None => !self.is_behind(now),
-                // A hole would make all the rest of the session useless.
-                Some(true) => !self.is_behind(now) || self.queued_bytes() <= 2 * self.limit_bytes,
-            }
+    /// Whether `bytes` more should be meant for the drives. `follows_disk` is as for [`super::WriteBudget::admit`].
+    pub fn admit(&mut self, now: Time, bytes: u64, follows_disk: Option<bool>) -> bool {
+        let (is_behind, queued_bytes) = (self.is_behind(now), self.queued_bytes());
+        let is_admitted = match follows_disk {
+            _ if self.is_full(now) => false,
+            // A hole would make all the rest of the session useless.
+            Some(true) => !is_behind || queued_bytes <= 2 * self.limit_bytes,
+            None => !is_behind,
+            Some(false) if queued_bytes <= self.limit_bytes / IDLE_DIVISOR => return true,
+            Some(false) => !is_behind && self.debt_bytes < 2 * self.limit_bytes,
+        };
+        self.debt_bytes = match follows_disk {
+            _ if !is_admitted => self.debt_bytes,
+            Some(false) => self.debt_bytes + bytes,
+            _ => self.debt_bytes.saturating_sub(bytes / CREDIT_DIVISOR),
+        };
+        is_admitted
     }
 
     /// Whether the drives have not kept up for so long that waiting for them is of no use.

@@ -220,13 +220,27 @@ mod writers {
         let mut queue = WriteQueue::new(40 << 20);
         let mut admits = |numbers: std::ops::Range<u32>, seconds| {
             numbers.for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
-            [Some(false), None, Some(true)].map(|follows_disk| queue.admits(at(seconds), follows_disk))
+            [Some(false), None, Some(true)].map(|follows_disk| queue.admit(at(seconds), 1, follows_disk))
         };
 
         assert_eq!(admits(0..2, 5.0), [true, true, true]);
-        assert_eq!(admits(2..15, 1.0), [false, true, true]);
+        assert_eq!(admits(2..15, 1.0), [true, true, true]);
         assert_eq!(admits(15..15, 5.0), [false, false, true]);
         assert_eq!(admits(15..25, 5.0), [false, false, false]);
+    }
+
+    #[test]
+    fn busy_drives_take_a_burst_of_what_was_missed_and_then_only_a_share() {
+        let mut queue = WriteQueue::new(40 << 20);
+        (0..5).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
+        let mut admit =
+            |mebibytes: u64, follows_disk| queue.admit(at(0.0), mebibytes << 20, Some(follows_disk));
+
+        assert_eq!([admit(15, false), admit(15, false), admit(1, false)], [true, true, false]);
+        assert_eq!(
+            [admit(36, true), admit(1, false), admit(8, true), admit(1, false)],
+            [true, false, true, true]
+        );
     }
 
     #[test]

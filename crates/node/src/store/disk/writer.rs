@@ -81,7 +81,7 @@ impl Writer {
     /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
     pub(super) fn admit(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
-        let is_admitted = self.queue.borrow().admits(now, follows_disk)
+        let is_admitted = self.queue.borrow_mut().admit(now, bytes, follows_disk)
             && self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, follows_disk));
         self.unwritten_bytes.update(|total| total + if is_admitted { 0 } else { bytes });
         is_admitted
