@@ -1,12 +1,11 @@
 //! Has a turn wait for its ticket before it pins or fetches anything.
 //!
-//! The calls of one session share a ticket, which lasts for as long as the session is in use. Every wait has a bound,
-//! after which the turn goes ahead as if there were room.
+//! The calls of one session share its tickets, which last for as long as it is in use. Every wait has a bound.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::SessionId;
+use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::residency::Demand;
 use tokio::time::Instant;
 
@@ -14,9 +13,11 @@ use super::holdings::{Holdings, InUse, is_resident};
 use crate::store::{Purpose, Ticket};
 
 /// The longest wait for others' fetches,
-const FETCH_WAIT: Duration = Duration::from_secs(5);
+const FETCH_WAIT: Duration = Duration::from_secs(4);
 /// and for their views.
 const VIEW_WAIT: Duration = Duration::from_secs(2);
+/// One that has waited for fetches still waits this long for views.
+const LEAST_VIEW_WAIT: Duration = Duration::from_millis(500);
 
 /// One call's share of its session's ticket. The fetch counts as ended once all of them have been dropped.
 pub(super) struct Fetching {
@@ -38,32 +39,38 @@ impl Holdings {
             }
         });
         let in_use = InUse::new(self, session);
-        Fetching { ticket: in_use.ticket(|| self.store.memory().ticket(demand)), at_stake, _in_use: in_use }
+        Fetching { ticket: in_use.ticket(demand), at_stake, _in_use: in_use }
     }
 
     /// Waits until that call may go on. Its purpose then leaves only the time that its fetch is still worth.
-    pub(super) async fn admit(&self, call: &Fetching, purpose: Purpose, deadline: Instant) -> Purpose {
+    pub(super) async fn admit(
+        &self,
+        call: &Fetching,
+        mut purpose: Purpose,
+        deadline: Instant,
+    ) -> Result<Purpose> {
         if !call.is_waiting() {
-            return purpose;
+            return Ok(purpose);
         }
-        let now = Instant::now();
-        let within = |limit: Duration| now + limit.min(deadline.saturating_duration_since(now) / 2);
-        let ahead = call.ticket.absent_bytes_ahead();
-        let (mut until, mut purpose) =
-            (within(if ahead.is_some() { FETCH_WAIT } else { VIEW_WAIT }), purpose);
+        let (ticket, began) = (&call.ticket, Instant::now());
+        let within = |limit: Duration| began + limit.min(deadline.saturating_duration_since(began) / 2);
+        let (ahead, mut until) = (ticket.absent_bytes_ahead(), within(FETCH_WAIT));
         if let Purpose::LimitedTurn(limit, latest) = &mut purpose {
-            *latest = (now + limit.worth(call.at_stake)).min(*latest);
-            match ahead {
-                Some(bytes) if now + self.store.time_to_fetch(bytes) >= *latest => {
-                    call.ticket.fetched();
-                    (until, *latest) = (within(VIEW_WAIT), now);
-                }
-                Some(_) => until = *latest,
-                None => {}
-            }
+            let due = (began + limit.worth(call.at_stake)).min(*latest);
+            let is_hopeless = ahead.is_some_and(|bytes| began + self.store.time_to_fetch(bytes) >= due);
+            *latest = if is_hopeless { began } else { due };
+            until = until.min(*latest);
         }
-        Box::pin(call.ticket.wait(until)).await;
-        purpose
+        if ahead.is_some() {
+            Box::pin(ticket.wait(until)).await;
+            ticket.pass_fetches();
+        }
+        Box::pin(ticket.wait(within(VIEW_WAIT.max(began.elapsed() + LEAST_VIEW_WAIT)))).await;
+        ticket.time_out();
+        match ticket.is_waiting() {
+            true => Err(Error::Full("other turns are using all of this node's memory".into())),
+            false => Ok(purpose),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
-use tensorkeel_protocol::residency::Class;
+use tensorkeel_protocol::residency::{Class, Demand};
 use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Verdict};
 use tokio::sync::Notify;
 
@@ -38,11 +38,11 @@ pub(crate) struct Holdings {
     users: RefCell<HashMap<SessionId, Users>>,
 }
 
-/// How many use a session, and the ticket of its turns.
+/// How many use a session, and the tickets of its turns.
 #[derive(Default)]
 struct Users {
     count: usize,
-    ticket: Option<Rc<Ticket>>,
+    tickets: Vec<Rc<Ticket>>,
 }
 
 /// A chunk that was asked for.
@@ -270,11 +270,21 @@ impl InUse {
         Self { holdings: holdings.clone(), session: session.clone() }
     }
 
-    /// The ticket that the session has, or a `new` one. It lasts until the last use ends.
-    pub(super) fn ticket(&self, new: impl FnOnce() -> Ticket) -> Rc<Ticket> {
+    /// The session's latest ticket. If those that it has do not cover `demand`, that is a new one for the rest.
+    ///
+    /// They last until its last use ends.
+    pub(super) fn ticket(&self, demand: Demand) -> Rc<Ticket> {
         let mut users = self.holdings.users.borrow_mut();
-        let Users { ticket, .. } = users.get_mut(&self.session).expect("a use has its entry");
-        ticket.get_or_insert_with(|| new().into()).clone()
+        let Users { tickets, .. } = users.get_mut(&self.session).expect("a use has its entry");
+        tickets.retain(|ticket| ticket.bytes().is_some());
+        let bytes = demand.bytes.saturating_sub(tickets.iter().filter_map(|ticket| ticket.bytes()).sum());
+        match tickets.last() {
+            Some(last) if bytes == 0 || last.is_waiting() => last.clone(),
+            _ => {
+                let rest = Demand { bytes, absent_bytes: demand.absent_bytes.min(bytes) };
+                tickets.push_mut(self.holdings.store.memory().ticket(rest).into()).clone()
+            }
+        }
     }
 }
 

@@ -166,7 +166,7 @@ impl Sessions {
             Box::pin(self.list_again(session, deadline)).await;
         }
         let call = self.holdings.enter(session, limit);
-        let purpose = self.holdings.admit(&call, purpose, deadline).await;
+        let purpose = self.holdings.admit(&call, purpose, deadline).await?;
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
             let local =
@@ -195,7 +195,7 @@ impl Sessions {
             let (mut len, mut stale) = self.list_or_recall(session, &mut listing, deadline).await?;
             let (call, mut purpose) = (self.holdings.enter(session, len), purpose);
             if call.is_waiting() {
-                purpose = self.holdings.admit(&call, purpose, deadline).await;
+                purpose = self.holdings.admit(&call, purpose, deadline).await?;
                 // The copy may have changed meanwhile.
                 (len, stale) = self.list_or_recall(session, &mut listing, deadline).await?;
             }

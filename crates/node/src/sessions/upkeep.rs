@@ -73,7 +73,7 @@ impl Sessions {
             (self.holdings.clone(), session.clone(), self.holdings.enter(session, blocks));
         let gathered = (!call.is_waiting()).then(|| holdings.gather(session, blocks, purpose));
         self.settle_after(session, async move {
-            let purpose = holdings.admit(&call, purpose, deadline).await;
+            let Ok(purpose) = holdings.admit(&call, purpose, deadline).await else { return };
             let mut gathered = gathered.unwrap_or_else(|| holdings.gather(&id, blocks, purpose));
             // Its arrivals would keep bringing what has been cut off, such as all that follows a miss.
             while let Some(last) =

@@ -25,7 +25,7 @@ const MAX_BATCHES: usize = 4;
 /// Nothing more is accepted while a chunk has waited for this long. That bounds the memory that slow drives tie up.
 const MAX_LAG: Duration = Duration::from_secs(20);
 /// Drives are *behind* while more than the limit is queued, and a chunk has waited for this long.
-const LAG: Duration = Duration::from_secs(3);
+const LAG: Duration = Duration::from_secs(5);
 /// The limit is one part in this many of a node's memory.
 const LIMIT_DIVISOR: u64 = 4;
 /// Drives count as idle while no more than this fraction of the limit is queued.
@@ -99,13 +99,14 @@ impl<B> WriteQueue<B> {
     /// Whether `bytes` more should be meant for the drives. `follows_disk` is as for [`super::WriteBudget::admit`].
     pub fn admit(&mut self, now: Time, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (is_behind, queued_bytes) = (self.is_behind(now), self.queued_bytes());
+        let has_room = !is_behind || queued_bytes <= 2 * self.limit_bytes;
         let is_admitted = match follows_disk {
             _ if self.is_full(now) => false,
             // A hole would make all the rest of the session useless.
-            Some(true) => !is_behind || queued_bytes <= 2 * self.limit_bytes,
+            Some(true) => has_room,
             None => !is_behind,
             Some(false) if queued_bytes <= self.limit_bytes / IDLE_DIVISOR => return true,
-            Some(false) => !is_behind && self.debt_bytes < 2 * self.limit_bytes,
+            Some(false) => has_room && self.debt_bytes < 2 * self.limit_bytes,
         };
         self.debt_bytes = match follows_disk {
             _ if !is_admitted => self.debt_bytes,

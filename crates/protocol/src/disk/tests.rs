@@ -225,7 +225,7 @@ mod writers {
 
         assert_eq!(admits(0..2, 5.0), [true, true, true]);
         assert_eq!(admits(2..15, 1.0), [true, true, true]);
-        assert_eq!(admits(15..15, 5.0), [false, false, true]);
+        assert_eq!(admits(15..15, 5.0), [true, false, true]);
         assert_eq!(admits(15..25, 5.0), [false, false, false]);
     }
 

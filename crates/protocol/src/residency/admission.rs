@@ -33,6 +33,7 @@ pub struct Admission {
     admitted: BTreeMap<TicketId, Admitted>,
     admitted_bytes: u64,
     last_id: u64,
+    last_departure: Time,
     /// When a turn's reservation last waited or was refused.
     pub(super) last_shortage: Time,
 }
@@ -58,8 +59,16 @@ struct Admitted {
 
 impl Admission {
     pub(super) fn new(capacity_bytes: u64) -> Self {
-        let (waiting, admitted, last_shortage) = Default::default();
-        Self { capacity_bytes, waiting, admitted, admitted_bytes: 0, last_id: 0, last_shortage }
+        let (waiting, admitted, last_departure, last_shortage) = Default::default();
+        Self {
+            capacity_bytes,
+            waiting,
+            admitted,
+            admitted_bytes: 0,
+            last_id: 0,
+            last_departure,
+            last_shortage,
+        }
     }
 
     /// A turn has come. It is let in at once if it can be.
@@ -88,23 +97,42 @@ impl Admission {
         Some(self.waiting.range(..id).map(|(_, (_, demand))| demand.absent_bytes).sum())
     }
 
-    /// It will not wait any longer, and so counts from now on.
-    pub fn force(&mut self, id: TicketId) {
+    /// How much it stands for, until it lapses or leaves.
+    pub fn bytes(&self, id: TicketId) -> Option<u64> {
+        let waiting = || self.waiting.get(&id).map(|(_, demand)| demand.bytes);
+        self.admitted.get(&id).map(|it| it.demand.bytes).or_else(waiting)
+    }
+
+    /// It waits for others' fetches no longer, only for memory.
+    pub fn pass_fetches(&mut self, id: TicketId) {
+        self.waiting.entry(id).and_modify(|(_, demand)| demand.absent_bytes = 0);
+    }
+
+    /// Its time is up. It is let in regardless if no turn has ended meanwhile, since a retry would fare no better.
+    pub fn time_out(&mut self, id: TicketId) {
+        if self.waiting.get(&id).is_some_and(|(since, _)| self.last_departure <= *since) {
+            self.promote(id);
+        }
+    }
+
+    fn promote(&mut self, id: TicketId) {
         if let Some((_, demand)) = self.waiting.remove(&id) {
             self.admit(id, demand);
         }
     }
 
-    /// Its fetch has ended, or will never begin.
+    /// Its fetch has ended. If it still waits, it has given up.
     pub fn fetched(&mut self, now: Time, id: TicketId) {
-        self.waiting.entry(id).and_modify(|(_, demand)| demand.absent_bytes = 0);
+        self.waiting.remove(&id);
         self.admitted.entry(id).and_modify(|it| it.fetched = Some(now));
     }
 
     /// It pins nothing any more, or has gone without being let in.
-    pub fn leave(&mut self, id: TicketId) {
+    pub fn leave(&mut self, now: Time, id: TicketId) {
         self.waiting.remove(&id);
-        self.admitted_bytes -= self.admitted.remove(&id).map_or(0, |it| it.demand.bytes);
+        if let Some(Admitted { demand, .. }) = self.admitted.remove(&id) {
+            (self.admitted_bytes, self.last_departure) = (self.admitted_bytes - demand.bytes, now);
+        }
     }
 
     /// Whether any turn waits.
@@ -131,7 +159,7 @@ impl Admission {
             } else if self.admitted_bytes <= headroom
                 || self.admitted_bytes + demand.bytes + headroom <= self.capacity_bytes
             {
-                self.force(id);
+                self.promote(id);
                 fetching_bytes += if is_fetching { demand.bytes } else { 0 };
             } else if now.since(since) < PASSING {
                 fetches_wait |= is_fetching;
@@ -172,7 +200,7 @@ mod tests {
         let ids = [30, 30, 20, 10].map(|bytes| admission.enter(START, local(bytes)));
         assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, true, false]);
 
-        admission.leave(ids[0]);
+        admission.leave(START, ids[0]);
         admission.poll(START);
 
         assert!(!admission.has_waiters());
@@ -198,10 +226,22 @@ mod tests {
         let [early, late] = [START, START + PASSING].map(|now| admission.enter(now, local(5)));
         assert_eq!([large, early, late].map(|id| admission.is_waiting(id)), [true, false, true]);
 
-        admission.leave(first);
+        admission.leave(START, first);
         admission.poll(START + PASSING);
 
         assert!(!admission.is_waiting(large));
+    }
+
+    #[test]
+    fn a_turn_whose_time_is_up_goes_in_only_if_the_others_are_stuck() {
+        let mut admission = Admission::new(80);
+        let [_, brief, first, second] = [60, 5, 20, 20].map(|bytes| admission.enter(START, local(bytes)));
+
+        admission.time_out(first);
+        admission.leave(START + LAPSE, brief);
+        admission.time_out(second);
+
+        assert_eq!([first, second].map(|id| admission.is_waiting(id)), [false, true]);
     }
 
     #[test]

@@ -58,6 +58,8 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     compaction: Compaction,
     /// The only copies that have lately been evicted, and when the last was.
     losses: (u64, Time),
+    /// Nothing migrates before this.
+    paused_until: Time,
     evicted_bytes: u64,
     actions: VecDeque<Action>,
     outcomes: VecDeque<(A::Request, Option<A::Grant>)>,
@@ -160,6 +162,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             leaving,
             compaction,
             losses,
+            paused_until: Time::default(),
             evicted_bytes: 0,
             actions,
             outcomes,
@@ -242,6 +245,12 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// Turns migration on or off.
     pub fn allow_migration(&mut self, is_allowed: bool) {
         self.migration.is_enabled = is_allowed;
+    }
+
+    /// The drives have turned chunks away. Those are evicted like the rest for a while, since moving their sessions would
+    /// hold up other turns and have the drives read more.
+    pub fn pause_migration(&mut self, now: Time) {
+        self.paused_until = now + CALM;
     }
 
     /// The next thing to do.
@@ -377,7 +386,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         {
             return Some(wait);
         }
-        if self.migration.may_help(since, overflows, only_chains) {
+        if now >= self.paused_until && self.migration.may_help(since, overflows, only_chains) {
             return within(Wait::Migration, MIGRATION_WAIT);
         }
         // A wait could only put off their eviction, since nothing else will ever free them.
@@ -469,7 +478,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// Starts to move sessions away if memory is short and only copies would be the next to go.
     fn work_ahead(&mut self, now: Time) {
         let is_awaited = self.waits_for(Wait::Migration);
-        if !is_awaited && self.shortfall_bytes(now) == 0 {
+        if !is_awaited && (now < self.paused_until || self.shortfall_bytes(now) == 0) {
             return self.migration.relax();
         }
         self.actions.extend(self.migration.begin(now, is_awaited));

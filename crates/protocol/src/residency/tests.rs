@@ -521,3 +521,30 @@ fn a_node_that_overflows_asks_again_while_a_peer_has_ample_room() {
     node.residency.surveyed(node.now, vec![(PEER, CAPACITY / 4)]);
     assert!(matches!(node.residency.poll_action(), Some(Action::Migrate { .. })));
 }
+
+#[test]
+fn nothing_migrates_for_a_while_after_the_drives_have_turned_chunks_away() {
+    let (mut node, _) = Node::full();
+    node.residency.allow_migration(true);
+    node.residency.pause_migration(node.now);
+
+    let _granted = node.reserve(10, true).expect("it does not wait");
+    assert_eq!(node.residency.poll_action(), None);
+
+    node.after(CALM);
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+}
+
+#[test]
+fn no_session_moves_for_memory_that_views_are_about_to_release() {
+    let (mut node, [.., freed]) = Node::full();
+    let _view = node.pin(&freed);
+    freed.iter().for_each(|id| node.residency.release(Time::default, *id, Class::Primary).unwrap());
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(30, true).is_none());
+    assert_eq!(node.residency.poll_action(), None);
+
+    assert!(node.after(RELEASE_WAIT).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+}

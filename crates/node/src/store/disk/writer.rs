@@ -81,7 +81,11 @@ impl Writer {
     /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
     pub(super) fn admit(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
-        let is_admitted = self.queue.borrow_mut().admit(now, bytes, follows_disk)
+        let has_room = self.queue.borrow_mut().admit(now, bytes, follows_disk);
+        if !has_room {
+            self.memory.pause_migration();
+        }
+        let is_admitted = has_room
             && self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, follows_disk));
         self.unwritten_bytes.update(|total| total + if is_admitted { 0 } else { bytes });
         is_admitted

@@ -169,6 +169,11 @@ impl Memory {
         self.residency.borrow_mut().allow_migration(is_allowed);
     }
 
+    /// See [`Residency::pause_migration`].
+    pub(crate) fn pause_migration(&self) {
+        self.residency.borrow_mut().pause_migration(self.clock.now());
+    }
+
     /// Waits for the next step of a migration. Each must end in [`Self::surveyed`] or [`Self::migrated`].
     pub(crate) async fn next_action(&self) -> Action {
         loop {

@@ -38,20 +38,33 @@ impl Ticket {
         self.memory.residency.borrow().admission.absent_bytes_ahead(self.id)
     }
 
-    /// Waits to be let in, and goes in regardless at `until`.
+    /// Waits to be let in, but no longer than `until`.
     pub(crate) async fn wait(&self, until: Instant) {
         let Memory { residency, clock, admission_changed, .. } = &*self.memory;
         while Instant::now() < until {
             let due = residency.borrow_mut().admission.poll(clock.now());
             if !self.is_waiting() {
-                break;
+                // That poll may have let in others too.
+                return admission_changed.notify_waiters();
             }
             let due = due.map_or(until, |due| until.min(clock.instant(due)));
             drop(timeout_at(due, admission_changed.notified()).await);
         }
-        self.memory.change_admission(|it, _| it.force(self.id));
-        // Its poll may have let in others too.
-        admission_changed.notify_waiters();
+    }
+
+    /// See [`Admission::bytes`].
+    pub(crate) fn bytes(&self) -> Option<u64> {
+        self.memory.residency.borrow().admission.bytes(self.id)
+    }
+
+    /// See [`Admission::pass_fetches`].
+    pub(crate) fn pass_fetches(&self) {
+        self.memory.change_admission(|it, _| it.pass_fetches(self.id));
+    }
+
+    /// See [`Admission::time_out`].
+    pub(crate) fn time_out(&self) {
+        self.memory.change_admission(|it, _| it.time_out(self.id));
     }
 
     /// See [`Admission::fetched`].
@@ -62,6 +75,6 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.memory.change_admission(|it, _| it.leave(self.id));
+        self.memory.change_admission(|it, now| it.leave(now, self.id));
     }
 }
