@@ -53,7 +53,7 @@ groups:
 
       - alert: TensorkeelSessionsMiss
         expr: >
-          sum by (job) (rate(tensorkeel_session_blocks_total{outcome="missed"}[10m]))
+          sum by (job) (rate(tensorkeel_session_blocks_total{outcome=~"missed|shed"}[10m]))
           / sum by (job) (rate(tensorkeel_session_blocks_total[10m])) > 0.01
         for: 15m
         labels: {severity: warning}

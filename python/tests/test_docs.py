@@ -8,7 +8,10 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-PAGES = "".join((ROOT / page).read_text() for page in ["README.md", "docs/quick-start.md", "docs/python.md"])
+PAGES = "".join(
+    (ROOT / page).read_text()
+    for page in ["README.md", "docs/quick-start.md", "docs/python.md", "docs/overload.md"]
+)
 EXAMPLES = re.findall(r"```python\n(.*?)```", PAGES, re.DOTALL)
 
 
