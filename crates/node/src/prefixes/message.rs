@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{KeyId, Name, Namespace, NodeId, SessionId};
+use tensorkeel_core::{ChunkId, KeyId, Name, Namespace, NodeId, SessionId};
 
 use super::hint_table::Bucket;
 
@@ -26,6 +26,8 @@ pub(super) enum Question {
     IndexEntries { epoch: u64, keys: Vec<(KeyId, bool)> },
     /// From an owner: a lookup of these index entries may not lead to you.
     Crowded(Vec<KeyId>),
+    /// To the home of these chunks: a new chain here keeps them too.
+    Inherited(Vec<ChunkId>),
     /// Which of your sessions begin with these keys?
     Match(Query),
     /// Its answer shows that all that was sent before it has arrived.

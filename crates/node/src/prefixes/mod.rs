@@ -217,6 +217,7 @@ impl Prefixes {
             Question::Forward(namespace, hints) => self.forwarding.forward(namespace, hints),
             Question::CopyHints(keys, cursor) => return self.key_index.page(from, &keys, cursor),
             Question::HintsLost(keys) => self.disk_keys.lost(keys),
+            Question::Inherited(chunks) => self.store.memory().note_duplicates(&chunks),
             Question::Match(query) => return Answer::Matches(self.local_matches(&query)),
             Question::IndexEntries { epoch, keys } => self.take_index_entries(from, epoch, keys),
             Question::Crowded(keys) => {

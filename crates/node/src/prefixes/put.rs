@@ -16,6 +16,7 @@ use tensorkeel_protocol::state::Command;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
+use super::message::Question;
 use super::recent::Found;
 use crate::engines::Engine;
 use crate::session_lock::SessionLock;
@@ -106,7 +107,7 @@ impl Prefixes {
         let &Piece { namespace, deadline, .. } = piece;
         let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
         let key = first_key.within(namespace);
-        let Lineage { predecessor, chunks: before } = self.lineage(piece, key, &new[0]);
+        let Lineage { predecessor, chunks: before, home } = self.lineage(piece, key, &new[0]);
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
         let mut displaced = Vec::new();
@@ -114,6 +115,10 @@ impl Prefixes {
             let reply = match step {
                 PutStep::Stored(head) => {
                     self.note_stored(&chain(head), &before, new, &displaced);
+                    if let Some(home) = home.filter(|_| head == key) {
+                        self.peers
+                            .tell(home, Question::Inherited(before.iter().map(|chunk| chunk.id).collect()));
+                    }
                     return Ok(None);
                 }
                 _ if Instant::now() >= deadline => {
@@ -168,7 +173,7 @@ impl Prefixes {
             let last = *chunks.last()?;
             self.sessions.lineage(&*memory.last_user(last)?, (last, last_block), &chunks, first)
         });
-        lineage.unwrap_or(Lineage { predecessor: Predecessor::None, chunks: Vec::new() })
+        lineage.unwrap_or(Lineage { predecessor: Predecessor::None, chunks: Vec::new(), home: None })
     }
 
     /// The versions that `chain` can give for the first of `blocks`.

@@ -6,10 +6,10 @@
 use std::rc::Rc;
 
 use foldhash::HashSet;
-use tensorkeel_core::{ChunkId, ChunkRef, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
-use tensorkeel_protocol::copies::Held;
+use tensorkeel_protocol::copies::{Held, Role};
 use tensorkeel_protocol::sessions::Appending;
 use tensorkeel_protocol::state::{Reply, SessionOp};
 use tokio::time::Instant;
@@ -22,6 +22,8 @@ use crate::store::{Arrival, Cached, Purpose, Want};
 pub(crate) struct Lineage {
     pub(crate) predecessor: Predecessor,
     pub(crate) chunks: Vec<ChunkRef>,
+    /// The other node at which they are at home, if any.
+    pub(crate) home: Option<NodeId>,
 }
 
 impl Sessions {
@@ -48,7 +50,8 @@ impl Sessions {
         let first_key = next.whole().first_key;
         chunks.retain(|chunk| chunk.first_key != first_key);
         let predecessor = Predecessor::of(&chain.namespace, head, copy, live, first_key);
-        Some(Lineage { predecessor, chunks })
+        let home = copy.holders().first().filter(|_| copy.role() != Role::Home).map(|holder| holder.node);
+        Some(Lineage { predecessor, chunks, home })
     }
 
     /// Creates `chain`, which inherits some chunks and then has `new`.

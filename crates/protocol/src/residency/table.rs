@@ -259,6 +259,16 @@ impl<P: Payload, T> Table<P, T> {
         changes.map(|(at, number)| (at, number, self.entries[number as usize].as_ref()))
     }
 
+    /// Another node has begun to keep the entry too. Unless it is popular here, it counts as unused from now on.
+    ///
+    /// It keeps its class, since that node may give its copy up too.
+    pub fn note_duplicate(&mut self, id: EntryId) {
+        if self.get(id).uses < POPULAR_READS {
+            self.unfile(id);
+            self.edit(id, |entry| entry.used = 0);
+        }
+    }
+
     /// Takes a reference away, and gives the entry if that was its last.
     pub(super) fn release(&mut self, id: EntryId, class: Class) -> Option<(T, Option<P>)> {
         if self.get(id).references() > 1 {

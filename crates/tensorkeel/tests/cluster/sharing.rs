@@ -386,6 +386,24 @@ async fn what_a_conversation_has_left_behind_goes_before_older_only_copies() -> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_branch_on_another_host_has_inherited_goes_before_older_only_copies() -> Result<()> {
+    let cluster = cramped(2).await?;
+    cluster.caches[0].put(blocks(0..14, SMALL)).await?;
+    cluster.caches[0].put(blocks(100..108, SMALL)).await?;
+    put_in_chain(&cluster.caches[0], 108..112).await?;
+
+    assert_eq!(cluster.caches[1].resolve(&keys(100..108)).await?.len(), 8);
+    cluster.caches[1].put_after(keys(107..108).pop(), blocks(300..301, SMALL)).await?;
+    settlement_is_heard(&cluster, 1).await?;
+    cluster.caches[0].put(blocks(200..214, SMALL)).await?;
+
+    for range in [0..14, 100..112, 200..214] {
+        assert_eq!(cluster.caches[0].prefix_len(&keys(range.clone())).await? as usize, range.len());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_full_host_would_evict_goes_to_hosts_with_room() -> Result<()> {
     let cluster = cramped(4).await?;
     cluster.switch_migration(true).await?;

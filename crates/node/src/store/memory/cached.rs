@@ -101,6 +101,12 @@ impl Memory {
         self.residency.borrow_mut().table.touch(entries, Use::Read, None);
     }
 
+    /// A chain on another node has inherited these chunks.
+    pub(crate) fn note_duplicates(&self, chunks: &[ChunkId]) {
+        let (known, table) = (self.entries.borrow(), &mut self.residency.borrow_mut().table);
+        chunks.iter().filter_map(|chunk| known.get(chunk)).for_each(|entry| table.note_duplicate(*entry));
+    }
+
     /// The resident block of a chain that has `key` and the highest `score`, unless that is zero.
     pub(crate) fn find_key(
         &self,
