@@ -19,12 +19,16 @@ use crate::sharing::{each_is_found_alone, keys, total};
 async fn while_shards_move(cluster: &Fixture, load: impl AsyncFn(usize) -> Result<()>) -> Result<()> {
     let has_ended = AtomicBool::new(false);
     let moves = async {
-        for round in 0..8 {
+        for round in 0..24 {
+            let mut proposals = Vec::new();
             for (number, config) in cluster.clients[0].map().await?.shards.into_iter().enumerate() {
                 let to = Name::new(&cluster.name((number + round) % cluster.hosts()))?;
-                let action = Action::MoveShard { shard: config.shard, to };
-                cluster.clients[0].propose("test", vec![Proposal { action, reason: "test".into() }]).await?;
+                proposals.push(Proposal {
+                    action: Action::MoveShard { shard: config.shard, to },
+                    reason: "test".into(),
+                });
             }
+            cluster.clients[0].propose("test", proposals).await?;
         }
         anyhow::Ok(())
     };
