@@ -55,7 +55,7 @@ pub struct Stored {
 pub struct Listing<'a> {
     /// The chunks that it lists.
     pub chunks: &'a BTreeSet<ChunkId>,
-    /// Changes when it is opened or appended to.
+    /// Changes when it is opened or appended to, or if it is a chain, when another node reads it.
     pub activity: u64,
     /// It is never evicted.
     pub is_pinned: bool,

@@ -141,7 +141,9 @@ fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (S
         let last = listed.last().map_or(0, |last| u32::from_le_bytes(*last));
         listed.sort_unstable();
         asked.retain(|chunk| listed.binary_search(chunk).is_err());
-        let activity = session.epoch.index << u32::BITS | u64::from(last);
+        // A chain is read without being opened. That shows only in its latest holder.
+        let reader = id.as_chain().and(session.holders.last()).map_or(0, |holder| holder.node.key.0);
+        let activity = (session.epoch.index << u32::BITS | u64::from(last)) ^ reader;
         Standing { unlisted: asked, activity, is_pinned: session.retention == Retention::Pinned }
     });
     (state.stamp(), standing)

@@ -7,18 +7,24 @@ use tensorkeel_client::Retention;
 use super::*;
 use crate::fixture::NAMESPACE;
 
+/// Waits for two rounds of the sweep on host 0, so that it has seen all that the directory has now.
+async fn swept(cluster: &Fixture) -> Result<()> {
+    let before = fragments(cluster, [0]).await?;
+    for number in 20..22 {
+        append(cluster, 0, "marker", number..number + 1).await?;
+        cluster.caches[0].free("marker").await?;
+        eventually("it is swept", async || Ok(fragments(cluster, [0]).await? == before)).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_full_disk_evicts_the_idlest_session_from_its_tail_and_spares_a_pinned_one() -> Result<()> {
     let cluster = start(ClusterOptions { disk_bytes: 10 << 20, ..with_disks(1) }).await?;
     append(&cluster, 0, "pinned", 0..2).await?;
     cluster.caches[0].retain("pinned", Retention::Pinned).await?;
     append(&cluster, 0, "idle", 2..6).await?;
-    // Two rounds of the sweep, so that it has seen the pin.
-    for number in 20..22 {
-        append(&cluster, 0, "marker", number..number + 1).await?;
-        cluster.caches[0].free("marker").await?;
-        eventually("it is swept", async || Ok(fragments(&cluster, [0]).await? == [6])).await?;
-    }
+    swept(&cluster).await?;
 
     append(&cluster, 0, "new", 6..11).await?;
 
@@ -27,6 +33,55 @@ async fn a_full_disk_evicts_the_idlest_session_from_its_tail_and_spares_a_pinned
     assert_eq!(read(&cluster, 0, "pinned").await?, [0, 1]);
     assert_eq!(read(&cluster, 0, "new").await?, Vec::from_iter(6..11));
     assert_eq!(read(&cluster, 0, "idle").await?, [2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_full_disk_spares_a_chain_that_another_host_has_just_read() -> Result<()> {
+    let node_args = vec!["--cache-stripe=1+0".into()];
+    let cluster =
+        Fixture::without_spares(ClusterOptions { disk_bytes: 10 << 20, node_args, ..with_disks(2) }).await?;
+    for numbers in [0..2, 2..6] {
+        cluster.caches[0].put(blocks(numbers, MIB)).await?;
+        written(&cluster, 0).await?;
+    }
+    swept(&cluster).await?;
+    assert_eq!(cluster.caches[1].resolve(&keys(0..2)).await?.len(), 2);
+    swept(&cluster).await?;
+
+    append(&cluster, 0, "new", 6..11).await?;
+
+    for host in 0..2 {
+        push_out(&cluster, host).await?;
+    }
+    assert_eq!(cluster.caches[0].prefix_len(&keys(0..2)).await?, 2);
+    assert_eq!(cluster.caches[0].prefix_len(&keys(2..6)).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn chains_that_are_only_on_disk_stay_listed_when_a_host_is_lost_with_its_drives() -> Result<()> {
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--forget-lost-after=500ms".into()], ..with_disks(5) })
+            .await?;
+    let chains = || (0..40).map(|chain| chain * 10..chain * 10 + 4);
+    for (chain, numbers) in chains().enumerate() {
+        cluster.caches[chain % 2].put(blocks(numbers, 16 << 10)).await?;
+    }
+    for host in 0..2 {
+        written(&cluster, host).await?;
+        push_out(&cluster, host).await?;
+    }
+    cluster.caches[0].open("empty").await?;
+
+    cluster.kill(0).await?;
+    cluster.restart(0, true).await?;
+
+    let is_forgotten = async || Ok(matches!(cluster.caches[2].read("empty").await, Err(Error::Miss(_))));
+    eventually("the dead host's sessions have been judged", is_forgotten).await?;
+    for chain in chains() {
+        assert_eq!(numbers(&cluster.caches[2].resolve(&keys(chain.clone())).await?), Vec::from_iter(chain));
+    }
     Ok(())
 }
 
