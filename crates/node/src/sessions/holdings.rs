@@ -282,7 +282,7 @@ impl InUse {
             Some(last) if bytes == 0 || last.is_waiting() => last.clone(),
             _ => {
                 let rest = Demand { bytes, absent_bytes: demand.absent_bytes.min(bytes) };
-                tickets.push_mut(self.holdings.store.memory().ticket(rest).into()).clone()
+                tickets.push_mut(self.holdings.store.memory().ticket(demand.bytes, rest).into()).clone()
             }
         }
     }

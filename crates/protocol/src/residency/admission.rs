@@ -4,9 +4,13 @@
 //! append. If turns pinned all of it, none could finish, and no session could migrate. So each takes a *ticket* for its
 //! session's whole size first, and waits with nothing pinned.
 //!
-//! Turns that have much to fetch go in order and share half of the memory, since they hold it for long. The others pass
-//! them. A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
+//! The largest sessions go first. They have the most to lose and are the nearest to their end, and while they run the
+//! others do not grow. In the order of arrival, all would take turns at pushing each other out of memory.
+//!
+//! Turns that have much to fetch share half of the memory, since they hold it for long, and the others pass them while
+//! they wait for that. A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -18,8 +22,6 @@ const FETCHING_DIVISOR: u64 = 2;
 const HEADROOM_DIVISOR: u64 = 8;
 /// A turn that lacks less than this fraction does not count as fetching.
 const BRIEF_DIVISOR: u64 = 32;
-/// For how long smaller turns may pass one that lacks only memory.
-const PASSING: Duration = Duration::from_millis(250);
 /// A ticket lapses this long after its fetch, and as long after a reservation was last held up,
 const LAPSE: Duration = Duration::from_secs(1);
 /// but no later than this after its fetch.
@@ -28,7 +30,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(5);
 /// A node's turns in flight, and those that wait to be.
 pub struct Admission {
     capacity_bytes: u64,
-    /// In the order of their arrival.
+    /// In the order of service.
     waiting: BTreeMap<TicketId, (Time, Demand)>,
     admitted: BTreeMap<TicketId, Admitted>,
     admitted_bytes: u64,
@@ -38,9 +40,9 @@ pub struct Admission {
     pub(super) last_shortage: Time,
 }
 
-/// Names one turn. Never reused.
+/// Names one turn, and ranks it. Never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct TicketId(u64);
+pub struct TicketId(Reverse<u64>, u64);
 
 /// What a turn will pin.
 #[derive(Debug, Clone, Copy)]
@@ -71,10 +73,10 @@ impl Admission {
         }
     }
 
-    /// A turn has come. It is let in at once if it can be.
-    pub fn enter(&mut self, now: Time, demand: Demand) -> TicketId {
+    /// A turn of a session of `session_bytes` has come. It is let in at once if it can be.
+    pub fn enter(&mut self, now: Time, session_bytes: u64, demand: Demand) -> TicketId {
         self.last_id += 1;
-        let id = TicketId(self.last_id);
+        let id = TicketId(Reverse(session_bytes), self.last_id);
         if self.waiting.is_empty()
             && self.admitted_bytes + demand.bytes <= self.capacity_bytes / FETCHING_DIVISOR
         {
@@ -152,7 +154,7 @@ impl Admission {
         let (mut fetching_bytes, mut fetches_wait) = (fetching.map(|it| it.demand.bytes).sum::<u64>(), false);
         let (share, headroom) =
             (self.capacity_bytes / FETCHING_DIVISOR, self.capacity_bytes / HEADROOM_DIVISOR);
-        for (id, (since, demand)) in self.waiting.clone() {
+        for (id, (_, demand)) in self.waiting.clone() {
             let is_fetching = self.is_fetching(&demand);
             if is_fetching && (fetches_wait || fetching_bytes > 0 && fetching_bytes + demand.bytes > share) {
                 fetches_wait = true;
@@ -161,8 +163,6 @@ impl Admission {
             {
                 self.promote(id);
                 fetching_bytes += if is_fetching { demand.bytes } else { 0 };
-            } else if now.since(since) < PASSING {
-                fetches_wait |= is_fetching;
             } else {
                 break;
             }
@@ -186,6 +186,10 @@ mod tests {
 
     const START: Time = Time(Duration::ZERO);
 
+    fn enter(admission: &mut Admission, demand: Demand) -> TicketId {
+        admission.enter(START, demand.bytes, demand)
+    }
+
     fn local(bytes: u64) -> Demand {
         Demand { bytes, absent_bytes: 0 }
     }
@@ -197,8 +201,8 @@ mod tests {
     #[test]
     fn turns_leave_room_for_their_appends() {
         let mut admission = Admission::new(80);
-        let ids = [30, 30, 20, 10].map(|bytes| admission.enter(START, local(bytes)));
-        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, true, false]);
+        let ids = [30, 30, 10, 5].map(|bytes| enter(&mut admission, local(bytes)));
+        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, false, true]);
 
         admission.leave(START, ids[0]);
         admission.poll(START);
@@ -207,9 +211,9 @@ mod tests {
     }
 
     #[test]
-    fn fetches_go_in_order_and_local_turns_pass_them() {
+    fn fetches_wait_for_each_other_and_local_turns_pass_them() {
         let mut admission = Admission::new(80);
-        let ids = [absent(30), absent(20), absent(5), local(20)].map(|demand| admission.enter(START, demand));
+        let ids = [absent(30), absent(20), absent(5), local(20)].map(|demand| enter(&mut admission, demand));
         assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, true, true, false]);
         assert_eq!(admission.absent_bytes_ahead(ids[2]), Some(20));
 
@@ -220,22 +224,21 @@ mod tests {
     }
 
     #[test]
-    fn a_large_turn_is_passed_only_for_a_while_and_any_size_gets_in() {
+    fn a_session_of_any_size_gets_in_and_smaller_ones_wait_behind_it() {
         let mut admission = Admission::new(80);
-        let [first, large] = [20, 100].map(|bytes| admission.enter(START, local(bytes)));
-        let [early, late] = [START, START + PASSING].map(|now| admission.enter(now, local(5)));
-        assert_eq!([large, early, late].map(|id| admission.is_waiting(id)), [true, false, true]);
+        let [first, medium, large, small] = [60, 20, 100, 5].map(|bytes| enter(&mut admission, local(bytes)));
+        assert!(admission.is_waiting(small));
 
         admission.leave(START, first);
-        admission.poll(START + PASSING);
+        admission.poll(START);
 
-        assert!(!admission.is_waiting(large));
+        assert_eq!([large, medium, small].map(|id| admission.is_waiting(id)), [false, true, true]);
     }
 
     #[test]
     fn a_turn_whose_time_is_up_goes_in_only_if_the_others_are_stuck() {
         let mut admission = Admission::new(80);
-        let [_, brief, first, second] = [60, 5, 20, 20].map(|bytes| admission.enter(START, local(bytes)));
+        let [_, brief, first, second] = [60, 5, 20, 20].map(|bytes| enter(&mut admission, local(bytes)));
 
         admission.time_out(first);
         admission.leave(START + LAPSE, brief);
@@ -249,7 +252,7 @@ mod tests {
         for (shortage, lapse) in [(Duration::ZERO, LAPSE), (2 * LAPSE, 3 * LAPSE), (9 * LAPSE, LONGEST_HOLD)]
         {
             let mut admission = Admission::new(80);
-            let [kept, next] = [60, 20].map(|bytes| admission.enter(START, local(bytes)));
+            let [kept, next] = [60, 20].map(|bytes| enter(&mut admission, local(bytes)));
             admission.fetched(START, kept);
             admission.last_shortage = START + shortage;
 

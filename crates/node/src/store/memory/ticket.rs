@@ -15,8 +15,12 @@ pub(crate) struct Ticket {
 }
 
 impl Memory {
-    pub(crate) fn ticket(self: &Rc<Self>, demand: Demand) -> Ticket {
-        Ticket { memory: self.clone(), id: self.change_admission(|it, now| it.enter(now, demand)) }
+    /// See [`Admission::enter`].
+    pub(crate) fn ticket(self: &Rc<Self>, session_bytes: u64, demand: Demand) -> Ticket {
+        Ticket {
+            memory: self.clone(),
+            id: self.change_admission(|it, now| it.enter(now, session_bytes, demand)),
+        }
     }
 
     fn change_admission<T>(&self, change: impl FnOnce(&mut Admission, Time) -> T) -> T {
