@@ -84,7 +84,7 @@ impl Backlog {
     pub fn admit(&mut self, now: Time, absent: &[Absent], limit: FetchLimit) -> (usize, Duration) {
         self.advance(now);
         let mut blocks = absent.iter().map(|chunk| chunk.blocks).sum();
-        if limit.max.is_zero() {
+        if limit.worth(blocks).is_zero() {
             return (0, Duration::ZERO);
         }
         let Some(bytes_per_s) = self.bytes_per_s() else { return (absent.len(), limit.worth(blocks)) };
