@@ -7,8 +7,8 @@
 //! The largest sessions go first. They have the most to lose and are the nearest to their end, and while they run the
 //! others do not grow. In the order of arrival, all would take turns at pushing each other out of memory.
 //!
-//! Turns that have much to fetch share half of the memory, since they hold it for long, and the others pass them while
-//! they wait for that. A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
+//! Turns that have much to fetch hold memory for long. They come after all others, and share only half of it.
+//! A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -30,7 +30,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(5);
 /// A node's turns in flight, and those that wait to be.
 pub struct Admission {
     capacity_bytes: u64,
-    /// In the order of service.
+    /// The largest first.
     waiting: BTreeMap<TicketId, (Time, Demand)>,
     admitted: BTreeMap<TicketId, Admitted>,
     admitted_bytes: u64,
@@ -149,25 +149,41 @@ impl Admission {
         let lapsed = self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now));
         self.admitted_bytes -= lapsed.map(|(_, it)| it.demand.bytes).sum::<u64>();
 
+        self.admit_waiters();
+        self.admitted.values().filter_map(lapse).min()
+    }
+
+    fn admit_waiters(&mut self) {
         let fetching =
             self.admitted.values().filter(|it| it.fetched.is_none() && self.is_fetching(&it.demand));
-        let (mut fetching_bytes, mut fetches_wait) = (fetching.map(|it| it.demand.bytes).sum::<u64>(), false);
-        let (share, headroom) =
-            (self.capacity_bytes / FETCHING_DIVISOR, self.capacity_bytes / HEADROOM_DIVISOR);
-        for (id, (_, demand)) in self.waiting.clone() {
-            let is_fetching = self.is_fetching(&demand);
-            if is_fetching && (fetches_wait || fetching_bytes > 0 && fetching_bytes + demand.bytes > share) {
-                fetches_wait = true;
-            } else if self.admitted_bytes <= headroom
-                || self.admitted_bytes + demand.bytes + headroom <= self.capacity_bytes
-            {
+        let mut fetching_bytes: u64 = fetching.map(|it| it.demand.bytes).sum();
+        let waiting = self.waiting.iter().map(|(id, (_, demand))| (*id, *demand));
+        let (fetches, others): (Vec<_>, Vec<_>) = waiting.partition(|(_, demand)| self.is_fetching(demand));
+        let mut all_fit = true;
+        for (id, Demand { bytes, .. }) in others {
+            if self.fits(self.admitted_bytes, bytes) {
                 self.promote(id);
-                fetching_bytes += if is_fetching { demand.bytes } else { 0 };
+            } else if self.fits(self.admitted_bytes - fetching_bytes, bytes) {
+                // It waits for a fetch to end, which is too long to hold up smaller turns.
+                all_fit = false;
             } else {
-                break;
+                return;
             }
         }
-        self.admitted.values().filter_map(lapse).min()
+        for (id, Demand { bytes, .. }) in fetches {
+            let has_share =
+                fetching_bytes == 0 || fetching_bytes + bytes <= self.capacity_bytes / FETCHING_DIVISOR;
+            if !(all_fit && has_share && self.fits(self.admitted_bytes, bytes)) {
+                return;
+            }
+            self.promote(id);
+            fetching_bytes += bytes;
+        }
+    }
+
+    fn fits(&self, taken_bytes: u64, bytes: u64) -> bool {
+        let headroom = self.capacity_bytes / HEADROOM_DIVISOR;
+        taken_bytes <= headroom || taken_bytes + bytes + headroom <= self.capacity_bytes
     }
 
     fn admit(&mut self, id: TicketId, demand: Demand) {
@@ -233,6 +249,15 @@ mod tests {
         admission.poll(START);
 
         assert_eq!([large, medium, small].map(|id| admission.is_waiting(id)), [false, true, true]);
+    }
+
+    #[test]
+    fn a_turn_that_waits_for_a_fetch_to_end_holds_up_only_further_fetches() {
+        let mut admission = Admission::new(80);
+
+        let ids = [absent(30), local(50), absent(5), local(5)].map(|demand| enter(&mut admission, demand));
+
+        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, true, true, false]);
     }
 
     #[test]

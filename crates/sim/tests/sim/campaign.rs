@@ -17,6 +17,11 @@ fn a_round_that_worked_ahead_in_vain_does_not_excuse_an_eviction() {
     assert_eq!([2_016_394, 2_031_546].map(|seed| run_memory_seed(seed, false).failures), [[], []]);
 }
 
+#[test]
+fn a_session_that_an_eviction_has_made_small_enough_migrates() {
+    assert_eq!(run_memory_seed(4_008_479, false).failures, []);
+}
+
 /// About one seed in 750 breaks a promise if chains never migrate, and these were the first.
 #[test]
 fn chains_migrate_to_a_peer_that_is_far_from_full() {
