@@ -74,6 +74,8 @@ impl Admission {
     }
 
     /// A turn of a session of `session_bytes` has come. It is let in at once if it can be.
+    ///
+    /// The session's earlier tickets stand for what `demand` leaves out.
     pub fn enter(&mut self, now: Time, session_bytes: u64, demand: Demand) -> TicketId {
         self.last_id += 1;
         let id = TicketId(Reverse(session_bytes), self.last_id);
@@ -161,9 +163,9 @@ impl Admission {
         let (fetches, others): (Vec<_>, Vec<_>) = waiting.partition(|(_, demand)| self.is_fetching(demand));
         let mut all_fit = true;
         for (id, Demand { bytes, .. }) in others {
-            if self.fits(self.admitted_bytes, bytes) {
+            if self.fits(self.admitted_bytes, id, bytes) {
                 self.promote(id);
-            } else if self.fits(self.admitted_bytes - fetching_bytes, bytes) {
+            } else if self.fits(self.admitted_bytes - fetching_bytes, id, bytes) {
                 // It waits for a fetch to end, which is too long to hold up smaller turns.
                 all_fit = false;
             } else {
@@ -173,7 +175,7 @@ impl Admission {
         for (id, Demand { bytes, .. }) in fetches {
             let has_share =
                 fetching_bytes == 0 || fetching_bytes + bytes <= self.capacity_bytes / FETCHING_DIVISOR;
-            if !(all_fit && has_share && self.fits(self.admitted_bytes, bytes)) {
+            if !(all_fit && has_share && self.fits(self.admitted_bytes, id, bytes)) {
                 return;
             }
             self.promote(id);
@@ -181,9 +183,10 @@ impl Admission {
         }
     }
 
-    fn fits(&self, taken_bytes: u64, bytes: u64) -> bool {
+    fn fits(&self, taken_bytes: u64, TicketId(Reverse(session_bytes), _): TicketId, bytes: u64) -> bool {
+        let others_bytes = taken_bytes.saturating_sub(session_bytes.saturating_sub(bytes));
         let headroom = self.capacity_bytes / HEADROOM_DIVISOR;
-        taken_bytes <= headroom || taken_bytes + bytes + headroom <= self.capacity_bytes
+        others_bytes <= headroom || taken_bytes + bytes + headroom <= self.capacity_bytes
     }
 
     fn admit(&mut self, id: TicketId, demand: Demand) {
@@ -258,6 +261,16 @@ mod tests {
         let ids = [absent(30), local(50), absent(5), local(5)].map(|demand| enter(&mut admission, demand));
 
         assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_session_that_grows_does_not_wait_for_itself() {
+        let mut admission = Admission::new(80);
+        enter(&mut admission, local(70));
+
+        admission.enter(START, 75, local(5));
+
+        assert!(!admission.has_waiters());
     }
 
     #[test]
