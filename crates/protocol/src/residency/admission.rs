@@ -36,6 +36,8 @@ pub struct Admission {
     admitted_bytes: u64,
     last_id: u64,
     last_departure: Time,
+    /// What the last poll gave, unless something has changed since. Every waiter polls, and only the first has to work.
+    polled: Option<Option<Time>>,
     /// When a turn's reservation last waited or was refused.
     pub(super) last_shortage: Time,
 }
@@ -69,6 +71,7 @@ impl Admission {
             admitted_bytes: 0,
             last_id: 0,
             last_departure,
+            polled: None,
             last_shortage,
         }
     }
@@ -77,7 +80,7 @@ impl Admission {
     ///
     /// The session's earlier tickets stand for what `demand` leaves out.
     pub fn enter(&mut self, now: Time, session_bytes: u64, demand: Demand) -> TicketId {
-        self.last_id += 1;
+        (self.last_id, self.polled) = (self.last_id + 1, None);
         let id = TicketId(Reverse(session_bytes), self.last_id);
         if self.waiting.is_empty()
             && self.admitted_bytes + demand.bytes <= self.capacity_bytes / FETCHING_DIVISOR
@@ -109,12 +112,14 @@ impl Admission {
 
     /// It waits for others' fetches no longer, only for memory.
     pub fn pass_fetches(&mut self, id: TicketId) {
+        self.polled = None;
         self.waiting.entry(id).and_modify(|(_, demand)| demand.absent_bytes = 0);
     }
 
     /// Its time is up. It is let in regardless if no turn has ended meanwhile, since a retry would fare no better.
     pub fn time_out(&mut self, id: TicketId) {
         if self.waiting.get(&id).is_some_and(|(since, _)| self.last_departure <= *since) {
+            self.polled = None;
             self.promote(id);
         }
     }
@@ -127,12 +132,14 @@ impl Admission {
 
     /// Its fetch has ended. If it still waits, it has given up.
     pub fn fetched(&mut self, now: Time, id: TicketId) {
+        self.polled = None;
         self.waiting.remove(&id);
         self.admitted.entry(id).and_modify(|it| it.fetched = Some(now));
     }
 
     /// It pins nothing any more, or has gone without being let in.
     pub fn leave(&mut self, now: Time, id: TicketId) {
+        self.polled = None;
         self.waiting.remove(&id);
         if let Some(Admitted { demand, .. }) = self.admitted.remove(&id) {
             (self.admitted_bytes, self.last_departure) = (self.admitted_bytes - demand.bytes, now);
@@ -146,13 +153,16 @@ impl Admission {
 
     /// Lets in all who can be. Returns when to call it again at the latest, unless only another call can change anything.
     pub fn poll(&mut self, now: Time) -> Option<Time> {
+        if let Some(due) = self.polled.filter(|due| due.is_none_or(|due| now < due)) {
+            return due;
+        }
         let shortage = self.last_shortage;
         let lapse = |it: &Admitted| it.fetched.map(|end| (end.max(shortage) + LAPSE).min(end + LONGEST_HOLD));
         let lapsed = self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now));
         self.admitted_bytes -= lapsed.map(|(_, it)| it.demand.bytes).sum::<u64>();
 
         self.admit_waiters();
-        self.admitted.values().filter_map(lapse).min()
+        *self.polled.insert(self.admitted.values().filter_map(lapse).min())
     }
 
     fn admit_waiters(&mut self) {

@@ -48,8 +48,7 @@ impl Ticket {
         while Instant::now() < until {
             let due = residency.borrow_mut().admission.poll(clock.now());
             if !self.is_waiting() {
-                // That poll may have let in others too.
-                return admission_changed.notify_waiters();
+                return;
             }
             let due = due.map_or(until, |due| until.min(clock.instant(due)));
             drop(timeout_at(due, admission_changed.notified()).await);
