@@ -38,8 +38,20 @@ listing is the same request from the start. With no follower there is no log, an
 
 The table has no keys for an evicted chunk. Reading them from the drives would cost a read for each chunk at every start of an engine, so the client remembers those that it has seen.
 
+| on a shared machine, with chunks of two blocks | processor time |
+|---|---|
+| the node lists 150,000 blocks | 24 ms, in answers of 4,096 entries and keys |
+| the node answers that nothing has changed | 36 µs, twenty times a second |
+| storing tokens after a turn of 6,000 blocks, none of them new | 0.35 ms on the node, and 2.9 ms on the events' thread |
+| announcing a moved session of 6,000 blocks | 50 to 80 ms on that thread, over 0.3 to 0.4 s |
+| announcing 150,000 blocks after an engine's start | 2.4 s, over 5 s |
+
+The same run showed that the events' connection mapped all of the node's memory into the scheduler. It now connects lightly.
+
 ## The picker
 
 - It is in Rust, in the one binary. The crate `envoy-types` took 50 s of processor time to compile, for the twenty messages that we use, so those are declared by hand, as etcd's are.
 - Gateways send bodies in full duplex. Envoy then keeps no copy, and cannot go on without the picker. The picker speaks both, and the example buffers.
 - The example first retried only requests that had not been sent. A killed engine keeps its sockets for a moment, and the test of its death got a 503. It now retries any reset before the answer begins.
+- Through Envoy, with stubs for engines, 1,000 sessions and up to 512 callers, all of 40,000 requests went to their homes. The picker took 0.11 ms of processor time for a body of 4 kB
+  and 0.69 ms for one of 400 kB, and at most 107 MB. That was at 4,900 and 1,600 to 2,000 requests a second.

@@ -9,7 +9,7 @@ _T_co = TypeVar("_T_co", covariant=True)
 
 __version__: str
 
-def connect(socket: StrPath | None, timeout: float | None) -> Call[Client]: ...
+def connect(socket: StrPath | None, lightly: bool, timeout: float | None) -> Call[Client]: ...
 
 @final
 class Call(Generic[_T_co]):

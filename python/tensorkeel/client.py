@@ -117,6 +117,10 @@ class Client(ClientHandle):
         return self._native.decisions(timeout).wait()
 
 
-def connect(socket: StrPath | None = None, *, timeout: float | None = None) -> Client:
-    """Connects to the node at ``socket``: by default ``$TENSORKEEL_SOCKET``, or else where a node listens."""
-    return Client(_native.connect(socket, timeout).wait())
+def connect(socket: StrPath | None = None, *, lightly: bool = False, timeout: float | None = None) -> Client:
+    """Connects to the node at ``socket``: by default ``$TENSORKEEL_SOCKET``, or else where a node listens.
+
+    ``lightly`` is for routers, which read few blocks or none. The node's memory is then mapped only as it is
+    touched, and not all at once.
+    """
+    return Client(_native.connect(socket, lightly, timeout).wait())

@@ -2,9 +2,11 @@
 
 import contextlib
 import random
+import re
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 import tensorkeel as tk
@@ -65,6 +67,15 @@ def test_it_follows_a_session_through_a_move_an_eviction_and_a_free(cluster: tk.
     source.comes_to([])
     cache.free("agent")
     target.comes_to([])
+
+
+def test_a_follower_that_connects_lightly_does_not_map_the_nodes_memory(lone_node: tk.LocalCluster) -> None:
+    def mapped_kib(client: tk.Client) -> int:
+        maps = Path("/proc/self/smaps").read_text()
+        return int(re.findall(rf"^0*{client.arena().address:x}-.*?^Rss: +(\d+)", maps, re.M | re.S)[0])
+
+    assert mapped_kib(tk.connect(lone_node.socket(0), lightly=True)) == 0
+    assert mapped_kib(tk.connect(lone_node.socket(0))) == 16 * KIB
 
 
 def test_a_key_is_held_while_any_session_or_put_has_it(cache: tk.Cache) -> None:

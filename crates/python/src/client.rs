@@ -16,9 +16,15 @@ use crate::stream::{Source, Stream};
 use crate::turn::Turn;
 
 #[pyfunction]
-pub(crate) fn connect(socket: Option<PathBuf>, timeout: Timeout) -> Call {
-    let connect = tensorkeel_client::Client::connect_within(socket.unwrap_or_else(default_socket), timeout.0);
-    Call::new(async { connect.await.map(|client| Client(Local::new(client))) })
+pub(crate) fn connect(socket: Option<PathBuf>, lightly: bool, timeout: Timeout) -> Call {
+    let socket = socket.unwrap_or_else(default_socket);
+    Call::new(async move {
+        match lightly {
+            true => tensorkeel_client::Client::connect_lightly(socket, timeout.0).await,
+            false => tensorkeel_client::Client::connect_within(socket, timeout.0).await,
+        }
+        .map(|client| Client(Local::new(client)))
+    })
 }
 
 #[pyclass(module = "tensorkeel._native", frozen)]

@@ -105,6 +105,8 @@ class Client(ClientHandle):
         return await complete(self._native.decisions(timeout))
 
 
-async def connect(socket: StrPath | None = None, *, timeout: float | None = None) -> Client:
+async def connect(
+    socket: StrPath | None = None, *, lightly: bool = False, timeout: float | None = None
+) -> Client:
     """See `tensorkeel.connect`."""
-    return Client(await complete(_native.connect(socket, timeout)))
+    return Client(await complete(_native.connect(socket, lightly, timeout)))

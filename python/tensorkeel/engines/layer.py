@@ -32,12 +32,14 @@ class Layer:
         socket: StrPath | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
         fetch_limit: tk.FetchLimit | None = None,
+        *,
+        lightly: bool = False,
     ) -> None:
         self.timeout = timeout
         """What to pass to each call, and so the longest that the layer may hold up a request."""
         self.arena: tk.Arena | None = None
         """The node's memory, or `None` while the node is down."""
-        self._socket, self._fetch_limit = socket, fetch_limit
+        self._socket, self._fetch_limit, self._lightly = socket, fetch_limit, lightly
         self._client: tk.Client | None = None
         self._closed = threading.Event()
         self._quiet_until = 0.0
@@ -46,13 +48,15 @@ class Layer:
         self._watcher.start()
 
     @classmethod
-    def from_options(cls, options: Mapping[str, Any]) -> Self:
+    def from_options(cls, options: Mapping[str, Any], *, lightly: bool = False) -> Self:
         """Takes ``socket``, ``timeout`` and ``fetch_limit`` from an engine's extra configuration."""
         limit = options.get("fetch_limit")
         if limit is not None:
             fields = limit if isinstance(limit, Mapping) else {"max": limit}
             limit = tk.FetchLimit(**{name: float(seconds) for name, seconds in fields.items()})
-        return cls(options.get("socket"), float(options.get("timeout", DEFAULT_TIMEOUT_S)), limit)
+        return cls(
+            options.get("socket"), float(options.get("timeout", DEFAULT_TIMEOUT_S)), limit, lightly=lightly
+        )
 
     def attempt(self, namespace: str, call: Callable[[tk.Cache], T]) -> T | None:
         """The result of ``call``, or `None` if the layer is down or fails it."""
@@ -76,7 +80,7 @@ class Layer:
 
     def _check(self) -> None:
         try:
-            self._client = self._client or tk.connect(self._socket)
+            self._client = self._client or tk.connect(self._socket, lightly=self._lightly)
             self._client.status(timeout=self.timeout)
             arena = self._client.arena(timeout=self.timeout)
         except _FAILURES as error:

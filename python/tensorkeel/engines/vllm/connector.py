@@ -66,7 +66,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
         if self._announcer and self._groups:
-            layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config)
+            layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config, lightly=True)
             kind, _ = self._kv_cache_manager.kv_cache_event_metadata[self._groups.full]
             self._announcer.start(layer, metadata[0, 0].namespace, kind)
 
