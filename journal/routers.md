@@ -18,7 +18,7 @@ Three more things stood between a move and a router that follows it.
 - **An idle engine publishes nothing.** vLLM asks a connector for events after a step, and the target of a move is the idlest engine. A thread now shares vLLM's publisher,
   which it gets through the public factory. A second publisher would not do, since a router takes one stream for each worker.
 - **The source still has the blocks.** Its GPU earns 1.0 and its spare 0.8, against the new home's 0.8. So spares are announced as `STORAGE`, and the GPU's copy is withdrawn.
-  Both say less than the truth. Evicting the GPU's copy would be truthful, but needs the scheduler's thread and throws away a hit.
+  With real engines the router then followed 10 moves of 10, and none of 10 while the GPU's copy stayed announced. Both say less than the truth. Evicting the GPU's copy would be truthful, but needs the scheduler's thread and throws away a hit.
   At first we withdrew it when a block went from home to spare. A test moved a session before the follower had seen it at home, and a full node evicts a spare at once.
   The follower sees states and not steps, so the rule now goes by the state.
 - **The target has never seen the tokens.**
