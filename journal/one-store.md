@@ -82,3 +82,28 @@ In the four pairs whose slowest turns were examined, the two were within 9% and 
 
 All of `conversation`'s tail is the charge for misses. It hits 0.324 of its blocks where 771ca8f hit 0.332. The likely cause, not shown: a request that branches off a chain leaves the inherited chunks as only copies on both hosts,
 and the old code dropped such duplicates first.
+
+## Every rule of residency
+
+A full node evicts in this order. It takes a chunk at a time, and only as much as it needs.
+
+1. Spares: copies that another node answers for, and weights that nobody uses.
+2. Replicas: spares that were made on purpose.
+3. Everything else, the least recently used first and each session from its tail. Blocks that were put and never read go sooner once they take over an eighth of memory.
+
+Evicting what is on disk or on another node loses nothing, and waits for nothing. Before a node evicts an only copy, the call that needs the memory waits for whatever would spare it.
+
+| it waits for | if | for at most |
+|---|---|---|
+| compaction | enough memory is free, and at least a 64th, but in holes that are too small | 1 s |
+| a migration | the `memory` policy is on, and one of eight other nodes can take an idle session. For a chain, one of them must have a third of its memory available | 4 s |
+| the release of a view | views of sessions that have left or were freed hold enough, and the node has a session to lose | `release_wait`, 1 s |
+
+If such views hold a sixteenth of memory, they are waited for before any session moves. [Admission](../docs/overload.md#turns-in-flight) keeps turns from pinning everything.
+Compaction moves only blocks that nobody is reading. After 0.2 s sessions migrate beside it.
+The idlest sessions migrate first, unless they are too small to help. One that has just arrived stays for a quarter of a second. The busiest quarter of a node's sessions migrates only if a call waits, no other session can go, and some node has a tenth of its memory available.
+A call whose timeout comes first fails, and evicts nothing. One that cannot be met even by evicting gets `Full`, and evicts nothing either,
+unless blocks that are being read leave no hole large enough for it. A move that takes over a second holds no call up: others begin, to other nodes.
+
+A node *overflows* once it has evicted only copies of a sixteenth of its memory, with no pause of 10 s. From then on calls wait only while another node has a tenth of
+its memory available, so that a cache which is always full keeps its speed. That none has, it takes from a survey of the last three quarters of a second.

@@ -70,3 +70,20 @@ In the last two, whose logs were read, no node left anything behind. The misses 
 Heirs that would still have a quarter of their memory to spare are now preferred, but no clean run shows that this helps: an earlier one without it missed 1,046 blocks.
 The first attempts stopped hosts by the clock, 7 s apart, while a start took 10 s and more on this machine. Several hosts were then down at once, and turns failed.
 The replayer now waits for each host to be back, as an operator must. The misses were [found and ended](rolling-restarts.md) later.
+
+## The thresholds
+
+| policy | acts when | does |
+|---|---|---|
+| `shards` | an owner serves 1.5 times the mean of directory requests, and 100 a second more | Gives its busiest shards to the least busy nodes, down to 1.2 times. Splits one that is too hot for any node, unless most of its load is one name or it has under 100 requests a second, and into no more parts than it takes to get under that. Bursts within one report are not counted |
+| | a node owns less than 0.55 of a fair range and has little to do, or more than 2.3 | Passes shards from the richest to the poorest, splitting those that are too large. So a new or returned host has its share within about 4 s |
+| `sessions` | a node has 12% more turns than the mean, more than chance explains, and at least 5 a second | Moves the sessions that best close the gap to the least busy node that has room. A moved session stays put for 10 s |
+| `memory` | less than a sixteenth of a node is free or spare | Moves its idlest sessions and chains to nodes with capacity: see [below](../docs/policies.md#memory). Each node runs this by itself, so it is not in the log |
+| `weights` | a node restarts | Loads the replicas that `tensorkeel rollout` declared there. Turned off, they wait until it is turned on |
+
+`shards` must want something for two rounds, and `sessions` for three, before it gets it. Shards never merge.
+
+**Moving a session helps only if the router follows it**, by sending turns to `cache.home(name)`, as [these do](../docs/routers.md). An engine whose session was moved gets `Moved`,
+as after any open elsewhere. If the router chooses hosts itself, `sessions` stands still. It tells so from either of two signs: more than 2% of turns take
+a session from another node, or a quarter of its recent moves were taken back before they had a turn. It begins with two moves a round, so a router that
+never changes hosts sees a few needless moves every few minutes. Turn the policy off to be rid of those too.

@@ -1,7 +1,7 @@
 //! The history checker: load and faults on a real cluster, then the record against each promise.
 //!
 //! [`run`] makes a [`Record`] through the public client alone, and [`judge`] is a pure function of that
-//! record. What must hold is taken from `docs/promises.md`, never from the node's code; `docs/checks.md`
+//! record. What must hold is taken from `docs/semantics.md`, never from the node's code; `docs/checks.md`
 //! says which check covers which guarantee.
 
 mod judge;

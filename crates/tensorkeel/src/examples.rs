@@ -55,8 +55,8 @@ fn section<'a>(examples: impl Iterator<Item = &'a str>) -> String {
 
 #[cfg(test)]
 mod tests {
+    use clap::Parser;
     use clap::error::ErrorKind;
-    use clap::{CommandFactory, Parser};
 
     use super::*;
     use crate::Cli;
@@ -83,14 +83,6 @@ mod tests {
             if let Err(error) = Cli::try_parse_from(["tensorkeel"].into_iter().chain(words)) {
                 assert_eq!(error.kind(), ErrorKind::DisplayHelp, "{line}: {error}");
             }
-        }
-    }
-
-    #[test]
-    fn every_setting_of_a_node_is_documented() {
-        let (cli, page) = (Cli::command(), include_str!("../../../docs/configuration.md"));
-        for setting in cli.find_subcommand("node").unwrap().get_arguments().map(clap::Arg::get_id) {
-            assert!(page.contains(&format!("| `{setting}` |")), "docs/configuration.md lacks {setting}");
         }
     }
 }

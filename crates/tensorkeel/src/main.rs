@@ -4,6 +4,8 @@ mod commands;
 mod examples;
 mod fringe;
 mod output;
+#[cfg(test)]
+mod settings_page;
 mod size_classes;
 mod target;
 mod version_name;

@@ -27,153 +27,201 @@ const MAX_SOCKET_PATH_BYTES: usize = 103;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// A TOML file of these settings, with _ for -. Flags and the environment override it
+    #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_CONFIG", value_name = "FILE")]
     #[serde(skip)]
     pub config: Option<PathBuf>,
     /// Unique in the cluster, and the same across restarts [default: the machine's name]
+    #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_NAME")]
     pub name: Option<String>,
     /// The failure domain: nodes that share it count as one copy [default: the machine's name]
+    #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_HOST")]
     pub host: Option<String>,
     /// The rack or zone: backups, saved weights and stripes on disk are spread over several [default: none]
+    #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_RACK")]
     pub rack: Option<String>,
+    /// The size of the arena, such as 300GB. All of it is taken at the start [default: 1GiB]
+    #[arg(help_heading = "The node")]
+    #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub memory: Option<String>,
+    /// Where saved weights live, and the directory while the cluster is stopped [default: tensorkeel/NAME in /var/lib, or in ~/.local/share]
+    #[arg(help_heading = "The node")]
+    #[arg(long, env = "TENSORKEEL_DATA_DIR", value_name = "PATH")]
+    pub data_dir: Option<PathBuf>,
+    /// How many processors fetches from peers may keep busy [default: seven eighths of them, and 32 at most]
+    #[arg(help_heading = "The node")]
+    #[arg(long, env = "TENSORKEEL_PROCESSORS", value_name = "COUNT")]
+    #[serde(deserialize_with = "text")]
+    pub processors: Option<String>,
+
+    /// The members of etcd, separated by commas [default: 127.0.0.1:2379]
+    #[arg(help_heading = "The cluster")]
+    #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub etcd_endpoints: Option<Vec<String>>,
+    /// The prefix of this cluster's keys in etcd [default: /tensorkeel]
+    #[arg(help_heading = "The cluster")]
+    #[arg(long, env = "TENSORKEEL_ETCD_PREFIX", value_name = "PREFIX")]
+    pub etcd_prefix: Option<String>,
+    /// A new cluster starts to serve once this many hosts have joined. Only the first node's value counts [default: 1]
+    #[arg(help_heading = "The cluster")]
+    #[arg(long, env = "TENSORKEEL_INITIAL_HOSTS", value_name = "COUNT")]
+    #[serde(deserialize_with = "text")]
+    pub initial_hosts: Option<String>,
+    /// How long a silent owner keeps its shards. It affects speed, never answers [default: 300ms]
+    #[arg(help_heading = "The cluster")]
+    #[arg(long, env = "TENSORKEEL_LEASE", value_name = "DURATION")]
+    #[serde(deserialize_with = "text")]
+    pub lease: Option<String>,
+
     /// Where to listen for peers [default: 0.0.0.0:7420]
+    #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<String>,
     /// Where peers connect [default: the listening address, or the machine's name for 0.0.0.0]
+    #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// Where to serve metrics, health, the read-only API and the live page [default: nowhere]
-    #[arg(long, env = "TENSORKEEL_HTTP", value_name = "IP:PORT")]
-    pub http: Option<String>,
-    /// Shows the page and the API, with the names of sessions, to anybody who can connect [default: only to localhost]
-    #[arg(long, env = "TENSORKEEL_HTTP_PUBLIC", value_name = "BOOL")]
-    #[arg(num_args = 0..=1, default_missing_value = "true")]
+    /// Limits traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
+    #[arg(help_heading = "The network")]
+    #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
-    pub http_public: Option<String>,
-    /// A directory like that of --certs, or that very one. With it, --http serves only HTTPS
-    #[arg(long, env = "TENSORKEEL_HTTP_CERTS", value_name = "DIR")]
-    pub http_certs: Option<PathBuf>,
-    /// A file with a token that --http then requires for all but /healthz and /readyz
-    #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]
-    pub http_token_file: Option<PathBuf>,
+    pub link_rate: Option<String>,
+    /// When to send bf16 numbers packed, which is exact and saves a quarter: never, auto or always. `auto` packs
+    /// unless the link is known to be faster than 50 Gbit/s [default: auto]
+    #[arg(help_heading = "The network")]
+    #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
+    pub packing: Option<String>,
+    /// Sends payloads by RDMA where it works: off, auto for all devices, or their names, such as mlx5_0,mlx5_1 [default: off]
+    #[arg(help_heading = "The network")]
+    #[arg(long, env = "TENSORKEEL_RDMA", value_name = "DEVICES")]
+    #[arg(num_args = 0..=1, default_missing_value = "auto")]
+    pub rdma: Option<String>,
+
+    /// Whether sessions get standby copies in other hosts' idle memory: always or never [default: always, or never with a cache on disk]
+    #[arg(help_heading = "Sessions")]
+    #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
+    #[serde(deserialize_with = "text")]
+    pub spare_copies: Option<String>,
+    /// Limits what a node fetches for standby copies to this many bytes a second. Twice what a host appends keeps up [default: 200MB]
+    #[arg(help_heading = "Sessions")]
+    #[arg(long, env = "TENSORKEEL_SPARE_RATE", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub spare_rate: Option<String>,
+    /// How long a session that died with its hosts is still reported as missed [default: 10min]
+    #[arg(help_heading = "Sessions")]
+    #[arg(long, env = "TENSORKEEL_FORGET_LOST_AFTER", value_name = "DURATION")]
+    pub forget_lost_after: Option<String>,
+    /// How long a full node waits for views of departed sessions to be released, before it evicts [default: 1s]
+    #[arg(help_heading = "Sessions")]
+    #[arg(long, env = "TENSORKEEL_RELEASE_WAIT", value_name = "DURATION")]
+    pub release_wait: Option<String>,
+
+    /// How much disk the cache may use, in all its directories together, such as 14TB [default: 0, which is none]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_CACHE_DISK", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub cache_disk: Option<String>,
+    /// The cache's directories, one for each drive, separated by commas [default: cache in the data directory]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_CACHE_DIRS", value_name = "PATH", value_delimiter = ',')]
+    pub cache_dirs: Option<Vec<PathBuf>>,
+    /// Limits the cache's reads and writes together to this many bytes a second, such as 14GB [default: no limit]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_CACHE_DISK_RATE", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub cache_disk_rate: Option<String>,
+    /// Spares the drives: the cache writes at most this many bytes a second in the long run [default: no limit]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
+    #[serde(deserialize_with = "text")]
+    pub cache_write_budget: Option<String>,
+    /// Over how many hosts' drives each chunk is spread: so many for data, plus 1 or 0 for parity. The same on every node [default: 3+1]
+    #[arg(help_heading = "The cache on disk")]
+    #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
+    pub cache_stripe: Option<String>,
+
     /// Where engines connect [default: tensorkeel/node.sock in /run, or in the user's runtime directory]
+    #[arg(help_heading = "Engines")]
     #[arg(long, env = SOCKET_VARIABLE, value_name = "PATH")]
     pub socket: Option<PathBuf>,
     /// A group whose members may use the socket, and with it all of the arena [default: only this user and root]
+    #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_SOCKET_GROUP", value_name = "GID")]
     #[serde(deserialize_with = "text")]
     pub socket_group: Option<String>,
     /// A group whose members may also change policies, aliases and rollouts, and delete [default: only this user and root]
+    #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_ADMIN_GROUP", value_name = "GID")]
     #[serde(deserialize_with = "text")]
     pub admin_group: Option<String>,
     /// The most that one engine may hold in views and reservations, such as 100GB [default: no limit]
+    #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_ENGINE_QUOTA", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub engine_quota: Option<String>,
+
     /// The node's directory from `tensorkeel certs`. With it, only members are talked to, and etcd over TLS
+    #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_CERTS", value_name = "DIR")]
     pub certs: Option<PathBuf>,
     /// A directory of the same form for an etcd that has its own authority [default: that of --certs]
+    #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ETCD_CERTS", value_name = "DIR")]
     pub etcd_certs: Option<PathBuf>,
     /// Encrypts blocks and weights between nodes too, which costs CPU time. Messages always are, given --certs
+    #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ENCRYPT_PAYLOADS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub encrypt_payloads: Option<String>,
     /// Listens beyond loopback without certificates, so that whoever reaches the port can do anything
+    #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_INSECURE", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub insecure: Option<String>,
-    /// Where saved weights live [default: tensorkeel/NAME in /var/lib, or in ~/.local/share]
-    #[arg(long, env = "TENSORKEEL_DATA_DIR", value_name = "PATH")]
-    pub data_dir: Option<PathBuf>,
-    /// The size of the arena, such as 300GB [default: 1GiB]
-    #[arg(long, env = "TENSORKEEL_MEMORY", value_name = "SIZE")]
-    #[serde(deserialize_with = "text")]
-    pub memory: Option<String>,
-    /// How much disk the cache may use, in all its directories together, such as 14TB [default: 0, which is none]
-    #[arg(long, env = "TENSORKEEL_CACHE_DISK", value_name = "SIZE")]
-    #[serde(deserialize_with = "text")]
-    pub cache_disk: Option<String>,
-    /// The cache's directories, one for each drive, separated by commas [default: cache in the data directory]
-    #[arg(long, env = "TENSORKEEL_CACHE_DIRS", value_name = "PATH", value_delimiter = ',')]
-    pub cache_dirs: Option<Vec<PathBuf>>,
-    /// Limits the cache's reads and writes together to this many bytes a second, such as 14GB [default: no limit]
-    #[arg(long, env = "TENSORKEEL_CACHE_DISK_RATE", value_name = "SIZE")]
-    #[serde(deserialize_with = "text")]
-    pub cache_disk_rate: Option<String>,
-    /// Spares the drives: the cache writes at most this many bytes a second in the long run [default: no limit]
-    #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
-    #[serde(deserialize_with = "text")]
-    pub cache_write_budget: Option<String>,
-    /// Over how many hosts' drives each chunk is spread: so many for data, plus 1 or 0 for parity [default: 3+1]
-    #[arg(long, env = "TENSORKEEL_CACHE_STRIPE", value_name = "DATA+PARITY")]
-    pub cache_stripe: Option<String>,
-    /// The members of etcd, separated by commas [default: 127.0.0.1:2379]
-    #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
-    pub etcd_endpoints: Option<Vec<String>>,
-    /// The prefix of this cluster's keys in etcd [default: /tensorkeel]
-    #[arg(long, env = "TENSORKEEL_ETCD_PREFIX", value_name = "PREFIX")]
-    pub etcd_prefix: Option<String>,
-    /// A new cluster starts to serve once this many hosts have joined [default: 1]
-    #[arg(long, env = "TENSORKEEL_INITIAL_HOSTS", value_name = "COUNT")]
-    #[serde(deserialize_with = "text")]
-    pub initial_hosts: Option<String>,
-    /// How long a silent owner keeps its shards. It affects speed, never answers [default: 300ms]
-    #[arg(long, env = "TENSORKEEL_LEASE", value_name = "DURATION")]
-    #[serde(deserialize_with = "text")]
-    pub lease: Option<String>,
-    /// Limits traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
-    #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
-    #[serde(deserialize_with = "text")]
-    pub link_rate: Option<String>,
-    /// How many processors fetches from peers may keep busy [default: seven eighths of them, and 32 at most]
-    #[arg(long, env = "TENSORKEEL_PROCESSORS", value_name = "COUNT")]
-    #[serde(deserialize_with = "text")]
-    pub processors: Option<String>,
-
-    /// When to send bf16 numbers packed, which is exact and saves a quarter: never, auto or always. `auto` packs
-    /// unless the link is known to be faster than 50 Gbit/s [default: auto]
-    #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
-    pub packing: Option<String>,
-    /// Sends payloads by RDMA where it works: off, auto for all devices, or their names, such as mlx5_0,mlx5_1 [default: off]
-    #[arg(long, env = "TENSORKEEL_RDMA", value_name = "DEVICES")]
-    #[arg(num_args = 0..=1, default_missing_value = "auto")]
-    pub rdma: Option<String>,
-    /// How long a holder of weights may be silent before its copies are made anew [default: 30s]
-    #[arg(long, env = "TENSORKEEL_REPAIR_AFTER", value_name = "DURATION")]
-    pub repair_after: Option<String>,
-    /// How often saved weights are verified, as far as 16 MB/s of reading allows [default: 1min]
-    #[arg(long, env = "TENSORKEEL_SCRUB_INTERVAL", value_name = "DURATION")]
-    pub scrub_interval: Option<String>,
-    /// How long an interrupted publish can be resumed before its files are deleted [default: 1day]
-    #[arg(long, env = "TENSORKEEL_ABANDON_AFTER", value_name = "DURATION")]
-    pub abandon_after: Option<String>,
-    /// Whether sessions get standby copies in other hosts' idle memory: always or never [default: always, or never with a cache on disk]
-    #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
-    #[serde(deserialize_with = "text")]
-    pub spare_copies: Option<String>,
-    /// Limits what a node fetches for standby copies to this many bytes a second [default: 200MB]
-    #[arg(long, env = "TENSORKEEL_SPARE_RATE", value_name = "SIZE")]
-    #[serde(deserialize_with = "text")]
-    pub spare_rate: Option<String>,
-    /// How long a session that died with its hosts is still reported as missed [default: 10min]
-    #[arg(long, env = "TENSORKEEL_FORGET_LOST_AFTER", value_name = "DURATION")]
-    pub forget_lost_after: Option<String>,
-    /// How long a full node waits for views of departed sessions to be released, before it evicts [default: 1s]
-    #[arg(long, env = "TENSORKEEL_RELEASE_WAIT", value_name = "DURATION")]
-    pub release_wait: Option<String>,
     /// Lets engines inject partitions. For tests only
+    #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ALLOW_FAULTS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub allow_faults: Option<String>,
+
+    /// Where to serve metrics, health, the read-only API and the live page [default: nowhere]
+    #[arg(help_heading = "Monitoring")]
+    #[arg(long, env = "TENSORKEEL_HTTP", value_name = "IP:PORT")]
+    pub http: Option<String>,
+    /// Shows the page and the API, with the names of sessions, to anybody who can connect [default: only to localhost]
+    #[arg(help_heading = "Monitoring")]
+    #[arg(long, env = "TENSORKEEL_HTTP_PUBLIC", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, default_missing_value = "true")]
+    #[serde(deserialize_with = "text")]
+    pub http_public: Option<String>,
+    /// A directory like that of --certs, or that very one. With it, --http serves only HTTPS
+    #[arg(help_heading = "Monitoring")]
+    #[arg(long, env = "TENSORKEEL_HTTP_CERTS", value_name = "DIR")]
+    pub http_certs: Option<PathBuf>,
+    /// A file with a token that --http then requires for all but /healthz and /readyz
+    #[arg(help_heading = "Monitoring")]
+    #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]
+    pub http_token_file: Option<PathBuf>,
+
+    /// How long a holder of weights may be silent before its copies are made anew [default: 30s]
+    #[arg(help_heading = "Saved weights")]
+    #[arg(long, env = "TENSORKEEL_REPAIR_AFTER", value_name = "DURATION")]
+    pub repair_after: Option<String>,
+    /// How often saved weights are verified, as far as 16 MB/s of reading allows [default: 1min]
+    #[arg(help_heading = "Saved weights")]
+    #[arg(long, env = "TENSORKEEL_SCRUB_INTERVAL", value_name = "DURATION")]
+    pub scrub_interval: Option<String>,
+    /// How long an interrupted publish can be resumed before its files are deleted [default: 1day]
+    #[arg(help_heading = "Saved weights")]
+    #[arg(long, env = "TENSORKEEL_ABANDON_AFTER", value_name = "DURATION")]
+    pub abandon_after: Option<String>,
 }
 
 impl Settings {

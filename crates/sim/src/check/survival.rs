@@ -9,7 +9,7 @@ use tensorkeel_core::{NodeId, NodeKey, Swap};
 
 use crate::{Promise, Violation};
 
-/// As `docs/promises.md` says. It is not the protocol's constant, so that lowering that is noticed.
+/// As `docs/semantics.md` says. It is not the protocol's constant, so that lowering that is noticed.
 const WAIT_LEASES: u32 = 20;
 
 #[derive(Debug, Default)]

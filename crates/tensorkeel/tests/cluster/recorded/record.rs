@@ -1,4 +1,4 @@
-//! What clients sent and got, and a judge that takes its rules from `docs/promises.md`.
+//! What clients sent and got, and a judge that takes its rules from `docs/semantics.md`.
 //!
 //! A session has one writer at a time, so what it may list at each moment is a small set that needs no search.
 
