@@ -96,7 +96,7 @@ withdraws what is no longer listed. Only a restart dropped such declarations. No
 |---|---|---|
 | A session that had migrated was passed over for as long as memory stayed short, even once its next turn had brought it back | It is passed over only until it is used again | 148 before, 317 after |
 | The busiest quarter never migrated. That is counted in sessions, so among many tiny idle ones it holds nearly all of the memory | It goes as a last resort, to a node with ample room | 11, in 45 s instead of 60 |
-| Turns in flight needed more than the arena. At one eviction 22 of 32 MiB were awaited, and every session of any size was pinned or waiting to grow | **Open.** The queue that once admitted whole sessions in order has gone | |
+| Turns in flight needed more than the arena. At one eviction 22 of 32 MiB were awaited, and every session of any size was pinned or waiting to grow | [Turns are admitted](shedding.md#the-evictions-of-a-snug-host), and two further causes were found | |
 
 The first fix alone showed no gain. Its cause was read from the code, and has a test. The other two were read from a log of each round and each eviction.
 

@@ -29,7 +29,7 @@ Later runs of seeds 1 to 3 are in [the benchmarks](../docs/benchmarks.md#a-worki
 | `miss_ratio` | 0.004 and 0.005 | 0 | 0 |
 
 Alone, seed 1 is as quick as seed 2. So the shared drive is the likely cause, though its rate was not recorded, and in the third run the machine's own host also withheld 121 s of processor time.
-It shows a real weakness: when drives fall behind, the throttle makes appends wait for seconds. Leaving those chunks unwritten might cost less, and has not been tried.
+It shows a real weakness: when drives fall behind, the throttle makes appends wait for seconds. Such chunks are [now left unwritten](shedding.md).
 
 ## Where and when to write
 

@@ -98,4 +98,4 @@ That was not clean yet: besides those 2, four minutes of the same with blocks of
 ## What is left
 
 - **Capacity is set by the processors**, and on these short runs it lay between loads 8 and 9 both before and after. Near it, the tail is the fastest sessions' turns queuing behind one another.
-- Overload that lasts still ends in loss: on an idle machine, 30 s at load 6 failed 117 turns and missed 0.7%. A new session is held back for only 5 s, and once the backlog has filled the cluster nobody waits. The lock of point 3 can then form again.
+- [Later work](shedding.md) took this up. Overload that lasts still ends in loss: on an idle machine, 30 s at load 6 failed 117 turns and missed 0.7%. A new session is held back for only 5 s, and once the backlog has filled the cluster nobody waits. The lock of point 3 can then form again.

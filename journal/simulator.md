@@ -132,7 +132,7 @@ Each ran on new seeds, after the fixes for the one before. Faults are those of t
 | `--memory --from 4000000 --seeds 15000` | 9 million calls | **1, not mended** |
 
 That one is 4008479, at f79e558. A node that overflowed evicted without waiting, a quarter of a second after a large eviction, while a small session could have moved.
-The likely cause is that this eviction had just made the session small, and the last survey still counted as fresh. That was not confirmed.
+The likely cause is that this eviction had just made the session small, and the last survey still counted as fresh. That was confirmed and [mended later](shedding.md#the-evictions-of-a-snug-host).
 
 ## Proof that the checks can fail
 

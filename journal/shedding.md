@@ -1,0 +1,82 @@
+# Shedding, admission, and drives that fall behind
+
+Lasting overload ended in waits of 30 s and failed turns. [An earlier attempt](overload.md) had a queue for opens, which went with [the new store](one-store.md).
+
+All figures are at a quarter of the size (`--shrink 4`), on virtual machines of 8 cores, one run each. Their own hosts withheld up to 70 s of processor time in some runs,
+so look at failures and misses before tails. [The benchmarks](../docs/benchmarks.md#overload) have the final runs.
+
+## Two different collapses
+
+A throwaway patch had a node say who held its memory whenever it refused a reservation.
+
+- **`turns` deadlocks.** All of one host's memory was in views whose engines were retrying their appends. At load 10 the median was 3 ms for 33 s, and then 1,808 turns failed. No fetch was slow.
+- **`workday --load 2` saturates the drives.** They moved 53 GB, about all that their caps allow. Single resolves took 29 s.
+
+## What a limit says
+
+| option | |
+|---|---|
+| One time for every fetch | It is too long for four blocks, or too short for 12,000. It remains as `FetchLimit::fixed` |
+| The cost of recomputing, for each block | A small fetch would be shed by any hiccup, and a large one could take 24 s |
+| **Both, and a cap** | Built. A chunk is also worth the resident blocks behind it |
+
+A rate that is always measured would be that of small fetches, or of one that has met a dead holder. So it counts only on a node that is fetching for most of the time.
+The three options were reasoned. A `base` of 30 or 100 ms was measured on `turns --load 12`, and failed more turns than 1 s did.
+
+## Shedding alone makes it worse
+
+A block that is stored again costs the drives a third more than reading it would have.
+
+| `workday --load 2`, seed 1 | `tail_ms` | missed | failed turns | longest call, s | written, GB |
+|---|---|---|---|---|---|
+| 9c8cec1 | 15,145 | 0.4% | 0 | 29 | 13.8 |
+| shedding alone (f7f80a4), two runs | 31,287, 32,894 | 18%, 17% | 116, 219 | 7.9, 6.9 | 19.9, 19.3 |
+| with admission, and busy drives take nothing that was missed (0be467f) | 13,426 | 13% | 0 | 4.0 | 16.1 |
+| **they take it on credit** (dbeca35) | 13,794 | 16% | 0 | 4.0 | 16.3 |
+
+Far more is missed than the drives were short of. The likely reason is that a session whose turns queue runs them back to back, from memory. Once its turns are prompt, each finds it evicted.
+
+**Leaving chunks unwritten is dear in a burst.** They become only copies, for which other turns wait while sessions migrate, and they are missed long afterwards.
+
+| `workday-burst`, seed 1 | `tail_ms` | median in its last 5 s, ms | misses 5 s after it |
+|---|---|---|---|
+| 9c8cec1 | 2,667 | 12 | no |
+| busy drives take nothing that was missed | 6,405 | 341 | yes |
+| they take everything | 3,376 | 2.8 | no |
+| on credit, and behind after 3 s | 3,571 | 37 | yes |
+| **on credit, behind after 5 s, and no migration after a refusal** (62c03e4) | 2,660 | 3.0 | no |
+
+The throttle stays, cut to 1 s, because set-up appends faster than any drive writes. What tells that from a slow drive is how long the oldest chunk has waited.
+
+## Whom to admit
+
+| `turns --load 12`, seed 1 | failed turns | missed |
+|---|---|---|
+| one ticket for a session, in the order of arrival; a turn goes in anyway after 2 s (dfd6405) | 2,268 | 3.4% |
+| the same, and every fetch is shed | 5,835 | 12% |
+| a ticket for each growth, and `Full` after 2 s (62c03e4) | 8,626 | 7.7% |
+| the same, and no migration while turns wait | 3,055 | 16% |
+| the largest session first (4b8d1b2), two runs | 0, and 10,559 in a disturbed one | 0.07%, 0.7% |
+| the same, with half of memory instead of seven eighths | 19,845 | 1.0% |
+| **and local turns before fetches** (4781674) | 0 | 1.0% |
+
+An agent's next session begins on time even if its last is late, so a backlog is many sessions at once. Served in turn, they all grow and push each other out. Served by size, the new ones wait while they are still small.
+
+**Wrong guesses.** We expected shedding to cure `turns`; storing a block again costs the processors about as much as fetching it. The first tickets kept the size that their session began with, since views overlap and so the ticket never ended.
+The second made a session that filled the memory wait for its own views.
+
+## The evictions of a snug host
+
+The cause on record was turns in flight. A log of each eviction in `check --memory snug` showed two others, with 30 of 32 MiB idle.
+
+- A round that worked ahead leaves busy sessions alone. If it found nothing, a reservation that had been waiting for compaction took that as final.
+- The search for sessions to move stopped at 256. They were all tiny chains.
+
+Seed 4008479 of the simulator was a third. A node that overflowed relied on a round from before its last eviction, which had made a session small enough to move. It now asks again while any peer has ample room.
+
+## What is left
+
+- Past the processors' capacity turns still fail. They are those of small sessions, which wait behind larger ones.
+- The cap sheds the largest sessions, which are the dearest to recompute. So shedding bounds calls and hardly shortens the tail.
+- Resolves by keys take no ticket, so engines that hold such views while they put can still block each other.
+- The simulator runs neither admission nor shedding.
