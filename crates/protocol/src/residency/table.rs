@@ -1,7 +1,7 @@
 //! What is cached in memory, who refers to it, and in which order it is evicted.
 //!
 //! Spares go first, then replicas. The rest goes least recently used first, except that blocks which were put and
-//! never read cannot push out sessions, nor in a *scan* other chains. A use ranks a list from its last entry to its first, so a conversation is
+//! never read age faster, and cannot push out sessions, nor in a *scan* other chains. A use ranks a list from its last entry to its first, so a conversation is
 //! evicted from its tail, and a shared prompt outlasts all that follow it. What has yet to be written to disk goes last.
 //!
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
@@ -23,6 +23,8 @@ const SCAN_RATIO: u64 = 16;
 const UNREAD_DIVISOR: u64 = 8;
 /// unless blocks that were read by key take more than this fraction.
 const REUSED_DIVISOR: u64 = 2;
+/// Unread blocks count as older by this fraction of their age, since most conversations end after their first turn.
+const UNREAD_AGEING_DIVISOR: u64 = 3;
 
 /// A handle on memory. Dropping it frees that memory, unless it is pinned.
 pub trait Payload {
@@ -335,9 +337,14 @@ impl<P: Payload, T> Table<P, T> {
             (true, false) => &[&[Backed, Unread, Reused], &[Named], &[Unwritten]],
             (false, _) => &[&[Backed, Unread, Reused, Named], &[Unwritten]],
         };
+        let now = self.last_use;
+        let age = |&((used, _), queue): &((u64, EntryId), Queue)| match now - used {
+            age if queue == Unread => age + age / UNREAD_AGEING_DIVISOR,
+            age => age,
+        };
         let (place, queue) =
             [&[Queue::Spare][..], &[Queue::Replica]].iter().chain(ranks).find_map(|rank| {
-                rank.iter().filter_map(|&queue| Some((self.oldest(queue, cursor)?, queue))).min()
+                rank.iter().filter_map(|&queue| Some((self.oldest(queue, cursor)?, queue))).max_by_key(age)
             })?;
         cursor.passed[queue as usize] = Some(place);
         Some(place.1)

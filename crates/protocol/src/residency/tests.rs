@@ -428,6 +428,19 @@ fn a_chain_waits_to_move_only_while_a_peer_is_far_from_full() {
 }
 
 #[test]
+fn what_was_read_outlasts_what_was_put_a_little_later() {
+    let mut node = Node::new();
+    let read = node.write("read", 2, Origin::Reused);
+    let unread = node.write("unread", 2, Origin::Unread);
+    node.write("rest", 12, Origin::Reused);
+
+    node.residency.allow_migration(false);
+    node.reserve(20, true).unwrap().unwrap();
+
+    assert_eq!([node.resident(&read), node.resident(&unread)], [[true; 2], [false; 2]]);
+}
+
+#[test]
 fn a_finished_conversation_is_not_kept_before_new_ones_while_some_of_those_are_read() {
     let mut node = Node::new();
     let finished = node.write("finished", 4, Origin::Reused);
