@@ -27,7 +27,8 @@ use crate::store::Store;
 
 /// A node's shards are taken over together, but by several others.
 const DELAY: Duration = Duration::from_millis(400);
-const NOTICE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that is silent for longer loses its shards, and their next owners read all of their chains.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNKS_AT_ONCE: usize = 128;
 /// After each batch it rests this long, or this many times as long as the batch took.
 const MIN_REST: Duration = Duration::from_millis(50);
