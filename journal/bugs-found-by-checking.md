@@ -102,15 +102,15 @@ The first fix alone showed no gain. Its cause was read from the code, and has a 
 
 **A key without its prefix is missed while its hints change hands** (seeds 18003, 18007 and 18009), also in a drain or when a policy moves a shard. The new keeper starts empty, and the old one and the homes wait 0.4 s before they tell it.
 The documents said that a lost hint costs a miss, but named only a failure. They now name this too, and the judge excuses such a miss within 1.5 s of a change of owner. That excuses all seven misses of the two roomy runs,
-and takes 2% to 4% of the owed hits out of the count. Passing the hints on before the shard would make the excuse needless.
+and takes 2% to 4% of the owed hits out of the count. Passing the hints on before the shard would make the excuse needless, and [later did](keeping-keys-findable.md#hints-in-a-handover).
 
 **A node answered `Full` although it could have evicted** (seed 18014, `--disks slow`). Two hosts kept 64 bytes through the finale. A reservation counts its padding, and what could be evicted did not, so an idle manifest
 of 48 bytes seemed too small for a block of 16. A unit test shows that; that it was the cause in this run is inferred from the sizes. Weights now count with their padding. Chunks still do not, which matters only for tiny blocks.
 
-**Keys are missed from another host after an earlier fault** (seeds 18013 and 18016, four times; **open**). Each conversation had been whole on its host since several nodes were killed or an arena was filled. Three had then been rewound.
+**Keys are missed from another host after an earlier fault** (seeds 18013 and 18016, four times; [mended later](keeping-keys-findable.md#inherited-chunks)). Each conversation had been whole on its host since several nodes were killed or an arena was filled. Three had then been rewound.
 Presumably the chain that owned the first blocks had gone, with its link and its hints. A later chain that inherits them announces only its own. The judge was left as it is.
 
-**A third host missed keys that two had just put with the same bytes** (seeds 18013 and 18022, once each; **open**). Both puts had returned, and the miss took 3 to 4 ms. No fault was within 2 s; in the second a shard changed hands at that moment.
+**A third host missed keys that two had just put with the same bytes** (seeds 18013 and 18022, once each; [mended later](keeping-keys-findable.md#a-lookup-that-met-a-handover)). Both puts had returned, and the miss took 3 to 4 ms. No fault was within 2 s; in the second a shard changed hands at that moment.
 About 7,000 such races without faults or rewinds, half of them with the same bytes, did not repeat it.
 
 ### The runs
@@ -153,7 +153,7 @@ hints that are sent after 1.6 s, and a loser that is told that it has won.
 The design allowed two things about keys to weaken. These have weakened too, and `docs/promises.md` says each:
 
 - Storing a key again drops the blocks that followed it in its chain. A holder loses its keys after half a second of silence instead of one.
-- A key without its prefix is missed for longer than a second if its hint is lost. Hosts say again only what they have in memory, so one that is only on disk stays missed.
+- A key without its prefix is missed for longer than a second if its hint is lost. Hosts say again only what they have in memory, so one that is only on disk stays missed. That has [since been mended](keeping-keys-findable.md).
 - A session's blocks may be found short for five seconds behind keys that were put too.
 
 ## Packed blocks, and stops under load

@@ -76,7 +76,7 @@ By the figures at 25 hosts, nodes and replayer need about 27 of its 32 cores in 
 ## What has weakened
 
 The two things that were planned: a key asked for alone may be missed for a second after its put, and only puts that begin at the same key agree on a version.
-Two more were not. A key asked for alone is also missed for a moment when its shard changes hands, and for good if its hint is lost while its chunk is only on disk. Both cost only a miss.
+Two more were not. A key asked for alone is also missed for a moment when its shard changes hands, and for good if its hint is lost while its chunk is only on disk. Both have [since been mended](keeping-keys-findable.md).
 
 ## Wrong guesses
 
