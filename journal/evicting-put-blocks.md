@@ -51,3 +51,28 @@ to be read again than a new one, and a finished conversation stays protected. Ag
 
 The order within a chain comes from the calls: a `put` or `resolve` ranks its keys from the last to the first. Blocks of one chain that are put by separate calls and never read
 go in the order of those calls, so the head goes first.
+
+## With chains
+
+With chains, `conversation` had a tail 12 to 16% above that of 771ca8f. A second model, of chunks, chains and classes, came within 0.001 of the real hit ratio, and showed two causes.
+6.5% of memory held duplicates, mostly because a branch on another host left what it inherited as an only copy on both. And the store had gone back to plain LRU.
+
+| in the model, seed 1 | `hit_ratio` | blocks missed by the worst 1% | duplicates |
+|---|---|---|---|
+| as it was | 0.3262 | 68.4 | 6.5% |
+| chunks of one block | 0.3307 | 64.9 | 4.0% |
+| a chain is extended until four fifths of it are dead | 0.3292 | 66.8 | 2.4% |
+| **the former home lets go of what a branch inherits** | 0.3283 | 67.0 | 3.1% |
+| **and what was read is kept about a fifth longer** | 0.3306 | 63.2 | 3.7% |
+| those two with a sticky router, and without the second | 0.3297, 0.3283 | 65.5, 68.9 | 0.6% |
+
+Smaller chunks would multiply the directory. Longer chains would have the conversations on one prompt take their chain from each other.
+The former home's copy stays an only copy, but counts as unused. As a spare it could have been evicted while other hosts had room, just as the branch migrated and no hint led to it yet.
+
+| on real processes, seeds 1 to 3, on eight quiet cores | `tail_ms` | `hit_ratio` |
+|---|---|---|
+| as it was | 142, 145, 150 | 0.3253, 0.3244, 0.3225 |
+| inherited chunks go first | 139, 140, 147 | 0.3274, 0.3275, 0.3253 |
+| and unread ones age a third faster | 132, 138, 136 | 0.3296, 0.3276, 0.3281 |
+
+771ca8f had 127, 124 and 134 on another machine, and was not run again. The tail is nearly all the charge for misses, which no machine changes.
