@@ -2,7 +2,7 @@
 //!
 //! It fills idle memory at a limited rate, the largest gap first, and never evicts one standby copy for another.
 //! Turns may evict them, from their ends. So a copy is not moved when memory is short: it only falls behind. One that
-//! has hardly begun is handed back to its home, which may find a node with more idle memory.
+//! has hardly begun by its session's next append is handed back to its home, which may find a node with more idle memory.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -68,6 +68,8 @@ struct Accepted {
     home: NodeId,
     bytes: u64,
     offered_at: Time,
+    /// It has been offered again since the last plan. So it has had its chance, and its home is alive.
+    may_decline: bool,
     is_fetching: bool,
 }
 
@@ -89,7 +91,9 @@ impl Replication {
         let before = self.sessions.remove(&session);
         if standby {
             let is_fetching = before.is_some_and(|before| before.is_fetching);
-            self.sessions.insert(session, Accepted { home, bytes, offered_at: now, is_fetching });
+            let may_decline = before.is_some_and(|before| before.home == home);
+            self.sessions
+                .insert(session, Accepted { home, bytes, offered_at: now, may_decline, is_fetching });
         }
         standby || before.is_some()
     }
@@ -104,7 +108,7 @@ impl Replication {
     ) -> Plan {
         let earned = self.bytes_per_s * now.since(self.planned_at).as_secs_f64();
         self.balance = (self.balance + earned).min(self.bytes_per_s * BURST.as_secs_f64());
-        let last_plan = std::mem::replace(&mut self.planned_at, now);
+        self.planned_at = now;
 
         let (mut plan, mut gaps) = (Plan::default(), Vec::new());
         self.sessions.retain(|session, accepted| {
@@ -112,15 +116,16 @@ impl Replication {
             let Some(held) = holding(session).filter(|held| held.bytes > 0 || !has_lapsed) else {
                 return false;
             };
+            let may_decline = std::mem::take(&mut accepted.may_decline);
             if seems_down(accepted.home) {
                 plan.orphans.push(session.clone());
             } else if accepted.bytes > held.bytes && !accepted.is_fetching {
-                gaps.push((accepted.bytes - held.bytes, session.clone(), held));
+                gaps.push((accepted.bytes - held.bytes, session.clone(), held, may_decline));
             }
             true
         });
         gaps.sort_unstable_by_key(|(gap, ..)| *gap);
-        for (gap, session, held) in gaps.into_iter().rev() {
+        for (gap, session, held, may_decline) in gaps.into_iter().rev() {
             let accepted = self.sessions.get_mut(&session).expect("it was retained");
             // A part of a gap is rounded up to a whole chunk, which must fit too.
             let fitting =
@@ -131,8 +136,7 @@ impl Replication {
                 (accepted.is_fetching, idle_bytes) = (true, idle_bytes - charged_bytes);
                 self.balance -= charged_bytes as f64;
                 plan.top_ups.push(TopUp { session, until_bytes: held.bytes + charged_bytes, charged_bytes });
-            } else if fitting == 0 && accepted.offered_at >= last_plan && held.has_hardly_begun(gap) {
-                // Its home has just been heard from, so this is no only copy.
+            } else if fitting == 0 && may_decline && held.has_hardly_begun(gap) {
                 plan.decline.push((accepted.home, session.clone()));
                 self.sessions.remove(&session);
             }
@@ -220,22 +224,23 @@ mod tests {
     }
 
     #[test]
-    fn without_memory_only_a_copy_that_has_hardly_begun_is_declined() {
-        let mut replication = offered(UNLIMITED, &[("half", 90), ("hardly", 90)]);
-        let plan = plan(&mut replication, 1, 0, &[("half", 45), ("hardly", 20)]);
+    fn without_memory_only_a_copy_that_has_hardly_begun_by_the_next_offer_is_declined() {
+        let offers = [("half", 80), ("half", 90), ("hardly", 80), ("hardly", 90), ("new", 90)];
+        let plan = plan(&mut offered(UNLIMITED, &offers), 1, 0, &[("half", 45), ("hardly", 20)]);
         let decline = vec![(node(HOME), id("hardly"))];
-        assert_eq!(plan, Plan { keep: vec![id("half")], decline, ..Plan::default() });
+        assert_eq!(plan, Plan { keep: vec![id("half"), id("new")], decline, ..Plan::default() });
     }
 
     #[test]
     fn a_shared_prompt_is_no_beginning() {
         let holding = |_: &SessionId| Some(Holding { bytes: 40 * MIB, shared_bytes: 40 * MIB });
-        assert_eq!(offered(UNLIMITED, &[("fork", 50)]).plan(at(1), 0, holding, |_| false).decline.len(), 1);
+        let mut replication = offered(UNLIMITED, &[("fork", 45), ("fork", 50)]);
+        assert_eq!(replication.plan(at(1), 0, holding, |_| false).decline.len(), 1);
     }
 
     #[test]
     fn what_is_left_of_a_copy_is_kept_while_its_home_says_nothing() {
-        let mut replication = offered(UNLIMITED, &[("evicted", 90)]);
+        let mut replication = offered(UNLIMITED, &[("evicted", 80), ("evicted", 90)]);
         plan(&mut replication, 1, 0, &[("evicted", 90)]);
         assert_eq!(plan(&mut replication, 2, 0, &[("evicted", 10)]).keep, [id("evicted")]);
     }
@@ -243,7 +248,7 @@ mod tests {
     #[test]
     fn a_copy_whose_home_seems_down_is_neither_extended_nor_declined() {
         let mut replication = offered(UNLIMITED, &[]);
-        offer(&mut replication, FAILED, "orphan", 90);
+        [80, 90].into_iter().for_each(|mib| offer(&mut replication, FAILED, "orphan", mib));
         let expected = Plan { keep: vec![id("orphan")], orphans: vec![id("orphan")], ..Plan::default() };
         for idle_mib in [0, 500] {
             assert_eq!(plan(&mut replication, 0, idle_mib, &[("orphan", 10)]), expected);
