@@ -223,11 +223,14 @@ impl Holdings {
         });
     }
 
-    /// Replaces the spares that are kept on purpose.
-    pub(super) fn keep_replicas(&self, replicas: Vec<SessionId>) {
-        let (copies, old) = (self.copies.borrow(), self.replicas.replace(replicas.into_iter().collect()));
-        for session in old.symmetric_difference(&self.replicas.borrow()) {
-            copies.get(session).into_iter().for_each(|copy| self.classify(session, copy));
+    /// Says whether the spare of `session` is kept on purpose.
+    pub(super) fn set_replica(&self, session: &SessionId, is_replica: bool) {
+        let has_changed = match is_replica {
+            true => self.replicas.borrow_mut().insert(session.clone()),
+            false => self.replicas.borrow_mut().remove(session),
+        };
+        if has_changed {
+            self.with_copy(session, |copy| self.classify(session, copy));
         }
     }
 

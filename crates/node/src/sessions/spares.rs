@@ -15,11 +15,11 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
-use super::holdings::{Bytes, Tiers, covering, is_resident};
+use super::holdings::{Bytes, Tiers, covering, first_own_chunk, is_resident};
 use crate::store::{Cached, Purpose};
 
 /// A standby plans at most this often.
-const ROUND: Duration = Duration::from_millis(100);
+const ROUND: Duration = Duration::from_millis(50);
 const LIST_TIMEOUT: Duration = Duration::from_secs(2);
 /// This fraction of the memory is left to whatever comes, so that each append does not evict a standby copy.
 const SLACK_DIVISOR: u64 = 200;
@@ -81,19 +81,16 @@ impl Spares {
             placement.retain(|session| holdings.with_copy(session, SessionCopy::role) == Some(Role::Home));
             self.tracked_limit.set(MIN_TRACKED_SESSIONS + 2 * placement.sessions());
         }
-        if placement.grew(session, bytes) {
-            let offers = holdings.with_copy(session, |copy| {
+        let offers = holdings.with_copy(session, |copy| {
+            let epoch = copy.handle().epoch;
+            let own = || copy.chunks().iter().skip(first_own_chunk(session, copy));
+            let own_bytes = || own().map(|held| u64::from(held.chunk.bytes)).sum();
+            placement.grew(session, epoch, bytes, own_bytes).then(|| {
                 let holders: Vec<_> = copy.sources(1).collect();
-                placement.offer(
-                    session,
-                    copy.handle().epoch,
-                    copy.listed_bytes(),
-                    &holders,
-                    &self.candidates(),
-                )
-            });
-            self.send(offers.unwrap_or_default());
-        }
+                placement.offer(session, epoch, copy.listed_bytes(), &holders, &self.candidates())
+            })
+        });
+        self.send(offers.flatten().unwrap_or_default());
     }
 
     fn receive(self: &Rc<Self>, from: NodeId, message: Message) {
@@ -101,6 +98,7 @@ impl Spares {
             Message::Decline(session) => self.ask_another(&session, from),
             Message::Offer(offer) if !self.is_enabled => self.decline(from, offer.session),
             Message::Offer(offer) => {
+                self.sessions.holdings.set_replica(&offer.session, offer.standby);
                 self.sessions.holdings.store.peers().expect_from(from, offer.bytes);
                 if self.replication.borrow_mut().offered(self.sessions.now(), from, offer) {
                     self.call_round();
@@ -149,7 +147,7 @@ impl Spares {
             directory.topology().is_deposed(home) || directory.topology().is_proved_dead(home)
         };
         let plan = self.replication.borrow_mut().plan(now, idle_bytes, |it| self.holding(it), seems_down);
-        holdings.keep_replicas(plan.keep);
+        plan.ended.iter().for_each(|session| holdings.set_replica(session, false));
         plan.orphans.iter().for_each(|session| holdings.touch(session, |_, _| true));
         plan.decline.into_iter().for_each(|(home, session)| self.decline(home, session));
         plan.top_ups.into_iter().for_each(|top_up| drop(spawn_local(self.clone().top_up(top_up))));

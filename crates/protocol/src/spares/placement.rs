@@ -22,7 +22,8 @@ pub struct Placement {
 
 #[derive(Debug, Clone, Default)]
 struct Placed {
-    epoch: Stamp,
+    grew_in: Stamp,
+    offered_in: Stamp,
     bytes: u64,
     unoffered_bytes: u64,
     standby: Option<NodeId>,
@@ -41,10 +42,19 @@ pub fn candidates(topology: &Topology, me: NodeId) -> Vec<NodeId> {
 }
 
 impl Placement {
-    /// Counts an append. Returns whether [`Placement::offer`] is due.
-    pub fn grew(&mut self, session: &SessionId, bytes: u64) -> bool {
+    /// Counts an append of `bytes` in `epoch`. Returns whether [`Placement::offer`] is due.
+    ///
+    /// In a new epoch the session may have moved, so all of its `own_bytes` count, however small the append.
+    pub fn grew(
+        &mut self,
+        session: &SessionId,
+        epoch: Stamp,
+        bytes: u64,
+        own_bytes: impl FnOnce() -> u64,
+    ) -> bool {
         let placed = self.sessions.entry(session.clone()).or_default();
-        placed.unoffered_bytes += bytes;
+        let is_new = std::mem::replace(&mut placed.grew_in, epoch) != epoch;
+        placed.unoffered_bytes = if is_new { own_bytes() } else { placed.unoffered_bytes + bytes };
         placed.unoffered_bytes >= MIN_OFFER_BYTES
     }
 
@@ -59,11 +69,11 @@ impl Placement {
     ) -> Vec<(NodeId, Offer)> {
         let placed = self.sessions.entry(session.clone()).or_default();
         let mut former = Vec::from_iter(placed.standby);
-        if placed.epoch != epoch {
+        if placed.offered_in != epoch {
             // One of the holders was the former home's standby.
             former.extend(holders.iter().filter(|&&holder| Some(holder) != placed.standby));
             let standby = holders.iter().copied().find(|holder| candidates.contains(holder));
-            *placed = Placed { epoch, standby: standby.or(placed.standby), ..Placed::default() };
+            (placed.offered_in, placed.standby) = (epoch, standby.or(placed.standby));
         }
         (placed.bytes, placed.unoffered_bytes, placed.tries) = (bytes, 0, 0);
         let asked = placed.ask(session, candidates);
@@ -183,8 +193,10 @@ mod tests {
     }
 
     #[test]
-    fn small_appends_are_offered_together() {
+    fn small_appends_are_offered_together_unless_a_larger_session_has_just_come() {
         let mut placement = Placement::default();
-        assert_eq!([0; 3].map(|_| placement.grew(&id("agent"), MIN_OFFER_BYTES / 2)), [false, true, true]);
+        let mut grew = |name, own_bytes| placement.grew(&id(name), EPOCH, MIB / 2, || own_bytes);
+        assert_eq!([0; 3].map(|_| grew("new", MIB / 2)), [false, true, true]);
+        assert!(grew("moved", 9 * MIB));
     }
 }

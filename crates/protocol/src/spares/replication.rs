@@ -41,9 +41,9 @@ pub struct Holding {
 /// What a standby should do now.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Plan {
-    /// The sessions whose copies are replicas, and so outlast other spares.
-    pub keep: Vec<SessionId>,
-    /// Those of them whose homes seem to have failed. They may be only copies, so they go last.
+    /// Sessions for which it is no longer the standby, although no offer has said so.
+    pub ended: Vec<SessionId>,
+    /// Copies whose homes seem to have failed. They may be only copies, so they go last.
     pub orphans: Vec<SessionId>,
     /// Give each to [`Replication::topped_up`] when it has ended.
     pub top_ups: Vec<TopUp>,
@@ -114,6 +114,7 @@ impl Replication {
         self.sessions.retain(|session, accepted| {
             let has_lapsed = now.since(accepted.offered_at) >= OFFER_LIFETIME;
             let Some(held) = holding(session).filter(|held| held.bytes > 0 || !has_lapsed) else {
+                plan.ended.push(session.clone());
                 return false;
             };
             let may_decline = std::mem::take(&mut accepted.may_decline);
@@ -139,9 +140,9 @@ impl Replication {
             } else if fitting == 0 && may_decline && held.has_hardly_begun(gap) {
                 plan.decline.push((accepted.home, session.clone()));
                 self.sessions.remove(&session);
+                plan.ended.push(session);
             }
         }
-        plan.keep = self.sessions.keys().cloned().collect();
         plan
     }
 
@@ -206,7 +207,7 @@ mod tests {
         let mut replication = offered(UNLIMITED, &[("whole", 70), ("behind", 90), ("new", 60)]);
         let plan = plan(&mut replication, 1, 80, &[("whole", 70), ("behind", 50)]);
         assert_eq!(targets(&plan), [(id("new"), 60), (id("behind"), 66)]);
-        assert!(plan.keep.len() == 3 && !plan.is_throttled);
+        assert!(plan.ended.is_empty() && !plan.is_throttled);
     }
 
     #[test]
@@ -228,7 +229,7 @@ mod tests {
         let offers = [("half", 80), ("half", 90), ("hardly", 80), ("hardly", 90), ("new", 90)];
         let plan = plan(&mut offered(UNLIMITED, &offers), 1, 0, &[("half", 45), ("hardly", 20)]);
         let decline = vec![(node(HOME), id("hardly"))];
-        assert_eq!(plan, Plan { keep: vec![id("half"), id("new")], decline, ..Plan::default() });
+        assert_eq!(plan, Plan { ended: vec![id("hardly")], decline, ..Plan::default() });
     }
 
     #[test]
@@ -242,14 +243,14 @@ mod tests {
     fn what_is_left_of_a_copy_is_kept_while_its_home_says_nothing() {
         let mut replication = offered(UNLIMITED, &[("evicted", 80), ("evicted", 90)]);
         plan(&mut replication, 1, 0, &[("evicted", 90)]);
-        assert_eq!(plan(&mut replication, 2, 0, &[("evicted", 10)]).keep, [id("evicted")]);
+        assert_eq!(plan(&mut replication, 2, 0, &[("evicted", 10)]).ended, []);
     }
 
     #[test]
     fn a_copy_whose_home_seems_down_is_neither_extended_nor_declined() {
         let mut replication = offered(UNLIMITED, &[]);
         [80, 90].into_iter().for_each(|mib| offer(&mut replication, FAILED, "orphan", mib));
-        let expected = Plan { keep: vec![id("orphan")], orphans: vec![id("orphan")], ..Plan::default() };
+        let expected = Plan { orphans: vec![id("orphan")], ..Plan::default() };
         for idle_mib in [0, 500] {
             assert_eq!(plan(&mut replication, 0, idle_mib, &[("orphan", 10)]), expected);
         }
@@ -262,7 +263,7 @@ mod tests {
             assert!(!replication.topped_up(top_up, 0, mib * MIB));
         }
         assert_eq!(plan(&mut replication, 2, 500, &held).top_ups, []);
-        assert_eq!(plan(&mut replication, 60_000, 500, &held).keep, [id("cut")]);
+        assert_eq!(plan(&mut replication, 60_000, 500, &held).ended, [id("freed")]);
     }
 
     #[test]
