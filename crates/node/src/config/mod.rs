@@ -79,9 +79,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// Seven eighths of those that this process may use, and 32 at most. More made a fetch no faster.
+    /// A quarter of those that this process may use, from 4 to 16. The others are there for the engines.
     pub fn default_processors() -> usize {
-        (std::thread::available_parallelism().map_or(1, usize::from) * 7 / 8).clamp(2, 32)
+        (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(4, 16)
     }
 }
 
