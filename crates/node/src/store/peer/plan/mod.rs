@@ -203,6 +203,7 @@ impl Plan {
 
     /// Call it every [`TICK`] unless the plan is idle. `pulse` changes when anything comes from a source.
     pub(super) fn tick(&mut self, now: Instant, pulse: impl Fn(NodeId) -> u32) {
+        self.schedule.tick();
         let awaited = self.chunks.values().flat_map(Wanted::awaited).collect();
         for (source, verdict) in self.sources.tick(now, &awaited, pulse) {
             match verdict {

@@ -1,8 +1,8 @@
 //! Shares a few lanes among fetches. A lane is one transfer at a time: a thread and a stream.
 //!
-//! Turns are served one after another, in the order in which they would finish if they shared the lanes
-//! equally. None finishes later than under equal sharing, most finish sooner, and a small one goes first.
-//! Each may also open one lane beyond the limit, so that it never waits for another's transfer to end.
+//! Short turns go first. Long ones are served in the order in which they came, because they make the tail, and sharing
+//! a link would finish them all late. A turn may open one lane beyond the limit, so that a slow source holds up only its
+//! own fetch. On a link of known rate, a long turn does so only once those before it should have finished.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +11,9 @@ use foldhash::HashMap;
 use tensorkeel_core::{ChunkId, MAX_CHUNK_BYTES, NodeId};
 use tensorkeel_transport::Urgency;
 
-use super::Order;
 use super::sources::Sources;
 use super::wanted::{TransferId, Wanted};
+use super::{Order, TICK};
 use crate::store::peer::wire::{MAX_CHUNKS, MAX_INLINE_BYTES, Question};
 
 /// The bound on transfers, counting those beyond the limit and those that wait for a suspect.
@@ -29,6 +29,8 @@ const ASSUMED_BYTES_PER_S: u64 = 1_250_000_000;
 const MIN_TRANSFER_BYTES: u64 = 1 << 20;
 const MAX_TRANSFER_BYTES: u64 = 8 << 20;
 pub(in crate::store::peer) const WIDE_BYTES: u64 = 128 << 20;
+/// The most that a short turn takes of the link.
+const SHORT_TIME: Duration = Duration::from_millis(20);
 
 /// The fetches in progress, and their transfers.
 pub(super) struct Schedule {
@@ -36,8 +38,6 @@ pub(super) struct Schedule {
     /// In the order of service.
     fetches: Vec<Fetch>,
     transfers: HashMap<TransferId, Transfer>,
-    /// How many bytes a turn would have had by now, had it always been there and shared equally.
-    fair_bytes: u64,
     last_id: u64,
 }
 
@@ -48,6 +48,7 @@ pub(in crate::store::peer) struct Limits {
     /// How many lanes fill the link.
     filling_lanes: usize,
     bytes_per_s: u64,
+    is_rate_known: bool,
     /// A fetch up to this size takes its bytes over the control link.
     inline_bytes: u64,
     transfer_bytes: u64,
@@ -58,8 +59,9 @@ pub(in crate::store::peer) struct Limits {
 struct Fetch {
     id: u64,
     urgency: Urgency,
-    /// The value of `fair_bytes` at which it would finish.
-    finish: u64,
+    is_long: bool,
+    /// How much longer it leaves the link to those before it.
+    yields_for: Duration,
     is_wide: bool,
     unstarted_bytes: u64,
     chunks: VecDeque<ChunkId>,
@@ -80,6 +82,7 @@ impl Limits {
                 lanes,
                 filling_lanes: lanes,
                 bytes_per_s: ASSUMED_BYTES_PER_S,
+                is_rate_known: false,
                 inline_bytes: MAX_INLINE_BYTES,
                 transfer_bytes: MAX_TRANSFER_BYTES,
                 wide_bytes: Some(WIDE_BYTES),
@@ -90,6 +93,7 @@ impl Limits {
             lanes: lanes.min(MIN_CAPPED_LANES + (rate / LANE_BYTES_PER_S) as usize),
             filling_lanes: lanes.min(rate.div_ceil(LANE_BYTES_PER_S) as usize),
             bytes_per_s: rate,
+            is_rate_known: true,
             // Other control messages wait behind a reply, so it may take a millisecond of the link.
             inline_bytes: (rate / 1000).min(MAX_INLINE_BYTES),
             transfer_bytes: MIN_TRANSFER_BYTES,
@@ -123,7 +127,7 @@ impl Limits {
 
 impl Schedule {
     pub(super) fn new(limits: Limits) -> Self {
-        Self { limits, fetches: Vec::new(), transfers: HashMap::default(), fair_bytes: 0, last_id: 0 }
+        Self { limits, fetches: Vec::new(), transfers: HashMap::default(), last_id: 0 }
     }
 
     pub(super) fn limits(&self) -> Limits {
@@ -131,15 +135,23 @@ impl Schedule {
     }
 
     pub(super) fn add(&mut self, chunks: VecDeque<ChunkId>, bytes: u64, urgency: Urgency) {
-        // Nobody waits for the background, so it is simply first come, first served.
-        let finish = if urgency == Urgency::Turn { self.fair_bytes + bytes } else { 0 };
-        let place = self.fetches.partition_point(|fetch| (fetch.urgency, fetch.finish) <= (urgency, finish));
+        let is_long = urgency == Urgency::Background || self.limits.wire_time(bytes) > SHORT_TIME;
+        let place =
+            self.fetches.partition_point(|fetch| (fetch.urgency, fetch.is_long) <= (urgency, is_long));
+        let bytes_before = self.fetches[..place].iter().map(|fetch| fetch.unstarted_bytes).sum();
+        let yields_for =
+            self.limits.wire_time(if is_long && self.limits.is_rate_known { bytes_before } else { 0 });
         let is_wide = urgency == Urgency::Turn && self.limits.wide_bytes.is_some_and(|wide| bytes >= wide);
         self.last_id += 1;
         self.fetches.insert(
             place,
-            Fetch { id: self.last_id, urgency, finish, is_wide, unstarted_bytes: bytes, chunks },
+            Fetch { id: self.last_id, urgency, is_long, yields_for, is_wide, unstarted_bytes: bytes, chunks },
         );
+    }
+
+    /// A [`TICK`] has passed.
+    pub(super) fn tick(&mut self) {
+        self.fetches.iter_mut().for_each(|fetch| fetch.yields_for = fetch.yields_for.saturating_sub(TICK));
     }
 
     pub(super) fn source_of(&self, id: TransferId) -> Option<NodeId> {
@@ -180,7 +192,10 @@ impl Schedule {
         let queued = if self.fetches.iter().any(|it| it.is_wide) { self.limits.lanes / 3 } else { 0 };
         let lanes = self.limits.lanes + queued;
         match fetch.urgency {
-            Urgency::Turn => busy(Urgency::Turn) < lanes || live().all(|it| it.fetch != fetch.id),
+            Urgency::Turn => {
+                busy(Urgency::Turn) < lanes
+                    || (fetch.yields_for.is_zero() && live().all(|it| it.fetch != fetch.id))
+            }
             Urgency::Background if busy(Urgency::Turn) > 0 => busy(Urgency::Background) == 0,
             Urgency::Background => busy(Urgency::Background) < BACKGROUND_LANES,
         }
@@ -200,7 +215,6 @@ impl Schedule {
         sources: &Sources,
     ) -> Order {
         self.last_id += 1;
-        let turns = self.fetches.partition_point(|fetch| fetch.urgency == Urgency::Turn);
         let fetch = &mut self.fetches[index];
         let share = fetch.unstarted_bytes / (4 * self.limits.lanes as u64);
         let target = share.clamp(MIN_TRANSFER_BYTES, self.limits.transfer_bytes);
@@ -228,9 +242,6 @@ impl Schedule {
             }
         }
         fetch.unstarted_bytes = fetch.unstarted_bytes.saturating_sub(bytes);
-        if fetch.urgency == Urgency::Turn {
-            self.fair_bytes += bytes / turns as u64;
-        }
         let chunks = order.chunks.iter().map(|(chunk, ..)| *chunk).collect();
         self.transfers.insert(order.id, Transfer { fetch: fetch.id, source, urgency: fetch.urgency, chunks });
         order

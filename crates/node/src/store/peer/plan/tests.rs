@@ -118,6 +118,22 @@ fn a_small_turn_starts_at_once_and_then_goes_first() {
 }
 
 #[test]
+fn a_long_turn_leaves_the_link_to_an_earlier_one_for_as_long_as_that_should_take() {
+    // A chunk takes one tick.
+    let limits = Limits::new(LANES, Some(100 * (4 << 20)));
+    let mut story = Story { plan: Plan::new(limits), ..Story::new() };
+    let first = story.want(0..23, &[A], Urgency::Turn);
+    let started = story.starts(&[A]);
+    let second = story.want(100..110, &[B], Urgency::Turn);
+    story.complete(&started[0]);
+    assert_eq!(chunks_of(&story.starts(&[A, B])), first[3..4]);
+
+    assert_eq!(story.wait(19, &[A, B]), []);
+    let [Action::Start(order)] = &story.wait(2, &[A, B])[..] else { panic!("it has no lane of its own") };
+    assert_eq!(order.chunks[0].0, second[0]);
+}
+
+#[test]
 fn the_background_keeps_to_few_lanes_until_a_turn_wants_its_chunks() {
     let mut story = Story::new();
     let chunks = story.want(0..10, &[A], Urgency::Background);
