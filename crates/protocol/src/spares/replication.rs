@@ -12,8 +12,8 @@ use tensorkeel_core::{MAX_CHUNK_BYTES, NodeId, SessionId};
 use super::Offer;
 use crate::Time;
 
-/// The traffic of this long can be saved up.
-const BURST: Duration = Duration::from_millis(250);
+/// The traffic of this long can be saved up, since memory becomes idle a whole session at a time.
+const BURST: Duration = Duration::from_secs(2);
 /// Nobody says that a session was freed to a node that holds none of it, so such an offer ends after this long.
 const OFFER_LIFETIME: Duration = Duration::from_secs(60);
 /// Without memory, a copy of less than this fraction of its session is declined.
@@ -217,11 +217,11 @@ mod tests {
             let plan = plan(&mut replication, ms, 2000, &[("large", mib)]);
             assert!(plan.is_throttled);
             for top_up in plan.top_ups {
-                mib += 4;
-                assert!(replication.topped_up(top_up, 4 * MIB, mib * MIB));
+                let before = std::mem::replace(&mut mib, top_up.until_bytes.next_multiple_of(4 * MIB) / MIB);
+                assert!(replication.topped_up(top_up, (mib - before) * MIB, mib * MIB));
             }
         }
-        assert!((100..=107).contains(&mib), "{mib}");
+        assert!((117..=124).contains(&mib), "{mib}");
     }
 
     #[test]
