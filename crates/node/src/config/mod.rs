@@ -79,9 +79,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// A quarter of those that this process may use, from 4 to 16. The others are there for the engines.
+    /// Three eighths of those that this process may use, from 4 to 16. The others are there for the engines.
     pub fn default_processors() -> usize {
-        (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(4, 16)
+        (std::thread::available_parallelism().map_or(1, usize::from) * 3 / 8).clamp(4, 16)
     }
 }
 

@@ -52,7 +52,7 @@ pub struct Settings {
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_DATA_DIR", value_name = "PATH")]
     pub data_dir: Option<PathBuf>,
-    /// How many processors fetches from peers may keep busy [default: a quarter of them, from 4 to 16]
+    /// How many processors fetches from peers may keep busy [default: three eighths of them, from 4 to 16]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_PROCESSORS", value_name = "COUNT")]
     #[serde(deserialize_with = "text")]
