@@ -117,9 +117,11 @@ impl Limits {
     pub(super) fn question(&self, bytes: u64, urgency: Urgency) -> Question {
         // A smaller fetch leaves its source's link idle for much of the time, so a chain would only add its hops.
         let fills_a_chain = bytes >= (2 * self.filling_lanes * MAX_CHUNK_BYTES) as u64;
+        // On a slow link, though, a hop takes less than one more copy of any long fetch.
+        let is_long = self.is_rate_known && self.wire_time(bytes) > SHORT_TIME;
         match urgency {
             _ if bytes <= self.inline_bytes => Question::Inline,
-            Urgency::Turn if fills_a_chain => Question::Join,
+            Urgency::Turn if fills_a_chain || is_long => Question::Join,
             _ => Question::Pull,
         }
     }

@@ -134,6 +134,13 @@ fn a_long_turn_leaves_the_link_to_an_earlier_one_for_as_long_as_that_should_take
 }
 
 #[test]
+fn a_single_chunk_joins_a_chain_only_on_a_slow_link() {
+    let question = |bytes_per_s| Limits::new(LANES, bytes_per_s).question(4 << 20, Urgency::Turn);
+    let links = [Some(78_000_000), Some(2_500_000_000), None];
+    assert_eq!(links.map(question), [Question::Join, Question::Pull, Question::Pull]);
+}
+
+#[test]
 fn the_background_keeps_to_few_lanes_until_a_turn_wants_its_chunks() {
     let mut story = Story::new();
     let chunks = story.want(0..10, &[A], Urgency::Background);
