@@ -5,6 +5,7 @@
 //! gives it a thread while it is busy, and otherwise leaves it with the control thread's reactor.
 
 mod framed;
+mod mapped;
 mod packed;
 mod sealed;
 mod server;

@@ -3,22 +3,18 @@
 use std::cell::{OnceCell, RefCell};
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::sendfile;
 use rustix::io::retry_on_intr;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tensorkeel_core::{NodeId, frame};
 use tensorkeel_shaper::CRUMB_BYTES;
-use tracing::debug;
 
 use super::Service;
 use super::framed::Framed;
@@ -27,17 +23,13 @@ use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
 use crate::rdma::Setback;
 use crate::tls::{Admission, withdrawn};
-use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
+use crate::{MAX_MESSAGE_BYTES, Urgency};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a stream that an injected partition has stalled looks again.
 const STALL_CHECK: Duration = Duration::from_millis(5);
-/// How often a failed stream looks whether its peer is done with the pages that it was sent.
-const CLOSE_CHECK: Duration = Duration::from_millis(50);
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
-/// Shorter stretches of a file are gathered and copied, which saves a system call for each.
-const MIN_UNCOPIED_BYTES: u64 = 64 << 10;
 
 /// A connection for payloads, over TCP or RDMA. One end writes a payload at a time. After an error it is of no further use.
 pub struct Stream {
@@ -46,7 +38,7 @@ pub struct Stream {
     /// The helper, if this is a relay.
     via: Option<NodeId>,
     service: Service,
-    wire: Arc<Wire>,
+    pub(super) wire: Arc<Wire>,
     timeout: Duration,
     pub(super) express: bool,
     /// Whether the link is one to pack for.
@@ -57,9 +49,9 @@ pub struct Stream {
     /// The peer's, if it has shown a certificate.
     pub(super) admission: Option<Arc<Admission>>,
     /// Only if payloads may go by RDMA. It is taken out while it runs, so that its own calls reach the socket.
-    framed: Option<Box<Framed>>,
+    pub(super) framed: Option<Box<Framed>>,
     /// The owners of file pages to which the kernel may still refer.
-    lent: Vec<Arc<dyn Send + Sync>>,
+    pub(super) lent: Vec<Arc<dyn Send + Sync>>,
 }
 
 /// What a callee's stream keeps, beside its socket, while it has no thread.
@@ -80,8 +72,8 @@ enum Stage {
 #[derive(Clone)]
 pub struct Canceller(Weak<Wire>);
 
-struct Wire {
-    socket: TcpStream,
+pub(super) struct Wire {
+    pub(super) socket: TcpStream,
     cancelled: AtomicBool,
 }
 
@@ -178,7 +170,7 @@ impl Stream {
     }
 
     /// The session through which payloads pass, if they are encrypted.
-    fn cipher(&self) -> Option<&RefCell<Sealed>> {
+    pub(super) fn cipher(&self) -> Option<&RefCell<Sealed>> {
         self.sealed.as_ref().filter(|sealed| sealed.borrow().covers_payloads())
     }
 
@@ -293,53 +285,6 @@ impl Stream {
         if len > 0 { self.write_piece(&mut piece, len, urgency) } else { Ok(()) }
     }
 
-    /// Writes `parts`, each of which is also a range of `file`. Large ones are not copied, unless they are encrypted.
-    ///
-    /// The kernel refers to the file's pages after this returns, so the stream keeps `owner`, which must keep them
-    /// unchanged. It does so until the peer next sends something, which it must do only once it has read them, or
-    /// until the connection ends. Only a handler may call this: its stream outlives a failed exchange.
-    pub fn write_mapped(
-        &mut self,
-        file: BorrowedFd,
-        parts: &[(Range<u64>, &[u8])],
-        owner: Arc<dyn Send + Sync>,
-        urgency: Urgency,
-    ) -> io::Result<()> {
-        let mut gathered = Vec::new();
-        for adjacent in parts.chunk_by(|(before, _), (after, _)| before.end == after.start) {
-            let range = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
-            if range.end - range.start < MIN_UNCOPIED_BYTES || self.framed.is_some() {
-                gathered.extend(adjacent.iter().map(|(_, bytes)| *bytes));
-            } else {
-                self.write_all_vectored(gathered.drain(..), urgency)?;
-                self.write_file(file, range, owner.clone(), urgency)?;
-            }
-        }
-        self.write_all_vectored(gathered, urgency)
-    }
-
-    /// It takes about half the CPU time of a write.
-    fn write_file(
-        &mut self,
-        file: BorrowedFd,
-        range: Range<u64>,
-        owner: Arc<dyn Send + Sync>,
-        urgency: Urgency,
-    ) -> io::Result<()> {
-        if self.cipher().is_none() {
-            self.lent.push(owner);
-        }
-        let mut offset = range.start;
-        while offset < range.end {
-            let len = ((range.end - offset) as usize).min(self.endpoint.outbound.piece_bytes());
-            self.pay_out(len, urgency, |socket, left| match self.cipher() {
-                Some(cipher) => cipher.borrow_mut().write_file(socket, file, &mut offset, left),
-                None => Ok(sendfile(socket, file, Some(&mut offset), left)?),
-            })?;
-        }
-        Ok(())
-    }
-
     fn write_piece(&self, mut piece: &mut [IoSlice], len: usize, urgency: Urgency) -> io::Result<()> {
         self.pay_out(len, urgency, |mut socket, _| {
             let written = match self.cipher() {
@@ -351,7 +296,7 @@ impl Stream {
     }
 
     /// Waits for the link to have room for `len` bytes, then calls `write` until none is left.
-    fn pay_out(
+    pub(super) fn pay_out(
         &self,
         mut len: usize,
         urgency: Urgency,
@@ -405,11 +350,6 @@ impl Stream {
         self.via.is_some() && self.via != self.endpoint.via(self.peer)
     }
 
-    /// For watching while the stream is borrowed.
-    pub(super) fn socket(&self) -> Arc<impl AsFd + use<>> {
-        self.wire.clone()
-    }
-
     /// The node at the other end of the socket.
     fn neighbour(&self) -> NodeId {
         self.via.unwrap_or(self.peer)
@@ -432,26 +372,6 @@ impl Stream {
         }
         let within = Timespec::try_from(within).map_err(io::Error::other)?;
         Ok(retry_on_intr(|| poll(&mut [PollFd::new(&self.wire.socket, PollFlags::IN)], Some(&within)))? > 0)
-    }
-
-    /// Closes a failed stream, as soon as the kernel has no more use for the pages that [`Self::write_mapped`] gave it.
-    ///
-    /// No timeout proves that, nor does an empty send queue: a socket on the same machine acknowledges pages without
-    /// copying them, and its paused reader can read them even after a reset.
-    pub(super) async fn close(self) {
-        if self.lent.is_empty() {
-            return;
-        }
-        // A reader that resumes finds the end of the stream, and closes its own end. This fails only if it has.
-        let _ = self.wire.socket.shutdown(Shutdown::Write);
-        if let Err(error) = socket::watch_and_reset_on_close(&self.wire.socket) {
-            debug!(%error, "cannot watch a failed stream");
-        }
-        while !matches!(self.becomes_readable(Duration::ZERO), Ok(true)) {
-            tokio::time::sleep(CLOSE_CHECK).await;
-        }
-        drop(self.wire);
-        drop(self.lent);
     }
 
     pub(super) fn into_parts(self) -> io::Result<(TcpStream, Layers)> {
@@ -515,12 +435,6 @@ impl Canceller {
             // It fails only if the connection has already ended.
             let _ = wire.socket.shutdown(Shutdown::Both);
         }
-    }
-}
-
-impl AsFd for Wire {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
     }
 }
 

@@ -106,7 +106,7 @@ impl Framed {
         limit: usize,
         urgency: Urgency,
     ) -> io::Result<usize> {
-        let (peer, socket) = (stream.peer, stream.socket());
+        let (peer, wire) = (stream.peer, stream.wire.clone());
         let Some((rdma, connection)) = self.rdma.as_ref().zip(self.connection.take()) else { return Ok(0) };
         let (limit, mut asked) = (limit.min(stream.endpoint.inbound.piece_bytes()), Ok(()));
         let outcome = if rdma.is_avoided(peer, connection.path) {
@@ -117,7 +117,7 @@ impl Framed {
                 asked = stream.send(&Frame::Ask(room), urgency);
                 asked.is_ok()
             };
-            connection.receive(buffer, limit, socket.as_fd(), ask).map_err(Some)
+            connection.receive(buffer, limit, wire.socket.as_fd(), ask).map_err(Some)
         };
         asked?;
         match outcome {

@@ -102,7 +102,7 @@ impl Framed {
         len: usize,
         urgency: Urgency,
     ) -> io::Result<usize> {
-        let (peer, socket) = (stream.peer, stream.socket());
+        let (peer, wire) = (stream.peer, stream.wire.clone());
         let blame = |Broken { path, reason }| {
             reason.into_iter().for_each(|reason| rdma.fall_back(peer, Setback::Failed(path), reason));
         };
@@ -118,7 +118,7 @@ impl Framed {
                     taken += std::mem::take(&mut unconfirmed);
                     let (connection, parts) =
                         (self.connection.take().expect("see above"), rest.parts.iter().copied());
-                    match connection.send(parts, room.min(len - taken), socket.as_fd()) {
+                    match connection.send(parts, room.min(len - taken), wire.socket.as_fd()) {
                         Ok((connection, count)) => (self.connection, unconfirmed) = (Some(connection), count),
                         Err(broken) => blame(broken),
                     }
