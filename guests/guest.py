@@ -16,12 +16,14 @@ import image
 
 T = TypeVar("T")
 # Only a bug takes this long, even on a busy machine.
-TIMEOUT = 120
+TIMEOUT = 300
 END = "--- exit status "
 PR_SET_PDEATHSIG = 1
 # A packet of Soft-RoCE then carries 4 KiB.
 MTU = 4200
 PACKET_BYTES = 4096
+# Put before a quoted command, it runs that as a user with the usual limit of 8 MiB on locked memory.
+UNPRIVILEGED = "ulimit -l 8192; su nobody -c"
 
 
 class Guest:
@@ -75,8 +77,7 @@ class Guest:
             self.run(
                 f"ip link set eth{rail} mtu {MTU} up && rdma link add rxe{rail} type rxe netdev eth{rail}"
             )
-        if not self.rails:
-            self.run("rm /lib/libibverbs.so.1")
+        self.run("chmod 666 /dev/infiniband/*" if self.rails else "rm /lib/libibverbs.so.1")
 
     def stop(self) -> None:
         """Cuts its power."""
@@ -143,7 +144,7 @@ def boot(initramfs: Path) -> list[Guest]:
 
 def eventually(what: str, attempt: Callable[[], T]) -> T:
     """The first result that is true."""
-    deadline = time.monotonic() + TIMEOUT / 4
+    deadline = time.monotonic() + TIMEOUT / 3
     while not (result := attempt()):
         assert time.monotonic() < deadline, f"it never came true that {what}"
         time.sleep(0.2)

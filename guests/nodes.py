@@ -4,7 +4,7 @@ import itertools
 from dataclasses import dataclass
 from typing import Any
 
-from guest import Guest, eventually
+from guest import UNPRIVILEGED, Guest, eventually
 
 BLOCK_BYTES = 1 << 20
 ETCD = "192.0.2.3:2379"
@@ -58,7 +58,7 @@ class Cluster:
     def __init__(self) -> None:
         self.nodes: list[Node] = []
 
-    def start(self, guests: list[Guest], flags: str = "") -> list[Node]:
+    def start(self, guests: list[Guest], flags: str = "", is_root: bool = True) -> list[Node]:
         """One node in each of `guests`. They hold only what a test asks for, so that it can count bytes."""
         ports = [next(_PORTS) for _ in guests]
         for guest, port in zip(guests, ports, strict=True):
@@ -69,10 +69,11 @@ class Cluster:
             command += (
                 f" --http 127.0.0.1:{port + 1000} --spare-copies never --lease 2s {flags.format(name=name)}"
             )
+            command = command if is_root else f"{UNPRIVILEGED} 'exec {command}'"
             self.nodes.append(Node(guest, name, guest.spawn(command, f"/tmp/{name}.log")))
         for node in self.nodes:
             eventually(f"{node.name} is ready", node.is_ready)
-            if node.guest.rails:
+            if node.guest.rails and is_root:
                 eventually("its arena is registered", lambda node=node: "registered the arena" in node.log())
         for policy in ["sessions", "memory"]:
             self.nodes[0].cli(f"policy off {policy}")

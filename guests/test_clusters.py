@@ -61,6 +61,16 @@ def test_a_host_without_the_library_serves_and_is_served_over_tcp(
         b.gets("other", 16)
 
 
+def test_a_node_that_may_not_lock_its_arena_says_so_and_copies(guests: list[Guest], cluster: Cluster) -> None:
+    a, b, _ = cluster.start(guests, is_root=False)
+    a.turn("agent", 16)
+
+    with by_verbs(a.guest, b.guest, 16 * BLOCK_BYTES):
+        b.gets("agent", 16)
+
+    assert "limit on locked memory" in b.rdma()["problem"]
+
+
 def test_a_rollout_reaches_hosts_with_and_without_a_device(guests: list[Guest], cluster: Cluster) -> None:
     first, second, third = guests
     nodes = cluster.start([first, first, second, second, third])

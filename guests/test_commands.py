@@ -2,12 +2,8 @@
 
 import json
 
-from guest import Guest, eventually
+from guest import UNPRIVILEGED, Guest, eventually
 from nodes import ETCD
-
-UNPRIVILEGED = (
-    "echo nobody:x:65534:65534::/tmp:/bin/sh >/etc/passwd; chmod 777 /tmp; chmod 666 /dev/infiniband/*"
-)
 
 
 def doctor(guest: Guest, flags: str, prefix: str = "sh -c") -> list[tuple[str, str]]:
@@ -34,8 +30,7 @@ def test_doctor_says_what_is_missing(guests: list[Guest]) -> None:
     assert "libibverbs.so.1" in found
     assert doctor(guests[0], "--rdma mlx5_0") == [("warning", "there is no RDMA device called mlx5_0")]
 
-    guests[0].run(UNPRIVILEGED)
-    verdict, found = doctor(guests[0], "--rdma", "ulimit -l 8192; su nobody -c")[0]
+    verdict, found = doctor(guests[0], "--rdma", UNPRIVILEGED)[0]
     assert verdict == "warning"
     assert found.endswith("a limit of 8.0 MiB")
 
