@@ -85,3 +85,17 @@ Doing them on several threads would mend that, but lets strangers use as many pr
 
 Of 28 ms: opening 2, **fetching 21**, the engine's check 1, appending 3.5. The largest fetches lack 600 MiB and run at 32 GB/s from end to end. Their first 4 MiB arrive after 4 ms. About a third of the slowest
 turns are small ones that met another host's large fetch, which on separate machines they would not. Twenty threads instead of eight for an append did not help.
+
+## A budget of processors
+
+Seven eighths of a host is too much to take from its engines. The first 20 s of seed 1, one run each, on 32 quiet cores. The second figure is beside eight processes that spin.
+
+| `processors` | `turns`, `tail_ms` | nodes' cores | on links of 100 Gbit/s, over the floor |
+|---|---|---|---|
+| 4 | 98 | 1.9 | 1.67 |
+| 8 | 74 and 64 | 2.2 | 1.15 and 1.22 |
+| **12** | **49** | 2.1 | **1.09** |
+| 28 | 37 and 40 | 2.4 | 1.09 and 1.07 |
+
+The budget bounds bursts, and hardly changes the processor time in all. Spinning neighbours cost no more than runs differ.
+A quarter was tried first. It fills such a link, but whole runs of `turns` had 60, 51 and 59 ms, which is more than a tenth of Mooncake's best. The default is three eighths, and at most 16.

@@ -68,7 +68,7 @@ whole session's. A lane idles for a round trip between transfers, and the other 
 1.16 cores busy, so on loopback pipelining has little to win. Over long round trips this has not been measured.
 
 Turns are served in the order in which they would finish under equal sharing (the fair sojourn protocol). Equal sharing
-itself makes two large turns both finish late, and first come, first served makes small ones wait. Reasoned, not measured.
+itself makes two large turns both finish late, and first come, first served makes small ones wait. Reasoned, not measured, and [since replaced](#the-order-of-long-fetches).
 
 ## Slow or silent
 
@@ -82,3 +82,22 @@ source is awaited, the plan ticks every 10 ms:
 
 Counting ticks instead of time means that a node's own pause is one tick. What remains indistinguishable from a pause is
 a source whose control thread does not run for half a second while this node's runs punctually.
+
+## The order of long fetches
+
+Without copies of heads, `turns-capped` stood at 1.3 to 1.5 times its floor. A lone fetch ran at the link's rate, so the rest was fetches that met, and copies left behind that had been evicted.
+The fair sojourn order had been chosen by reasoning about the mean. The tail is made of the largest fetches, and that order lets every smaller one go before them.
+
+| tail over floor, seeds 1, 2, 3 | a fluid model | `--shrink 4` on 8 cores, one run each |
+|---|---|---|
+| fair sojourn | 1.25, 1.21, 1.41 | 1.37, 1.28, 1.46; and 1.37, 1.29, 1.55 |
+| equal sharing | 1.30, 1.27, 1.44 | |
+| the one that would finish last first | 1.35, 1.31, 1.50 | |
+| first come, first served, and each keeps one lane | | 1.37, 1.29, 1.48 |
+| first come, first served, strictly | 1.21, 1.21, 1.31 | 1.33, 1.27, 1.41 |
+| **the same, but a turn gets its lane once those before it are late** | | **1.30, 1.27, 1.42** |
+
+On real processes, fetches of up to 20 ms went first in the last three rows. The strict order would let one slow source hold up every other fetch, which the last row prevents.
+At full size it has 1.31, 1.27 and 1.32. `workday --shrink 2` did not suffer: 515, 466 and 467 ms before, and 500, 453 and 467 after.
+
+Keeping the copies that large sessions leave behind gained another 3% in the model. It takes memory from standbys, and would gain nothing in a large cluster, so it was not built.

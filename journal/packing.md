@@ -60,7 +60,11 @@ Reduced traces with `contents=bf16`, on the same busy machine. No block was wron
 
 The two slow rollouts were not explained. Other work was competing for the processors, and all five ran before the next paragraph's change.
 
+On a quiet machine, five of six runs that followed met their goals: see [the benchmarks](../docs/benchmarks.md#the-wire).
+
 ## Wrong guesses
+
+The speed was taken to be the code's own. But with several codegen units and no LTO, as in `make quick`, it packed 0.8 GB/s instead of 14 to 23, and nodes took twice the processor time. The crate is now always one unit.
 
 Feeds of weights first reported their raw bytes to the tracker, which calls a feed slow at 0.6 of the best rate seen. Packed feeds raised that rate by a third,
 so a healthy feed of other data would have stood at 0.75. They now report the bytes on the wire. This was found by reading, and never seen to happen.

@@ -66,6 +66,11 @@ Not built: a swarm in which receivers ask in different orders, and one long pull
 
 On a quiet machine, seeds 1 and 2 of `samples` then had tails of 309 and 247 ms, against floors of 373 and 292.
 
+## On separate machines
+
+`samples --shrink 4` on 24 machines had tails of 937, 949 and 942 ms, whatever the seed's floor. The large prompts were fine. The slowest turns were those of prompts just under 8 MiB, which formed no chain,
+and twelve copies of that take 0.95 s at 78 MB/s. A size was the wrong measure. Now any fetch that takes over 20 ms of a link of known rate takes part, and the tails are 386, 322 and 314 ms.
+
 ## Why it is not the weights' code
 
 Both are broadcast chains, and they share the streams, the shaper and the packing. Weights have a tracker that places hundreds of hosts in stripes and mends the chain, over seconds, as background traffic. A turn cannot wait for a tracker's round, and
@@ -75,4 +80,4 @@ its source already hears from every receiver. Weights also arrive in a flat exte
 
 - A context that is only on disk is read by each receiver for itself. A source refers only for chunks that it has in memory.
 - A forwarder copies what it sends, once, so that a draft can be freed without waiting for a reader.
-- A link without `link_rate` is taken to carry 10 Gbit/s, and with 28 lanes only fetches of 224 MiB or more form chains. Neither number has been measured, and nothing has run on separate machines.
+- A link without `link_rate` is taken to carry 10 Gbit/s, and with 12 lanes only fetches of 96 MiB or more form chains. Neither number has been measured.

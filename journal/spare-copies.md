@@ -141,4 +141,40 @@ cluster never has them. They were removed in 801a518 and put back in 496a2a3. Th
 The guess was wrong on both counts. Heads take a seventh to a fifth off the tail, and removing them saved no traffic: standbys took the memory, and sent as much. Standbys do nothing for the tail at either size.
 They are there for `failover`, which missed 0.00049, 0.00079 and 0.00055 with standbys alone (shrunk by 2), against 0.00095 with none.
 
-So the traffic to cut is that of standbys. One for each session should cost about what is appended, and they cost three to four times that, probably because they change places as budgets swing. That has not been tried.
+So the traffic to cut is that of standbys. One for each session should cost about what is appended, and they cost three to four times that, probably because they change places as budgets swing.
+
+## One standby, at a limited rate
+
+`turns` sent 500 GB. Turns themselves need 165, and the goal was at most 282. So about one copy of what is appended (100 GB) could be afforded, and heads alone took twice that.
+
+A script replayed the traces against a model of each host's memory. It counted the blocks of a host that have no second copy in `failover`, where memory alone puts the least at 830.
+The former home is the standby in every row, any prefix counts, and turns evict standby copies from their ends.
+
+| on paper | blocks without a copy | standbys' GB in `turns` |
+|---|---|---|
+| a standby fetches nothing | 1,806 | 0 |
+| it fetches as much as is appended | 1,118 | 104 |
+| no limit | 979 | 158 |
+| 200 MB/s for each node | 957 | 83 |
+| **the same, and a full node hands back a copy that is under a third done** | **886** | **86** |
+| the same, under nine tenths | 919 | 95 |
+| the row in bold, evicting the copy that is least behind first | 891, and a fifth less deviation | 85 |
+
+The guess that standbys could be written once was wrong. With memory full, every move evicts about a session's worth of copies on the new home, and frees as much elsewhere. Keeping memory full therefore costs what moves
+cost, whatever the placement. A limit on the rate is the only bound, and 200 MB/s is more than `failover` needs and less than `turns` would take. The last row was not built, because it needs its own order of eviction.
+
+663174f replaced heads, levels, paces, precedence and grace with that rule. It also dropped the wait for an idle machine: the rate bounds the cost, and a host whose engines spin is never idle.
+
+| `failover` at full size, on machines of 8 cores | `miss_ratio` of seeds 1; 2; 3, in millionths | mean | sent, GB |
+|---|---|---|---|
+| before | 640; 820; 800 | 750 | 278 to 306 |
+| 663174f | 540, 400; 470, 420; 430, 490 | 460 | 219 to 232 |
+| a full node waits for the next append before it declines | 500, 540, 460; 440, 460, 400; 470, 440, 360 | 450 | 218 to 232 |
+| the first append after a move settles the standby, however small it is | 480, 370, 390; 440, 570, 420; 480, 510, 430 | 450 | 202 to 216 |
+| the same at 400 MB/s | 440; 350; 390 | 390 | 222 to 235 |
+| **200 MB/s, of which two seconds can be saved up** | 350, 410, 430, 600; 370, 490, 470, 550; 450, 590, 350, 470 | **460** | 220 to 238 |
+
+The later steps cannot be told apart by their misses, which depend on the host that is paused. Logs of each node's copies, one run a seed, showed that the memory which could have held standbys and did not fell from about 200 blocks a host to 130.
+Nodes have room for 2,500. **One run in four still misses the goal of 0.0005**, and only more memory or parity across homes would change that by much.
+
+Heads were worth 9 to 22% of the tail of `turns-capped` on 8 hosts, and nothing on 64, where they could not be made. [Another order of fetches](fetch.md#the-order-of-long-fetches) won back a third of that, at any size.
