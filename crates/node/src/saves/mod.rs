@@ -1,4 +1,4 @@
-//! Saved weights: promise 1. `docs/weights.md` gives the protocol and the argument for it.
+//! Saved weights: promise 1. `docs/how-weights-work.md` gives the protocol and the argument for it.
 //!
 //! A placement group's holders change in one way only, whether for a publish, a repair or a drain: each new holder gives a
 //! fresh receipt, and then one transaction checks the upload, the placement group's stamp and the holders' incarnations.

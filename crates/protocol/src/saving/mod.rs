@@ -1,7 +1,7 @@
 //! Decisions about saved weights: how a model's record may change, and which hosts keep which shards.
 //!
 //! Nothing here makes a copy safe. That takes a fresh receipt from each chosen holder and then one transaction,
-//! which the node carries out; see `docs/weights.md`. A poor choice here can therefore only cost time.
+//! which the node carries out; see `docs/how-weights-work.md`. A poor choice here can therefore only cost time.
 
 mod edit;
 mod holders;
