@@ -73,6 +73,25 @@ In a profile of the partitions, the kernel had two fifths of the difference from
 At 400 hosts on one quiet machine it is **still not enough**: with hints at their owners (16de187), set-up failed on a shard that did not answer. That was one run, with no profile.
 By the figures at 25 hosts, nodes and replayer need about 27 of its 32 cores in the timed part, and set-up is unpaced. It has not run on separate machines.
 
+### Where a turn's time goes
+
+A later look, with call graphs, found nothing to cut. On 25 hosts of a busy machine:
+
+| | cores | wake-ups a turn | B a block |
+|---|---|---|---|
+| by keys | 1.11 | 13.6 | 245 |
+| with sessions | 0.70 | 8.7 | 160 |
+
+So a wake-up costs about 80 µs either way, and half of that is the kernel's. Decoding the keys is 1.3% of a node, comparing them 2.6%, and keeping hints 1%.
+Only fewer round trips would help. Claiming the link with the lookup would save two wake-ups, but a rival would then wait for, and fence, a host that is still computing. It was not built.
+
+| on 8 cores | runs | cores | B a block | `tail_ms` | misses and takeovers |
+|---|---|---|---|---|---|
+| 100 hosts | 7 | 3.9 to 4.5 | 237 to 240 | 10, 24, 33, 44, 121, 133, 161 | 0 |
+| 400 hosts at a quarter of the load | 2 | 6.3 | 203 | 318, 653 | 0 |
+
+In the two slowest runs of 100 hosts the replayer itself was up to 0.2 s late. The set-up of 60 million blocks succeeded both times. By these figures 400 hosts need 16 to 18 cores and the replayer 4, but that has not been run.
+
 ## What has weakened
 
 The two things that were planned: a key asked for alone may be missed for a second after its put, and only puts that begin at the same key agree on a version.
