@@ -60,9 +60,14 @@ pub struct Call {
 #[expect(missing_docs, reason = "these mirror the client's calls")]
 pub enum Op {
     Open { session: SessionNo },
+    // Its appends are recorded as what they amount to: an `Append`, a `Put`, or one after the other.
+    Turn { session: SessionNo },
+    // A turn's resolve or stream. The turn has no epoch once it has fallen back.
+    Context { session: SessionNo, epoch: Option<Stamp>, keys: Vec<u64>, diverged: bool },
     Fork { parent: SessionNo, session: SessionNo, blocks: Option<u32>, exact: Option<Vec<BlockNo>> },
     Append { session: SessionNo, epoch: Stamp, at: u32, truncate: bool, blocks: Vec<BlockNo> },
     Resolve { session: SessionNo, epoch: Stamp, limit: u32 },
+    Stream { session: SessionNo, epoch: Stamp, limit: u32 },
     Read { session: SessionNo },
     Free { session: SessionNo },
     Home { session: SessionNo },
@@ -71,6 +76,7 @@ pub enum Op {
     Prefetch { session: SessionNo, to: Host },
     Put { after: Option<u64>, keys: Vec<u64>, blocks: Vec<BlockNo>, versions: Vec<u64> },
     Find { keys: Vec<u64> },
+    StreamKeys { keys: Vec<u64> },
     PrefixLen { keys: Vec<u64> },
     // Reads a view again, a while after it was taken.
     Recheck { taken: Micros },
@@ -101,6 +107,8 @@ pub enum Answer {
     // `Moved`, `Unavailable`, `Full` or `Conflict`: nothing was written.
     Refused(String),
     Unconfirmed(String),
+    // The turn went on without this open or append, which is then unconfirmed.
+    FellBack,
 }
 
 /// Names a session.
@@ -144,6 +152,7 @@ pub enum FaultKind {
     CutPair,
     DeadLinks,
     ShardMoves,
+    SessionMoves,
     FullDisk,
     FullMemory,
     CorruptDisk,
@@ -263,6 +272,9 @@ impl Op {
     pub fn session(&self) -> Option<SessionNo> {
         match *self {
             Self::Open { session }
+            | Self::Turn { session }
+            | Self::Context { session, .. }
+            | Self::Stream { session, .. }
             | Self::Fork { session, .. }
             | Self::Append { session, .. }
             | Self::Resolve { session, .. }
@@ -289,6 +301,11 @@ impl Op {
     pub(crate) fn kind(&self) -> &'static str {
         match self {
             Self::Open { .. } => "open",
+            Self::Turn { .. } => "turn",
+            Self::Context { epoch: Some(_), .. } => "turn_resolve",
+            Self::Context { epoch: None, .. } => "turn_stale",
+            Self::Stream { .. } => "stream",
+            Self::StreamKeys { .. } => "stream_keys",
             Self::Fork { .. } => "fork",
             Self::Append { blocks, .. } if blocks.is_empty() => "truncate",
             Self::Append { .. } => "append",
@@ -313,7 +330,11 @@ impl Op {
 
 impl Answer {
     pub(crate) fn is_success(&self) -> bool {
-        !matches!(self, Self::Wrong(_) | Self::Miss(_) | Self::Refused(_) | Self::Unconfirmed(_))
+        !matches!(self, Self::Wrong(_) | Self::Miss(_) | Self::Refused(_)) && !self.is_in_doubt()
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        matches!(self, Self::Unconfirmed(_) | Self::FellBack)
     }
 
     pub(crate) fn may_have_landed(&self) -> bool {
@@ -328,12 +349,17 @@ impl SessionNo {
 
     /// The key that this session writes at `position`.
     pub fn key(self, position: u32) -> u64 {
-        u64::from(self.0) << 16 | u64::from(position)
+        self.key_on(0, position)
+    }
+
+    /// The same on one of 64 branches, for clients whose keys must stand for their prefixes.
+    pub fn key_on(self, branch: u32, position: u32) -> u64 {
+        u64::from(self.0) << 16 | u64::from(branch << 10 | position)
     }
 
     /// The reverse of [`Self::key`]. Keys that are put lie above those of any session.
     pub(crate) fn of_key(key: u64) -> Option<(Self, u32)> {
-        Some((Self((key >> 16).try_into().ok()?), key as u32 & 0xffff))
+        Some((Self((key >> 16).try_into().ok()?), key as u32 & 0x3ff))
     }
 
     /// Its place among the shards.

@@ -33,6 +33,8 @@ pub struct Report {
     pub demands: u64,
     /// Hits that clients were owed, with no fault to excuse a miss.
     pub expectations: u64,
+    /// Turns that fell back.
+    pub fallbacks: u64,
     /// Where the record is saved.
     pub record: Option<PathBuf>,
 }
@@ -112,10 +114,10 @@ impl fmt::Display for Report {
             timeline.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
             writeln!(f)?;
         }
-        let Self { seed, operations, faults, tokens, expectations, seconds, .. } = self;
+        let Self { seed, operations, faults, tokens, fallbacks, expectations, seconds, .. } = self;
         writeln!(
             f,
-            "Seed {seed}: {operations} operations, {faults} faults, {tokens} tokens and {expectations} owed hits in {seconds:.0} s"
+            "Seed {seed}: {operations} operations, {faults} faults, {tokens} tokens, {fallbacks} fallbacks and {expectations} owed hits in {seconds:.0} s"
         )?;
         writeln!(
             f,

@@ -74,7 +74,7 @@ fn second_death(record: &Record, issue: &Issue) -> Option<Micros> {
 fn needs_group(call: &Call) -> bool {
     match (&call.op, &call.answer) {
         (Op::Read { .. }, Answer::View { stale, .. }) => !stale,
-        (Op::Open { .. } | Op::Fork { .. } | Op::Free { .. } | Op::Home { .. }, answer)
+        (Op::Open { .. } | Op::Turn { .. } | Op::Fork { .. } | Op::Free { .. } | Op::Home { .. }, answer)
         | (Op::Append { truncate: true, .. }, answer) => answer.is_success(),
         _ => false,
     }

@@ -34,10 +34,20 @@ pub(super) fn follow(verdict: &mut Verdict<'_>, base: List, calls: &[&Call]) -> 
                     handle.append(*at as usize, *truncate, blocks);
                 }
             }
-            (Op::Resolve { limit, .. }, Answer::View { blocks, missed, .. })
+            (Op::Resolve { limit, .. } | Op::Stream { limit, .. }, Answer::View { blocks, missed, .. })
                 if !handle.shows(*limit as usize, blocks, *missed as usize) =>
             {
                 verdict.blame(Promise::RightBytes, call, "a handle resolved to other blocks than its own");
+            }
+            // Where a turn parts from its session cannot be seen. Its append says what the session must then list.
+            (Op::Context { diverged: false, .. }, Answer::View { blocks, .. })
+                if !handle.begins_with(&blocks[..blocks.len().min(handle.list.len())]) =>
+            {
+                verdict.blame(
+                    Promise::RightBytes,
+                    call,
+                    "a turn resolved to other blocks than its session's",
+                );
             }
             _ => {}
         }
@@ -53,10 +63,15 @@ impl Handle {
     }
 
     fn shows(&mut self, limit: usize, blocks: &[BlockNo], missed: usize) -> bool {
-        let is_sure = self.in_doubt.is_none() && !self.is_mixed;
-        if is_sure && blocks.len() + missed != self.list.len().min(limit) {
-            return false;
-        }
+        (!self.is_sure() || blocks.len() + missed == self.list.len().min(limit)) && self.begins_with(blocks)
+    }
+
+    fn is_sure(&self) -> bool {
+        self.in_doubt.is_none() && !self.is_mixed
+    }
+
+    fn begins_with(&mut self, blocks: &[BlockNo]) -> bool {
+        let is_sure = self.is_sure();
         blocks.iter().enumerate().all(|(position, &block)| match self.list.get(position) {
             Some(Some(own)) if is_sure => *own == block,
             _ if !is_sure && self.offered.contains(&(position, block)) => true,

@@ -32,7 +32,8 @@ fn is_excused(record: &Record, expected: &Expectation) -> bool {
         }
         // Filling one host sends its sessions to the others. After a stop, only what the disks took is left.
         Partition | OneWayPartition | CutPair | DeadLinks | FullMemory | EnginePause | StopAll => true,
-        Terminate | Drain | ShardMoves | Overfill | Quota | WrongClock | EngineKill | CorruptMemory => false,
+        Terminate | Drain | ShardMoves | SessionMoves | Overfill | Quota => false,
+        WrongClock | EngineKill | CorruptMemory => false,
         FullDisk | CorruptDisk | CorruptCache | FailingCache | ForeignCache => false,
         EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff => false,
     })

@@ -1,5 +1,6 @@
 //! A record against each promise. Each module holds the checks of one subject.
 
+mod fallbacks;
 mod fencing;
 mod handles;
 mod misses;
@@ -23,6 +24,7 @@ pub fn judge(record: &Record) -> Report {
     origins::check(&mut verdict);
     let losses = fencing::check(&mut verdict);
     sessions::check(&mut verdict, &losses);
+    fallbacks::check(&mut verdict);
     weights::check(&mut verdict);
     misses::check(&mut verdict);
     progress::check(&mut verdict);
@@ -66,10 +68,11 @@ fn figures(record: &Record) -> Report {
     }
     for call in &record.calls {
         report.operations += u64::from(!matches!(call.op, Op::Recheck { .. }));
+        report.fallbacks += u64::from(call.answer == Answer::FellBack);
         let tally = report.calls.entry(call.op.kind()).or_default();
         tally.calls += 1;
         tally.done += u64::from(call.answer.is_success());
-        tally.unconfirmed += u64::from(matches!(call.answer, Answer::Unconfirmed(_)));
+        tally.unconfirmed += u64::from(call.answer.is_in_doubt());
         if let Answer::View { blocks, missed, .. } = &call.answer {
             tally.blocks += blocks.len() as u64;
             tally.missed_blocks += u64::from(*missed);

@@ -123,9 +123,9 @@ impl State {
         Some(Self { floor, session })
     }
 
-    /// Whether the session may begin with `prefix`.
-    pub(super) fn begins_with(&self, prefix: &[BlockNo]) -> bool {
-        self.session.as_ref().is_some_and(|it| it.blocks.as_ref().is_none_or(|list| stand(list, 0, prefix)))
+    /// Whether the session may list `blocks` from `at` on.
+    pub(super) fn lists(&self, at: usize, blocks: &[BlockNo]) -> bool {
+        self.session.as_ref().is_some_and(|it| it.blocks.as_ref().is_none_or(|list| stand(list, at, blocks)))
     }
 }
 

@@ -6,8 +6,12 @@ use crate::record::Micros;
 
 /// What a busy machine may add to a call's timeout.
 const LATE: Micros = 10_000_000;
-const KINDS: [&str; 15] = [
+const KINDS: [&str; 19] = [
     "open",
+    "turn",
+    "turn_resolve",
+    "stream",
+    "stream_keys",
     "append",
     "truncate",
     "resolve",
@@ -23,6 +27,7 @@ const KINDS: [&str; 15] = [
     "weights",
     "rollout",
 ];
+const GIVE_BLOCKS: [&str; 6] = ["resolve", "read", "resolve_keys", "turn_resolve", "stream", "stream_keys"];
 
 pub(super) fn check(verdict: &mut Verdict<'_>) {
     let record = verdict.record;
@@ -41,7 +46,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
         let listed = tally.blocks + tally.missed_blocks;
         let summary = if tally.done * 10 <= tally.calls {
             format!("only {} of {} calls of {kind} succeeded", tally.done, tally.calls)
-        } else if matches!(kind, "resolve" | "read" | "resolve_keys") && tally.blocks * 10 <= listed {
+        } else if GIVE_BLOCKS.contains(&kind) && tally.blocks * 10 <= listed {
             format!("{kind} gave only {} of {listed} blocks", tally.blocks)
         } else {
             continue;

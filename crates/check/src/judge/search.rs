@@ -26,8 +26,8 @@ pub(super) struct Event<'a> {
 pub(super) enum Claim {
     Certain(Step),
     Possible(Step),
-    /// The session began with these blocks at some time before the end.
-    Once(Vec<BlockNo>),
+    /// The session listed these blocks, from this position on, at some time before the end.
+    Once(usize, Vec<BlockNo>),
 }
 
 /// Why a history was not accepted, and at which event.
@@ -50,7 +50,7 @@ pub(super) fn linearize(events: &[Event<'_>]) -> Result<(), Failure> {
     let mut moments: Vec<_> = starts.chain(ends).collect();
     moments.sort_unstable();
 
-    let remembers = events.iter().any(|event| matches!(event.claim, Claim::Once(_)));
+    let remembers = events.iter().any(|event| matches!(event.claim, Claim::Once(..)));
     let mut search = Search { events, pending: Vec::new(), past: remembers.then(HashSet::default) };
     let mut worlds = vec![World::default()];
     for (_, is_end, index) in moments {
@@ -75,9 +75,9 @@ impl Search<'_> {
     /// The worlds in which event `due` is over.
     fn settle(&mut self, worlds: Vec<World>, due: usize) -> Result<Vec<World>, Failure> {
         let claim = &self.events[due].claim;
-        if let Claim::Once(prefix) = claim {
+        if let Claim::Once(at, blocks) = claim {
             self.explore(worlds.clone(), due)?;
-            let was = self.past.iter().flatten().any(|state| state.begins_with(prefix));
+            let was = self.past.iter().flatten().any(|state| state.lists(*at, blocks));
             return if was { Ok(worlds) } else { Err(Failure::Impossible(due)) };
         }
         let mut next = if matches!(claim, Claim::Possible(_)) { worlds.clone() } else { Vec::new() };
@@ -112,7 +112,7 @@ impl Search<'_> {
                 let (step, is_certain) = match &self.events[index].claim {
                     Claim::Certain(step) => (step, true),
                     Claim::Possible(step) => (step, false),
-                    Claim::Once(_) => continue,
+                    Claim::Once(..) => continue,
                 };
                 let Some(state) = world.state.after(step) else { continue };
                 let mut next =

@@ -22,7 +22,11 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     calls.sort_by_key(|call| call.start);
     let mut histories = Histories::default();
     for &call in &calls {
-        if let Op::Append { session, epoch, .. } | Op::Resolve { session, epoch, .. } = call.op {
+        if let Op::Append { session, epoch, .. }
+        | Op::Resolve { session, epoch, .. }
+        | Op::Stream { session, epoch, .. }
+        | Op::Context { session, epoch: Some(epoch), .. } = call.op
+        {
             histories.uses.entry((session, epoch)).or_default().push(call);
         } else if let Op::Fork { parent, .. } = call.op
             && call.answer.may_have_landed()
@@ -30,6 +34,10 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
             histories.forked.entry(parent).or_insert(call.start);
         } else if let (&Op::Pin { session }, Answer::Done) = (&call.op, &call.answer) {
             histories.pinned.insert(session);
+        } else if let Op::Put { blocks, .. } = &call.op
+            && call.answer.may_have_landed()
+        {
+            histories.put.extend(blocks);
         }
     }
     calls.iter().for_each(|call| histories.add(verdict, call));
@@ -86,11 +94,17 @@ struct Histories<'a> {
     forked: HashMap<SessionNo, Micros>,
     /// These never expire. A run pins a session only just after creating it.
     pinned: HashSet<SessionNo>,
+    /// These may be found by their keys whatever a session lists.
+    put: HashSet<BlockNo>,
+    /// The length that each handle last reported.
+    lens: HashMap<(SessionNo, Stamp), usize>,
 }
 
 impl<'a> Histories<'a> {
     fn add(&mut self, verdict: &mut Verdict<'_>, call: &'a Call) {
-        if let (Op::Find { keys }, Answer::View { blocks, .. }) = (&call.op, &call.answer) {
+        if let (Op::Find { keys } | Op::StreamKeys { keys }, Answer::View { blocks, .. }) =
+            (&call.op, &call.answer)
+        {
             return self.add_find(call, keys, blocks);
         }
         let Some(session) = call.op.session() else { return };
@@ -98,7 +112,14 @@ impl<'a> Histories<'a> {
         let step = match (&call.op, &call.answer) {
             (Op::Read { .. }, Answer::View { blocks, stale: true, .. }) if blocks.is_empty() => return,
             (Op::Read { .. }, Answer::View { blocks, stale: true, .. }) => {
-                return self.push(session, call, Some(call.end), Claim::Once(blocks.clone()));
+                return self.push(session, call, Some(call.end), Claim::Once(0, blocks.clone()));
+            }
+            (Op::Context { epoch: None, .. }, Answer::View { blocks, .. }) => {
+                return self.add_stale_context(session, call, blocks);
+            }
+            (Op::Context { epoch: Some(epoch), keys, .. }, Answer::View { blocks, .. }) => {
+                let own = self.lens.get(&(session, *epoch)).map_or(0, |&len| len.min(blocks.len()));
+                return self.add_find(call, &keys[own..], &blocks[own..]);
             }
             (Op::Read { .. }, Answer::View { blocks, missed, .. }) => {
                 Step::See { blocks: padded(blocks, blocks.len() + *missed as usize), limit: None }
@@ -123,7 +144,7 @@ impl<'a> Histories<'a> {
             (_, Answer::Refused(_) | Answer::Miss(_)) => return,
             (Op::Move { to, .. }, _) => Step::Move(*to),
             (Op::Free { .. }, _) => Step::Free { ended: call.end },
-            (Op::Open { .. }, _) => {
+            (Op::Open { .. } | Op::Turn { .. }, _) => {
                 Step::Open { host, began, grant: self.grant(verdict, session, call, &[]) }
             }
             (Op::Fork { parent, blocks: limit, exact, .. }, _) => {
@@ -141,6 +162,11 @@ impl<'a> Histories<'a> {
                 Step::Create { host, began, grant }
             }
             (&Op::Append { epoch, at, truncate, ref blocks, .. }, _) => {
+                if call.answer.is_success() {
+                    let (len, end) =
+                        (self.lens.entry((session, epoch)).or_default(), at as usize + blocks.len());
+                    *len = if truncate { end } else { end.max(*len) };
+                }
                 let step = Step::Append { epoch, at: at as usize, truncate, blocks: blocks.clone() };
                 return self.add_append(session, epoch, call, step);
             }
@@ -149,13 +175,21 @@ impl<'a> Histories<'a> {
         self.push_outcome(session, call, step);
     }
 
-    /// A block that is found by its key still stands in its session, unless a fork may have it.
+    /// A block that is found by its key still stands in its session, unless it was put or a fork may have it.
     fn add_find(&mut self, call: &'a Call, keys: &[u64], blocks: &[BlockNo]) {
-        if let Some((&key, &block)) = keys.iter().zip(blocks).next_back()
+        if let Some((&key, &block)) = keys.iter().zip(blocks).rfind(|(_, block)| !self.put.contains(block))
             && let Some((session, at)) = SessionNo::of_key(key)
             && self.forked.get(&session).is_none_or(|&forked| forked > call.end)
         {
             self.push(session, call, Some(call.end), Claim::Certain(Step::Holds(at as usize, block)));
+        }
+    }
+
+    /// What a turn that has fallen back is given was put, or its session has listed it.
+    fn add_stale_context(&mut self, session: SessionNo, call: &'a Call, blocks: &[BlockNo]) {
+        let listed = Vec::from_iter((0..).zip(blocks).filter(|(_, block)| !self.put.contains(block)));
+        for (at, &block) in listed {
+            self.push(session, call, Some(call.end), Claim::Once(at, vec![block]));
         }
     }
 
@@ -179,13 +213,14 @@ impl<'a> Histories<'a> {
     }
 
     fn grant(
-        &self,
+        &mut self,
         verdict: &mut Verdict<'_>,
         session: SessionNo,
         call: &Call,
         known: &[BlockNo],
     ) -> Option<Grant> {
         let Answer::Handle { incarnation, epoch, len } = call.answer else { return None };
+        self.lens.insert((session, epoch), len as usize);
         let uses = self.uses.get(&(session, epoch)).map(Vec::as_slice).unwrap_or_default();
         Some(Grant {
             incarnation,

@@ -45,11 +45,15 @@ pub(super) fn leading_to(record: &Record, at: Micros, culprit: Option<&Call>) ->
 fn concerns(call: &Call, culprit: &Call) -> bool {
     let sessions = |call: &Call| match call.op {
         Op::Fork { parent, session, .. } => [Some(parent), Some(session)],
-        Op::Find { ref keys } => [keys.first().and_then(|&key| SessionNo::of_key(key)).map(|it| it.0), None],
+        Op::Find { ref keys } | Op::StreamKeys { ref keys } => {
+            [keys.first().and_then(|&key| SessionNo::of_key(key)).map(|it| it.0), None]
+        }
         _ => [call.op.session(), None],
     };
     let first_key = |call: &Call| match &call.op {
-        Op::Put { keys, .. } | Op::Find { keys } | Op::PrefixLen { keys } => keys.first().copied(),
+        Op::Put { keys, .. } | Op::Find { keys } | Op::StreamKeys { keys } | Op::PrefixLen { keys } => {
+            keys.first().copied()
+        }
         _ => None,
     };
     sessions(call).iter().any(|session| session.is_some() && sessions(culprit).contains(session))

@@ -60,6 +60,10 @@ impl Caller<'_> {
         self.client().cache(NAMESPACE).expect("the namespace is valid")
     }
 
+    pub(super) fn session(&self, handle: &Handle) -> Session {
+        handle.inner.with_timeout(self.timeout)
+    }
+
     pub(super) async fn open(&self, session: SessionNo) -> Result<Handle> {
         let inner = self.call(Op::Open { session }, self.cache().open(&session.name()), granted).await?;
         Ok(Handle { session, inner })
@@ -100,7 +104,7 @@ impl Caller<'_> {
         let (Change { at, truncate, blocks }, session) = (change.clone(), handle.session);
         let keys = (at..).map(|position| session.key(position));
         let (new, versions) = self.payload(keys, &blocks);
-        let inner = handle.inner.with_timeout(self.timeout);
+        let inner = self.session(handle);
         let op = Op::Append { session, epoch: inner.handle().epoch, at, truncate, blocks };
         let call = async {
             if truncate { inner.replace_from(at, new).await } else { inner.append_at(at, new).await }
@@ -111,7 +115,7 @@ impl Caller<'_> {
     }
 
     pub(super) async fn resolve(&self, handle: &Handle, limit: u32) -> Result<View> {
-        let inner = handle.inner.with_timeout(self.timeout);
+        let inner = self.session(handle);
         let op = Op::Resolve { session: handle.session, epoch: inner.handle().epoch, limit };
         self.view(op, inner.resolve_first(limit), |_| true).await
     }
@@ -249,7 +253,11 @@ impl Caller<'_> {
         hosts.iter().map(|&host| Name::new(&self.stage.cluster.name(host))).collect()
     }
 
-    fn payload(&self, keys: impl Iterator<Item = u64>, blocks: &[BlockNo]) -> (Payload, Vec<Version>) {
+    pub(super) fn payload(
+        &self,
+        keys: impl Iterator<Item = u64>,
+        blocks: &[BlockNo],
+    ) -> (Payload, Vec<Version>) {
         let new: Payload =
             keys.zip(blocks).map(|(key, &block)| contents::block(key, block, self.stage.scale)).collect();
         let cache = self.cache();
@@ -277,7 +285,7 @@ impl Caller<'_> {
         Ok(View { pinned, blocks, taken: self.stage.now() })
     }
 
-    async fn call<T>(
+    pub(super) async fn call<T>(
         &self,
         op: Op,
         call: impl Future<Output = Result<T>>,
@@ -286,39 +294,40 @@ impl Caller<'_> {
         let start = self.stage.now();
         let result = call.await;
         let end = self.stage.now();
-        let answer = match &result {
-            Ok(value) => answer(value),
-            Err(Error::Miss(text)) => Answer::Miss(text.clone()),
-            Err(Error::Unconfirmed(text)) => Answer::Unconfirmed(text.clone()),
-            // Only an append can be improper: an unconfirmed truncate may have left its position beyond the end.
-            Err(error @ Error::Invalid(_)) if !matches!(op, Op::Append { .. }) => {
-                Answer::Wrong(error.to_string())
-            }
-            Err(error) => Answer::Refused(error.to_string()),
-        };
+        let answer = result.as_ref().map_or_else(|error| failure(&op, error), answer);
         self.record(start, end, op, answer);
         result
     }
 
-    fn record(&self, start: Micros, end: Micros, op: Op, answer: Answer) {
+    pub(super) fn record(&self, start: Micros, end: Micros, op: Op, answer: Answer) {
         let deadline =
             (!matches!(op, Op::Publish { .. })).then(|| start + self.timeout.as_micros() as Micros);
         self.stage.record.lock().calls.push(Call { host: self.host, start, end, deadline, op, answer });
     }
 }
 
-type Payload = Vec<(tensorkeel_client::Key, tensorkeel_client::Bytes)>;
+pub(super) type Payload = Vec<(tensorkeel_client::Key, tensorkeel_client::Bytes)>;
 
 /// A model has room for only so many names of versions.
 fn model(version: u32) -> String {
     format!("check-{}", version / 1000)
 }
 
-fn granted(session: &Session) -> Answer {
+pub(super) fn granted(session: &Session) -> Answer {
     let handle = session.handle();
     Answer::Handle { incarnation: handle.incarnation, epoch: handle.epoch, len: handle.len }
 }
 
-fn verdict(is_right: bool, otherwise: &str) -> Answer {
+pub(super) fn failure(op: &Op, error: &Error) -> Answer {
+    match error {
+        Error::Miss(text) => Answer::Miss(text.clone()),
+        Error::Unconfirmed(text) => Answer::Unconfirmed(text.clone()),
+        // Only an append can be improper: an unconfirmed truncate may have left its position beyond the end.
+        Error::Invalid(_) if !matches!(op, Op::Append { .. }) => Answer::Wrong(error.to_string()),
+        _ => Answer::Refused(error.to_string()),
+    }
+}
+
+pub(super) fn verdict(is_right: bool, otherwise: &str) -> Answer {
     if is_right { Answer::Done } else { Answer::Wrong(otherwise.into()) }
 }

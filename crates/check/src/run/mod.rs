@@ -7,6 +7,7 @@ mod caller;
 mod clocks;
 mod contents;
 mod conversations;
+mod crowds;
 mod disk_faults;
 mod disks;
 mod engine;
@@ -20,7 +21,11 @@ mod quota;
 mod scenario;
 mod stage;
 mod stalls;
+mod stranding;
+mod streams;
 mod tokens;
+mod turn_agent;
+mod turns;
 mod worker;
 
 use std::path::PathBuf;
@@ -118,7 +123,10 @@ pub async fn run(options: Options) -> Result<Record> {
     for _ in 0..conversations::ENGINES {
         load.spawn(conversations::converse(stage.clone(), seeds.random()));
     }
-    for host in (0..HOSTS).filter(|_| options.memory != Memory::Tight) {
+    for _ in 0..turn_agent::AGENTS {
+        load.spawn(turn_agent::converse(stage.clone(), seeds.random()));
+    }
+    for host in 0..HOSTS {
         load.spawn(stalls::watch(stage.clone(), host));
     }
 

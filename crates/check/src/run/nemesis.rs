@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::FutureExt;
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -16,12 +17,13 @@ use tensorkeel_cluster::{Disk, Members};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::arena::Ballast;
+use super::crowds::Crowd;
 use super::disks::{self, Damage};
 use super::engine::{self, EngineProcess};
 use super::probes::{self, LocalCopies};
 use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use super::{clocks, contents, disk_faults, operator, quota, tokens};
+use super::{clocks, contents, disk_faults, operator, quota, stranding, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
@@ -48,6 +50,9 @@ enum Episode {
     DiskRace,
     LoseHome,
     FreeWhileAway,
+    /// A shard loses its owner and a backup to this fault, while a session of it has turns.
+    Strand(FaultKind),
+    Crowd,
 }
 
 const DECK: &[Episode] = {
@@ -112,6 +117,13 @@ const ON_DISKS: &[Episode] = {
     ]
 };
 
+/// One of these follows every other episode.
+const ON_TURNS: &[Episode] = {
+    use Episode::*;
+    use FaultKind::*;
+    &[Strand(Kill), Strand(Pause), Strand(Partition), Crowd, Crowd, Single(SessionMoves)]
+};
+
 /// All that happens where memory is snug. None of it may cost a block.
 const PLANNED: &[Episode] = {
     use Episode::*;
@@ -163,8 +175,8 @@ impl<'a> Nemesis<'a> {
     pub(super) async fn run(mut self) -> Result<()> {
         let cluster = &self.stage.cluster;
         let is_snug = self.stage.memory == Memory::Snug;
-        let [mut deck, mut rare, mut on_disks] =
-            [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS].map(Deck::of);
+        let [mut deck, mut rare, mut on_disks, mut on_turns] =
+            [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS, ON_TURNS].map(Deck::of);
         cluster.metadata().snapshot(Members::All).await?;
         for host in 0..HOSTS {
             cluster.snapshot(host).await?;
@@ -185,8 +197,11 @@ impl<'a> Nemesis<'a> {
             if self.rng.random_ratio(1, 3) && !is_snug {
                 cluster.snapshot(hosts[2]).await?;
             }
-            let extras =
-                [(self.stage.disks.is_some(), &mut on_disks), (count % EPISODES_PER_RARE == 0, &mut rare)];
+            let extras = [
+                (self.stage.disks.is_some(), &mut on_disks),
+                (count % EPISODES_PER_RARE == 0, &mut rare),
+                (count % 2 == 0, &mut on_turns),
+            ];
             for (is_due, deck) in extras {
                 if is_due && !is_snug && Instant::now() < self.until {
                     std::mem::swap(&mut self.rng, &mut self.extra_rng);
@@ -227,6 +242,13 @@ impl<'a> Nemesis<'a> {
             Episode::DiskRace => disk_faults::race(stage, hosts, &mut self.rng).await,
             Episode::LoseHome => disk_faults::lose_the_home(stage, hosts).await,
             Episode::FreeWhileAway => disk_faults::free_while_away(stage, hosts, &mut self.rng).await,
+            Episode::Strand(kind) => stranding::strand(stage, kind, &mut self.rng).await,
+            Episode::Crowd => {
+                let Some(crowd) = Crowd::prepare(stage, hosts, &mut self.rng).await else { return Ok(()) };
+                let (kind, lead) = (self.brief_fault(), self.a_while(0, 20));
+                let victim = hosts[self.rng.random_range(0..3)];
+                tokio::join!(crowd.fetch(), lead.then(|()| self.strike(kind, victim))).1
+            }
         }
     }
 
@@ -278,6 +300,11 @@ impl<'a> Nemesis<'a> {
             StopAll => disk_faults::stop_all(stage, hosts, &mut self.rng).await,
             Stall => unreachable!("no deck has it"),
             ShardMoves => operator::shuffle_shards(stage, host, &mut self.rng).await,
+            SessionMoves => {
+                let (kind, mut rng) = (self.brief_fault(), SmallRng::seed_from_u64(self.rng.random()));
+                let struck = self.a_while(0, 1500).then(|()| self.strike(kind, hosts[1]));
+                tokio::join!(operator::shuffle_sessions(stage, host, &mut rng), struck).1
+            }
             LongPause => self.long_pause(hosts).await,
             FullDisk => {
                 let fault = stage.inject(kind, &[host]);

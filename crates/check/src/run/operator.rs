@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tensorkeel_client::Name;
-use tensorkeel_client::policy::{Action, Proposal};
+use tensorkeel_client::policy::{Action, NodeLoad, Proposal};
 use tensorkeel_cluster::{Disk, Members};
 use tokio::time::{sleep, timeout};
 
@@ -119,14 +119,35 @@ pub(super) async fn kill_together(
 
 /// Plays a policy that gives shards to any host at all.
 pub(super) async fn shuffle_shards(stage: &Stage, host: Host, rng: &mut impl Rng) -> Result<()> {
-    let (client, _fault) = (stage.on(host).client(), stage.inject(FaultKind::ShardMoves, &[]));
+    let _fault = stage.inject(FaultKind::ShardMoves, &[]);
+    let shards = |node: &NodeLoad| node.shards.iter().map(|load| load.shard).collect();
+    shuffle(stage, host, rng, shards, |shard, to| Action::MoveShard { shard, to }).await
+}
+
+/// Plays the `sessions` policy, with no regard for load. Not where each change of home needs a cause in the record.
+pub(super) async fn shuffle_sessions(stage: &Stage, host: Host, rng: &mut impl Rng) -> Result<()> {
+    if !stage.record.lock().migrates {
+        return Ok(());
+    }
+    let _fault = stage.inject(FaultKind::SessionMoves, &[]);
+    let sessions = |node: &NodeLoad| node.sessions.iter().map(|load| load.session.clone()).collect();
+    shuffle(stage, host, rng, sessions, |session, to| Action::MoveSession { session, to }).await
+}
+
+async fn shuffle<T>(
+    stage: &Stage,
+    host: Host,
+    rng: &mut impl Rng,
+    candidates: impl Fn(&NodeLoad) -> Vec<T>,
+    action: impl Fn(T, Name) -> Action,
+) -> Result<()> {
+    let client = stage.on(host).client();
     for _ in 0..ROUNDS {
         let Ok(load) = client.observe().await else { continue };
         let mut proposals = Vec::new();
-        for load in load.nodes.iter().flat_map(|node| &node.shards).choose_multiple(rng, MOVES_A_ROUND) {
+        for candidate in load.nodes.iter().flat_map(&candidates).choose_multiple(rng, MOVES_A_ROUND) {
             let to = Name::new(&stage.cluster.name(rng.random_range(0..HOSTS)))?;
-            let action = Action::MoveShard { shard: load.shard, to };
-            proposals.push(Proposal { action, reason: "no reason".into() });
+            proposals.push(Proposal { action: action(candidate, to), reason: "no reason".into() });
         }
         client.propose("shuffle", proposals).await.ok();
         sleep(Duration::from_millis(rng.random_range(0..300))).await;

@@ -15,6 +15,8 @@ use super::contents::{self, Size};
 use super::names::{Names, uneven};
 use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
+use super::streams::Pace;
+use super::turns::TakenTurn;
 use crate::record::{BlockNo, Host, SessionNo};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,7 +62,7 @@ impl<'a> Worker<'a> {
     async fn step(&mut self) -> Result<()> {
         let (session, is_spent) = self.names.pick(self.stage, &mut self.rng);
         let other = self.rng.random_range(0..HOSTS);
-        let outcome = match self.rng.random_range(0..100) {
+        let outcome = match self.rng.random_range(0..118) {
             _ if is_spent => self.retire(session).await,
             0..24 => self.turn(session).await,
             24..44 => self.use_old_handle().await,
@@ -72,6 +74,9 @@ impl<'a> Worker<'a> {
             77..80 => self.fork(session).await,
             80..83 => self.find_session(session).await,
             83..99 => self.share().await,
+            99..111 => self.take_turn(session).await,
+            111..114 => self.stream_old_handle().await,
+            114..117 => self.stream_keys(session).await,
             _ => self.load().await,
         };
         if let Err(Error::Unconfirmed(_)) = outcome {
@@ -106,6 +111,55 @@ impl<'a> Worker<'a> {
         }
         self.hold(view);
         self.change(handle, change).await
+    }
+
+    /// The one call for a turn, or its like on a handle that may be superseded.
+    async fn take_turn(&mut self, session: SessionNo) -> Result<()> {
+        let reused = self.rng.random_ratio(1, 4).then(|| self.handles.pop_front()).flatten();
+        // The length of a handle whose last change failed may not be its list's.
+        let mut turn = match reused.filter(|(_, last)| last.is_some()) {
+            Some((handle, _)) => TakenTurn::on(&handle),
+            None => self.caller().turn(session).await?,
+        };
+        let outcome = self.finish_turn(&mut turn).await;
+        if turn.fell_back() || matches!(outcome, Err(Error::Unconfirmed(_))) {
+            self.names.doubt(turn.session);
+        }
+        outcome
+    }
+
+    async fn finish_turn(&mut self, turn: &mut TakenTurn) -> Result<()> {
+        let session = turn.session;
+        let keys = Vec::from_iter((0..self.rng.random_range(1..LONGEST_SESSION)).map(|at| session.key(at)));
+        let found = self.caller().context(turn, &keys, Pace::draw(&mut self.rng)).await?.blocks.len() as u32;
+        if self.rng.random_ratio(1, 8) {
+            self.caller().adopt(turn).await?;
+        }
+        let at = if self.rng.random_ratio(1, 6) { self.rng.random_range(0..=found) } else { found };
+        let keys = Vec::from_iter((at..at + self.rng.random_range(1..5)).map(|at| session.key(at)));
+        let blocks = self.stage.new_blocks(keys.len() as u32);
+        let mut outcome = self.caller().extend(turn, at, &keys, &blocks).await;
+        while matches!(outcome, Err(Error::Unconfirmed(_))) && self.rng.random() {
+            outcome = self.caller().extend(turn, at, &keys, &blocks).await;
+        }
+        outcome
+    }
+
+    async fn stream_old_handle(&mut self) -> Result<()> {
+        let (caller, pace) = (self.caller(), Pace::draw(&mut self.rng));
+        let limit = self.rng.random_range(1..2 * LONGEST_SESSION);
+        match self.handles.get(uneven(&mut self.rng, KEPT_HANDLES as u32) as usize) {
+            Some((handle, _)) => caller.stream(handle, limit, pace).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    async fn stream_keys(&mut self, session: SessionNo) -> Result<()> {
+        let keys = match self.rng.random() {
+            true => self.draw_prefix().0,
+            false => (0..self.rng.random_range(1..LONGEST_SESSION)).map(|at| session.key(at)).collect(),
+        };
+        self.caller().stream_keys(&keys, Pace::draw(&mut self.rng)).await.map(drop)
     }
 
     async fn use_old_handle(&mut self) -> Result<()> {

@@ -1,0 +1,65 @@
+//! A turn falls back only with cause, and only its answers and a read's are ever stale.
+
+use super::Verdict;
+use crate::Promise;
+use crate::record::{Answer, Call, Fault, FaultKind, Host, Micros, Op, Record};
+
+/// The second for which a shard must have been silent, less what a heartbeat may have been overdue already.
+const SILENCE: Micros = 850_000;
+/// Links are made again, and a stranded shard gets its next token, within this time after a fault.
+const RECOVERY: Micros = 1_500_000;
+
+pub(super) fn check(verdict: &mut Verdict<'_>) {
+    let record = verdict.record;
+    for call in &record.calls {
+        match (&call.op, &call.answer) {
+            (_, Answer::FellBack) if !has_cause(record, call) => {
+                verdict.blame(Promise::Progress, call, "a turn fell back although its shard could answer");
+            }
+            (Op::Context { epoch: None, .. }, Answer::View { blocks, stale: false, .. })
+                if !blocks.is_empty() =>
+            {
+                verdict.blame(
+                    Promise::RightBytes,
+                    call,
+                    "a turn that had fallen back did not mark its blocks",
+                );
+            }
+            (Op::Context { epoch: None, .. } | Op::Read { .. }, _) => {}
+            (_, Answer::View { stale: true, .. }) => {
+                verdict.blame(Promise::RightBytes, call, "this call may not give stale blocks");
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Whether the caller may have lost the shard's owner and a backup, or have heard nothing of it for a second.
+fn has_cause(record: &Record, call: &Call) -> bool {
+    let Some(slot) = call.op.session().map(|session| session.slot()) else { return false };
+    let lately = |fault: &&Fault| fault.start <= call.end && call.start <= fault.end + RECOVERY;
+    let faults = Vec::from_iter(record.faults.iter().filter(lately));
+    let since = faults.iter().map(|fault| fault.start).fold(call.start, Micros::min);
+    let tokens = || record.tokens.iter().filter(|issue| issue.slots.contains(&slot));
+    let later = tokens().filter(|issue| (since..=call.end + RECOVERY).contains(&issue.seen));
+    tokens().rfind(|issue| issue.seen < since).into_iter().chain(later).any(|issue| {
+        let lost_since = |&(member, _): &(Host, Micros)| {
+            faults.iter().filter(|it| may_hide(it, member, call.host)).map(|it| it.start).min()
+        };
+        let losses = Vec::from_iter(issue.group.iter().map(lost_since));
+        losses.iter().flatten().any(|start| start + SILENCE <= call.end)
+            || matches!(&losses[..], [Some(_), backups @ ..] if backups.iter().any(Option::is_some))
+    })
+}
+
+/// Whether `fault` may keep `member` from `caller`, or from the rest of its group.
+fn may_hide(fault: &Fault, member: Host, caller: Host) -> bool {
+    use FaultKind::*;
+    match fault.kind {
+        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall => {
+            fault.targets.contains(&member) || fault.targets.contains(&caller)
+        }
+        Partition | OneWayPartition | CutPair | DeadLinks | StopAll => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,115 @@
+//! Streams, each recorded as the one resolve that its batches add up to.
+
+use std::time::Duration;
+
+use futures::future::Either;
+use rand::Rng;
+use tensorkeel_client::{Blocks, Result, Stream, TurnStream};
+
+use super::caller::{Caller, Handle, failure};
+use super::contents;
+use crate::record::{Answer, BlockNo, Micros, Op};
+
+/// How a stream is read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pace {
+    Eager,
+    /// With a pause after each batch, in which the fetch goes on.
+    Slow,
+    /// It is dropped after its first batch.
+    Abandoned,
+}
+
+/// The batches of one call. They stay pinned for as long as this is kept.
+#[derive(Default)]
+pub(super) struct Batches {
+    pub(super) pinned: Vec<Blocks>,
+    pub(super) blocks: Vec<BlockNo>,
+}
+
+impl Pace {
+    pub(super) fn draw(rng: &mut impl Rng) -> Self {
+        match rng.random_range(0..10) {
+            0 => Self::Abandoned,
+            1 => Self::Slow,
+            _ => Self::Eager,
+        }
+    }
+}
+
+impl Caller<'_> {
+    pub(super) async fn stream(&self, handle: &Handle, limit: u32, pace: Pace) -> Result<Batches> {
+        let inner = self.session(handle);
+        let op = Op::Stream { session: handle.session, epoch: inner.handle().epoch, limit };
+        let (start, stream, mut batches) = (self.stage.now(), inner.stream(limit), Batches::default());
+        let outcome = batches.take(pace, Either::Left(stream)).await;
+        self.record_batches(start, op, batches, outcome)
+    }
+
+    pub(super) async fn stream_keys(&self, numbers: &[u64], pace: Pace) -> Result<Batches> {
+        let keys = Vec::from_iter(numbers.iter().copied().map(contents::key));
+        let (start, mut batches) = (self.stage.now(), Batches::default());
+        let stream = self.cache().stream(&keys, None)?;
+        let outcome = batches.take(pace, Either::Left(stream)).await;
+        self.record_batches(start, Op::StreamKeys { keys: numbers.to_vec() }, batches, outcome)
+    }
+
+    /// What came before an error counts as a view, since it must still be a prefix.
+    pub(super) fn record_batches(
+        &self,
+        start: Micros,
+        op: Op,
+        mut batches: Batches,
+        outcome: Result<()>,
+    ) -> Result<Batches> {
+        let end = self.stage.now();
+        let answer = match &outcome {
+            Err(error) if batches.pinned.is_empty() => failure(&op, error),
+            _ => batches.compare(self, &op).unwrap_or_else(Answer::Wrong),
+        };
+        self.record(start, end, op, answer);
+        outcome.map(|()| batches)
+    }
+}
+
+impl Batches {
+    pub(super) async fn take(&mut self, pace: Pace, mut stream: Either<Stream, TurnStream>) -> Result<()> {
+        while let Some(batch) = match &mut stream {
+            Either::Left(stream) => stream.next().await?,
+            Either::Right(stream) => stream.next().await?,
+        } {
+            self.pinned.push(batch);
+            match pace {
+                Pace::Eager => {}
+                Pace::Slow => tokio::time::sleep(Duration::from_millis(3)).await,
+                Pace::Abandoned => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// All bytes are compared only now, so that a batch that has changed under the later ones shows.
+    fn compare(&mut self, caller: &Caller<'_>, op: &Op) -> Result<Answer, String> {
+        let [earlier @ .., last] = &self.pinned[..] else { return Err("a stream had no batch".into()) };
+        for batch in &self.pinned {
+            self.blocks.extend(contents::identify(caller.cache().namespace(), batch)?);
+        }
+        let (given, missed, stale) = (self.blocks.len(), last.missed() + last.arriving(), last.stale());
+        let is_turn = matches!(op, Op::Context { .. });
+        if earlier.iter().any(|batch| batch.arriving() == 0 || batch.is_empty() && !is_turn) {
+            return Err("a batch that looked like the last was not".into());
+        }
+        if earlier.iter().any(|batch| !batch.is_empty() && batch.stale() != stale) {
+            return Err("only some batches were marked stale".into());
+        }
+        if let Op::StreamKeys { keys } | Op::Context { keys, .. } = op {
+            let mut found = self.pinned.iter().flat_map(Blocks::iter).zip(keys);
+            let total = given + missed as usize;
+            let is_counted = total == keys.len() || is_turn && total < keys.len();
+            if !is_counted || found.any(|(block, &key)| block.key() != contents::key(key).as_bytes()) {
+                return Err("other keys than were asked for".into());
+            }
+        }
+        Ok(Answer::View { blocks: self.blocks.clone(), missed, stale })
+    }
+}
