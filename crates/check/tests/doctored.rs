@@ -58,6 +58,15 @@ impl Story {
         self.call(0, Op::Resolve { session, epoch: stamp(epoch), limit: u32::MAX }, answer)
     }
 
+    fn fall_back(self) -> Self {
+        self.call(0, Op::Turn { session: S }, Answer::FellBack)
+    }
+
+    fn context(self, epoch: Option<u64>, answer: Answer) -> Self {
+        let keys = (0..3).map(|position| S.key(position)).collect();
+        self.call(0, Op::Context { session: S, epoch: epoch.map(stamp), keys, diverged: false }, answer)
+    }
+
     fn free(self, answer: Answer) -> Self {
         self.call(0, Op::Free { session: S }, answer)
     }
@@ -406,4 +415,66 @@ fn a_stop_of_the_whole_cluster_loses_no_list_and_a_crash_brings_back_no_older_on
         stopped.token(0, 2, [0, 1, 2]).free(Answer::Done).fault(FaultKind::Kill, &all).token(1, 3, [0, 1, 2]);
     crashed.clone().read(miss()).breaks(&[]);
     crashed.read(view(&[1, 2], 0)).breaks(&[Fenced]);
+}
+
+#[test]
+fn a_turn_falls_back_only_without_its_owner_and_a_backup_or_after_a_silent_second() {
+    use FaultKind::*;
+    let has_cause = |story: Story| !story.fall_back().says("fell back although");
+    let story = || Story::begun().token(0, 1, [1, 2, 3]);
+    let later = |seconds: u64, story: Story| Story { now: story.now + seconds * 1_000_000, ..story };
+
+    assert!(has_cause(story().fault(Kill, &[1, 3])));
+    assert!(has_cause(later(1, story().fault(Pause, &[1]))));
+    assert!(!has_cause(story()));
+    assert!(!has_cause(story().fault(Kill, &[1])));
+    assert!(!has_cause(story().fault(Kill, &[2, 3])));
+    assert!(!has_cause(later(1, story().fault(Pause, &[4]))));
+    assert!(!has_cause(later(1, story().fault(Terminate, &[1]))));
+    assert!(!has_cause(later(2, story().fault(Kill, &[1, 3]))));
+}
+
+#[test]
+fn a_turn_that_has_not_fallen_back_is_an_open_and_a_resolve() {
+    let turn = |story: Story, len| story.call(0, Op::Turn { session: S }, handle(1, 2, len));
+    turn(Story::begun(), 2).context(Some(2), view(&[1, 2], 1)).breaks(&[]);
+    turn(Story::begun(), 1).breaks(&[RightBytes]);
+    turn(Story::begun(), 2).append(1, 2, &[3], Answer::Done).breaks(&[Fenced]);
+    turn(Story::begun(), 2).context(Some(2), view(&[2, 1], 1)).breaks(&[RightBytes]);
+    turn(Story::begun().truncate(1, 1), 1).context(Some(2), view(&[1, 2], 1)).breaks(&[RightBytes]);
+    Story::begun().context(Some(1), view(&[2], 2)).breaks(&[RightBytes]);
+    Story::begun().context(Some(1), stale(&[1, 2])).breaks(&[RightBytes]);
+}
+
+#[test]
+fn only_a_turn_that_fell_back_is_given_what_was_freed_and_it_says_so() {
+    let freed = Story::begun().free(Answer::Done).fall_back();
+    freed.clone().context(None, stale(&[1, 2])).breaks(&[]);
+    freed.clone().context(None, view(&[1, 2], 1)).breaks(&[RightBytes]);
+    freed.clone().call(0, Op::StreamKeys { keys: vec![S.key(0)] }, view(&[1], 0)).breaks(&[RightBytes]);
+    freed.call(0, Op::Find { keys: vec![PUT_KEY] }, stale(&[1])).breaks(&[RightBytes]);
+
+    let fenced = Story::begun().open(1, 2, 2).append(1, 2, &[3], unconfirmed());
+    fenced.fall_back().context(None, stale(&[1, 2, 3])).breaks(&[RightBytes]);
+}
+
+#[test]
+fn put_blocks_outlast_a_free_and_join_a_session_only_by_an_append() {
+    let put = Op::Put { after: None, keys: vec![S.key(2)], blocks: blocks(&[3]), versions: vec![7] };
+    let story = Story::begun().fall_back().call(0, put, Answer::Versions(vec![7]));
+    story.clone().read(view(&[1, 2, 3], 0)).breaks(&[RightBytes]);
+    story.clone().free(Answer::Done).call(1, Op::Find { keys: vec![S.key(2)] }, view(&[3], 0)).breaks(&[]);
+
+    let resolved = story.open(0, 3, 2).context(Some(3), view(&[1, 2, 3], 0));
+    resolved.clone().read(view(&[1, 2, 3], 0)).breaks(&[RightBytes]);
+    resolved.append(3, 2, &[3], Answer::Done).read(view(&[1, 2, 3], 0)).breaks(&[]);
+}
+
+#[test]
+fn a_stream_gives_its_handles_blocks_and_counts_the_rest() {
+    let stream =
+        |answer| Story::begun().call(0, Op::Stream { session: S, epoch: stamp(1), limit: 9 }, answer);
+    stream(view(&[1], 1)).breaks(&[]);
+    stream(view(&[1], 0)).breaks(&[RightBytes]);
+    stream(view(&[1, 1], 0)).breaks(&[RightBytes]);
 }

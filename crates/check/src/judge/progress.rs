@@ -8,10 +8,6 @@ use crate::record::Micros;
 const LATE: Micros = 10_000_000;
 const KINDS: [&str; 19] = [
     "open",
-    "turn",
-    "turn_resolve",
-    "stream",
-    "stream_keys",
     "append",
     "truncate",
     "resolve",
@@ -26,6 +22,10 @@ const KINDS: [&str; 19] = [
     "publish",
     "weights",
     "rollout",
+    "turn",
+    "turn_resolve",
+    "stream",
+    "stream_keys",
 ];
 const GIVE_BLOCKS: [&str; 6] = ["resolve", "read", "resolve_keys", "turn_resolve", "stream", "stream_keys"];
 
