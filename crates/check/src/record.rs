@@ -49,6 +49,8 @@ pub struct Call {
     pub end: Micros,
     /// By when it had to end, if its timeout bounds the whole of it.
     pub deadline: Option<Micros>,
+    /// Whether its caller gave a fetch limit.
+    pub is_limited: bool,
     /// What was sent.
     pub op: Op,
     /// What came back.
@@ -93,7 +95,7 @@ pub enum Op {
 pub enum Answer {
     Done,
     Handle { incarnation: Stamp, epoch: Stamp, len: u32 },
-    View { blocks: Vec<BlockNo>, missed: u32, stale: bool },
+    View { blocks: Vec<BlockNo>, missed: u32, stale: bool, shed: bool },
     Home(Host),
     Count(u32),
     // The first eight bytes of each.

@@ -35,6 +35,8 @@ pub struct Report {
     pub expectations: u64,
     /// Turns that fell back.
     pub fallbacks: u64,
+    /// Fetches that were shed.
+    pub shed: u64,
     /// Where the record is saved.
     pub record: Option<PathBuf>,
 }
@@ -114,10 +116,10 @@ impl fmt::Display for Report {
             timeline.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
             writeln!(f)?;
         }
-        let Self { seed, operations, faults, tokens, fallbacks, expectations, seconds, .. } = self;
+        let Self { seed, operations, faults, tokens, fallbacks, shed, expectations, seconds, .. } = self;
         writeln!(
             f,
-            "Seed {seed}: {operations} operations, {faults} faults, {tokens} tokens, {fallbacks} fallbacks and {expectations} owed hits in {seconds:.0} s"
+            "Seed {seed}: {operations} operations, {faults} faults, {tokens} tokens, {fallbacks} fallbacks, {shed} shed fetches and {expectations} owed hits in {seconds:.0} s"
         )?;
         writeln!(
             f,

@@ -27,7 +27,7 @@ impl Story {
     fn call(mut self, host: Host, op: Op, answer: Answer) -> Self {
         self.now += 10;
         let (start, end) = (self.now, self.now + 5);
-        self.record.calls.push(Call { host, start, end, deadline: Some(end), op, answer });
+        self.record.calls.push(Call { host, start, end, deadline: Some(end), is_limited: false, op, answer });
         self
     }
 
@@ -111,11 +111,11 @@ fn blocks(numbers: &[u32]) -> Vec<BlockNo> {
 }
 
 fn view(numbers: &[u32], missed: u32) -> Answer {
-    Answer::View { blocks: blocks(numbers), missed, stale: false }
+    Answer::View { blocks: blocks(numbers), missed, stale: false, shed: false }
 }
 
 fn stale(numbers: &[u32]) -> Answer {
-    Answer::View { blocks: blocks(numbers), missed: 0, stale: true }
+    Answer::View { blocks: blocks(numbers), missed: 0, stale: true, shed: false }
 }
 
 fn unconfirmed() -> Answer {
@@ -477,4 +477,12 @@ fn a_stream_gives_its_handles_blocks_and_counts_the_rest() {
     stream(view(&[1], 1)).breaks(&[]);
     stream(view(&[1], 0)).breaks(&[RightBytes]);
     stream(view(&[1, 1], 0)).breaks(&[RightBytes]);
+}
+
+#[test]
+fn only_a_caller_with_a_limit_is_shed() {
+    let mut story = Story::begun().read(Answer::View { blocks: vec![], missed: 2, stale: false, shed: true });
+    story.clone().breaks(&[NoMiss]);
+    story.record.calls[2].is_limited = true;
+    story.breaks(&[]);
 }

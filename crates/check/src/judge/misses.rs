@@ -1,8 +1,8 @@
-//! Where there is room, a block is missed only if its holder has died or was silent.
+//! Where there is room, a block is missed only if its holder has died or was silent, or if its caller gave a limit.
 
 use super::Verdict;
 use crate::Promise;
-use crate::record::{Expectation, Fault, FaultKind, Micros, Record};
+use crate::record::{Answer, Expectation, Fault, FaultKind, Micros, Record};
 
 /// Links are made again and hints are said again within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
@@ -14,6 +14,11 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
         if let Some(failure) = &expected.failure {
             let summary = format!("expected {}, but {failure}", expected.what);
             verdict.add(Promise::NoMiss, expected.at, None, summary);
+        }
+    }
+    for call in &record.calls {
+        if matches!(call.answer, Answer::View { shed: true, .. }) && !call.is_limited {
+            verdict.blame(Promise::NoMiss, call, "a fetch was shed although its caller gave no limit");
         }
     }
 }

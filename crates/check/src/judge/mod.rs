@@ -73,7 +73,8 @@ fn figures(record: &Record) -> Report {
         tally.calls += 1;
         tally.done += u64::from(call.answer.is_success());
         tally.unconfirmed += u64::from(call.answer.is_in_doubt());
-        if let Answer::View { blocks, missed, .. } = &call.answer {
+        if let Answer::View { blocks, missed, shed, .. } = &call.answer {
+            report.shed += u64::from(*shed);
             tally.blocks += blocks.len() as u64;
             tally.missed_blocks += u64::from(*missed);
         }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use tensorkeel_client::{
-    Blocks, Cache, Client, Error, Name, Result, Retention, Session, Source, Version, Weights,
+    Blocks, Cache, Client, Error, FetchLimit, Name, Result, Retention, Session, Source, Version, Weights,
 };
 
 use super::stage::{Stage, host_of};
@@ -18,6 +19,7 @@ pub(super) struct Caller<'a> {
     pub(super) stage: &'a Stage,
     pub(super) host: Host,
     pub(super) timeout: Duration,
+    pub(super) fetch_limit: Option<FetchLimit>,
 }
 
 pub(super) struct Handle {
@@ -43,7 +45,7 @@ pub(super) struct View {
 impl Stage {
     /// Makes recorded calls on `host`, with a generous timeout.
     pub(super) fn on(&self, host: Host) -> Caller<'_> {
-        Caller { stage: self, host, timeout: CALM }
+        Caller { stage: self, host, timeout: CALM, fetch_limit: None }
     }
 }
 
@@ -52,16 +54,22 @@ impl Caller<'_> {
         Self { timeout, ..self }
     }
 
+    /// With a fetch limit of up to 5 ms, and half the time of zero. That sheds many fetches, and ends some half way.
+    pub(super) fn impatient(self, rng: &mut impl Rng) -> Self {
+        let max = Duration::from_micros(rng.random_range(0..10_000u64).saturating_sub(5000));
+        Self { fetch_limit: Some(FetchLimit { base: max / 2, per_block: max / 16, max }), ..self }
+    }
+
     pub(super) fn client(&self) -> Client {
         self.stage.clients[self.host].with_timeout(self.timeout)
     }
 
     pub(super) fn cache(&self) -> Cache {
-        self.client().cache(NAMESPACE).expect("the namespace is valid")
+        self.client().cache(NAMESPACE).expect("the namespace is valid").with_fetch_limit(self.fetch_limit)
     }
 
     pub(super) fn session(&self, handle: &Handle) -> Session {
-        handle.inner.with_timeout(self.timeout)
+        handle.inner.with_timeout(self.timeout).with_fetch_limit(self.fetch_limit)
     }
 
     pub(super) async fn open(&self, session: SessionNo) -> Result<Handle> {
@@ -277,7 +285,12 @@ impl Caller<'_> {
             Ok(_) if !is_asked(view) => Answer::Wrong("other keys or versions than were asked for".into()),
             Ok(found) => {
                 blocks.clone_from(&found);
-                Answer::View { blocks: found, missed: view.missed() + view.arriving(), stale: view.stale() }
+                Answer::View {
+                    blocks: found,
+                    missed: view.missed() + view.arriving(),
+                    stale: view.stale(),
+                    shed: view.shed(),
+                }
             }
             Err(what) => Answer::Wrong(what),
         };
@@ -302,7 +315,8 @@ impl Caller<'_> {
     pub(super) fn record(&self, start: Micros, end: Micros, op: Op, answer: Answer) {
         let deadline =
             (!matches!(op, Op::Publish { .. })).then(|| start + self.timeout.as_micros() as Micros);
-        self.stage.record.lock().calls.push(Call { host: self.host, start, end, deadline, op, answer });
+        let (host, is_limited) = (self.host, self.fetch_limit.is_some());
+        self.stage.record.lock().calls.push(Call { host, start, end, deadline, is_limited, op, answer });
     }
 }
 

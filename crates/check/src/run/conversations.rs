@@ -68,6 +68,10 @@ impl<'a> Conversation<'a> {
             let counted = caller.prefix_len(&keys).await?;
             self.expect("count", self.host, &keys, counted as usize, self.whole_since);
         }
+        if rng.random_ratio(1, 8) {
+            // Shedding deletes no copy.
+            caller.impatient(rng).find(&keys, None).await?;
+        }
         let found = caller.find(&keys, None).await?.blocks.len();
         self.expect("find", self.host, &keys, found, self.whole_since);
         self.keys.truncate(found);

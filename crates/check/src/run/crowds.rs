@@ -19,7 +19,7 @@ pub(super) struct Crowd<'a> {
     session: SessionNo,
     keys: Vec<u64>,
     /// Each with the way in which it asks.
-    readers: Vec<(Host, u32)>,
+    readers: Vec<(Caller<'a>, u32)>,
 }
 
 impl<'a> Crowd<'a> {
@@ -31,14 +31,18 @@ impl<'a> Crowd<'a> {
             home.change(&handle, &Change { at: handle.inner.len(), truncate: false, blocks }).await.ok()?;
         }
         let keys = (0..handle.inner.len()).map(|at| session.key(at)).collect();
-        let readers = hosts[1..].iter().flat_map(|&host| [0; 2].map(|_| (host, rng.random_range(0..4))));
+        // One on each host may give up the fetch that it shares with the other.
+        let readers = hosts[1..].iter().map(|&host| stage.on(host)).flat_map(|caller| {
+            let other = if rng.random() { caller.impatient(rng) } else { caller };
+            [caller, other].map(|caller| (caller, rng.random_range(0..4)))
+        });
         Some(Self { stage, session, keys, readers: readers.collect() })
     }
 
     pub(super) async fn fetch(&self) {
-        join_all(self.readers.iter().map(|&(host, way)| self.read(self.stage.on(host), way))).await;
-        for &(host, _) in &self.readers {
-            if self.stage.on(host).free(self.session).await.is_ok() {
+        join_all(self.readers.iter().map(|&(caller, way)| self.read(caller, way))).await;
+        for (caller, _) in &self.readers {
+            if caller.free(self.session).await.is_ok() {
                 break;
             }
         }

@@ -110,6 +110,11 @@ impl Batches {
                 return Err("other keys than were asked for".into());
             }
         }
-        Ok(Answer::View { blocks: self.blocks.clone(), missed, stale })
+        Ok(Answer::View {
+            blocks: self.blocks.clone(),
+            missed,
+            stale,
+            shed: self.pinned.iter().any(Blocks::shed),
+        })
     }
 }

@@ -65,6 +65,13 @@ impl Agent<'_> {
     async fn turn(&mut self, rng: &mut SmallRng) -> Result<bool> {
         self.draw_prompt(rng);
         let (stage, caller, asked) = (self.stage, self.stage.on(self.host), self.stage.now());
+        if rng.random_ratio(1, 4) {
+            // Shedding deletes no copy, so this changes nothing about what the turn is owed.
+            let (impatient, pace) = (caller.impatient(rng), Pace::draw(rng));
+            let mut turn = impatient.turn(self.session).await?;
+            self.doubts += u32::from(turn.fell_back());
+            impatient.context(&mut turn, &self.keys, pace).await?;
+        }
         let mut turn = caller.turn(self.session).await?;
         let pace = if rng.random_ratio(1, 8) { Pace::Slow } else { Pace::Eager };
         let found = caller.context(&mut turn, &self.keys, pace).await?.blocks.len();

@@ -1,7 +1,7 @@
 //! The calls of a turn, each recorded as what the documents say that it amounts to.
 
 use futures::future::Either;
-use tensorkeel_client::{Result, Turn, Version};
+use tensorkeel_client::{FetchLimit, Result, Turn, Version};
 
 use super::caller::{Caller, Handle, failure, granted, verdict};
 use super::contents;
@@ -12,20 +12,14 @@ use crate::record::{Answer, BlockNo, Op, SessionNo};
 pub(super) struct TakenTurn {
     pub(super) session: SessionNo,
     inner: Turn,
+    /// It keeps the one with which it began.
+    fetch_limit: Option<FetchLimit>,
     context: Vec<BlockNo>,
     /// So many blocks of the context are known to stand in the session. An append must add the others.
     listed: u32,
 }
 
 impl TakenTurn {
-    pub(super) fn on(handle: &Handle) -> Self {
-        Self::new(handle.session, handle.inner.turn())
-    }
-
-    fn new(session: SessionNo, inner: Turn) -> Self {
-        Self { session, inner, context: Vec::new(), listed: 0 }
-    }
-
     pub(super) fn fell_back(&self) -> bool {
         self.inner.fell_back()
     }
@@ -35,7 +29,15 @@ impl Caller<'_> {
     pub(super) async fn turn(&self, session: SessionNo) -> Result<TakenTurn> {
         let answer = |turn: &Turn| turn.session().as_ref().map_or(Answer::FellBack, granted);
         let inner = self.call(Op::Turn { session }, self.cache().turn(&session.name()), answer).await?;
-        Ok(TakenTurn::new(session, inner))
+        Ok(self.taken(session, inner))
+    }
+
+    pub(super) fn turn_on(&self, handle: &Handle) -> TakenTurn {
+        self.taken(handle.session, self.session(handle).turn())
+    }
+
+    fn taken(&self, session: SessionNo, inner: Turn) -> TakenTurn {
+        TakenTurn { session, inner, fetch_limit: self.fetch_limit, context: Vec::new(), listed: 0 }
     }
 
     /// An eager caller resolves or streams, by the parity of its keys. The others stream.
@@ -51,7 +53,8 @@ impl Caller<'_> {
         };
         let (epoch, diverged) = (handle.map(|handle| handle.epoch), inner.has_diverged());
         let op = Op::Context { session: turn.session, epoch, keys: numbers.to_vec(), diverged };
-        let batches = self.record_batches(start, op, batches, outcome)?;
+        let batches =
+            Self { fetch_limit: turn.fetch_limit, ..*self }.record_batches(start, op, batches, outcome)?;
         turn.context.clone_from(&batches.blocks);
         turn.listed = handle.filter(|_| !diverged).map_or(0, |handle| handle.len);
         Ok(batches)

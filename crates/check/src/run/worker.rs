@@ -85,11 +85,12 @@ impl<'a> Worker<'a> {
         outcome
     }
 
-    /// One call in a hundred is given so little time that it is abandoned half way.
+    /// One call in a hundred is given so little time that it is abandoned half way. One in ten has a fetch limit.
     fn caller(&mut self) -> Caller<'a> {
         let hasty =
             self.rng.random_ratio(1, 100).then(|| Duration::from_micros(self.rng.random_range(50..2000)));
-        self.stage.on(self.host).within(hasty.unwrap_or(TIMEOUT))
+        let caller = self.stage.on(self.host).within(hasty.unwrap_or(TIMEOUT));
+        if self.rng.random_ratio(1, 10) { caller.impatient(&mut self.rng) } else { caller }
     }
 
     async fn retire(&mut self, session: SessionNo) -> Result<()> {
@@ -118,7 +119,7 @@ impl<'a> Worker<'a> {
         let reused = self.rng.random_ratio(1, 4).then(|| self.handles.pop_front()).flatten();
         // The length of a handle whose last change failed may not be its list's.
         let mut turn = match reused.filter(|(_, last)| last.is_some()) {
-            Some((handle, _)) => TakenTurn::on(&handle),
+            Some((handle, _)) => self.caller().turn_on(&handle),
             None => self.caller().turn(session).await?,
         };
         let outcome = self.finish_turn(&mut turn).await;
