@@ -426,6 +426,8 @@ fn a_turn_falls_back_only_without_its_owner_and_a_backup_or_after_a_silent_secon
 
     assert!(has_cause(story().fault(Kill, &[1, 3])));
     assert!(has_cause(later(1, story().fault(Pause, &[1]))));
+    assert!(has_cause(later(1, story().fault(EtcdPause, &[0, 1, 2]))));
+    assert!(!has_cause(story().fault(EtcdPause, &[0, 1, 2])));
     assert!(!has_cause(story()));
     assert!(!has_cause(story().fault(Kill, &[1])));
     assert!(!has_cause(story().fault(Kill, &[2, 3])));

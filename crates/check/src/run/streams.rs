@@ -58,14 +58,14 @@ impl Caller<'_> {
     pub(super) fn record_batches(
         &self,
         start: Micros,
-        op: Op,
+        mut op: Op,
         mut batches: Batches,
         outcome: Result<()>,
     ) -> Result<Batches> {
         let end = self.stage.now();
         let answer = match &outcome {
             Err(error) if batches.pinned.is_empty() => failure(&op, error),
-            _ => batches.compare(self, &op).unwrap_or_else(Answer::Wrong),
+            _ => batches.compare(self, &mut op).unwrap_or_else(Answer::Wrong),
         };
         self.record(start, end, op, answer);
         outcome.map(|()| batches)
@@ -89,12 +89,12 @@ impl Batches {
     }
 
     /// All bytes are compared only now, so that a batch that has changed under the later ones shows.
-    fn compare(&mut self, caller: &Caller<'_>, op: &Op) -> Result<Answer, String> {
+    fn compare(&mut self, caller: &Caller<'_>, op: &mut Op) -> Result<Answer, String> {
         let [earlier @ .., last] = &self.pinned[..] else { return Err("a stream had no batch".into()) };
         for batch in &self.pinned {
             self.blocks.extend(contents::identify(caller.cache().namespace(), batch)?);
         }
-        let (given, missed, stale) = (self.blocks.len(), last.missed() + last.arriving(), last.stale());
+        let (given, missed, stale) = (self.blocks.len(), last.missed(), last.stale());
         let is_turn = matches!(op, Op::Context { .. });
         if earlier.iter().any(|batch| batch.arriving() == 0 || batch.is_empty() && !is_turn) {
             return Err("a batch that looked like the last was not".into());
@@ -102,13 +102,21 @@ impl Batches {
         if earlier.iter().any(|batch| !batch.is_empty() && batch.stale() != stale) {
             return Err("only some batches were marked stale".into());
         }
-        if let Op::StreamKeys { keys } | Op::Context { keys, .. } = op {
-            let mut found = self.pinned.iter().flat_map(Blocks::iter).zip(keys);
-            let total = given + missed as usize;
-            let is_counted = total == keys.len() || is_turn && total < keys.len();
-            if !is_counted || found.any(|(block, &key)| block.key() != contents::key(key).as_bytes()) {
-                return Err("other keys than were asked for".into());
+        match op {
+            Op::StreamKeys { keys } | Op::Context { keys, .. } => {
+                let mut found = self.pinned.iter().flat_map(Blocks::iter).zip(&*keys);
+                if given > keys.len()
+                    || found.any(|(block, &key)| block.key() != contents::key(key).as_bytes())
+                {
+                    return Err("other keys than were asked for".into());
+                }
+                if last.arriving() == 0 && !is_turn && given + missed as usize != keys.len() {
+                    return Err("the last batch did not count the missed keys".into());
+                }
             }
+            // Only the last batch counts the rest.
+            Op::Stream { limit, .. } if last.arriving() > 0 => *limit = (*limit).min(given as u32),
+            _ => {}
         }
         Ok(Answer::View {
             blocks: self.blocks.clone(),
