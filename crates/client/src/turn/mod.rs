@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{MAX_CALL_BLOCKS, Request, Response, SessionRequest};
 use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::stream::TurnStream;
 use crate::connection::Effect;
@@ -86,9 +86,10 @@ impl Cache {
 
     /// The outcome of `call`, or `None` if it waits for the shard of `slot` and that is down. It may still take effect then.
     async fn unless_down<T>(&self, slot: Slot, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        let deadline = self.client.deadline().at;
         let is_down = async || {
-            let request = Request::Session(SessionRequest::IsDown(slot));
-            matches!(self.client.call(request, Effect::Reads).await, Ok(Response::Holds(true)))
+            let question = self.client.call(Request::Session(SessionRequest::IsDown(slot)), Effect::Reads);
+            matches!(timeout_at(deadline, question).await, Ok(Ok(Response::Holds(true))))
         };
         let watch = async {
             sleep(WATCH_INTERVAL).await;
@@ -272,10 +273,17 @@ impl Turn {
             reordered[..=first].rotate_right(1);
             let slot = KeyId::of(&self.id.namespace, reordered[0].0.as_bytes()).slot();
             let put = self.cache.put_after(after.clone(), reordered);
-            if let Some(mut versions) = self.cache.unless_down(slot, put).await? {
+            let Some(outcome) = self.cache.unless_down(slot, put).await.transpose() else { continue };
+            let outcome = outcome.map(|mut versions| {
                 versions[..=first].rotate_left(1);
-                return Ok(versions);
+                versions
+            });
+            // The attempts that were given up may still land, so a refusal or a lost race is not the last word.
+            let own = blocks.iter().map(|(key, data)| Version::of(&self.id.namespace, key.as_bytes(), data));
+            if first == 0 || outcome.as_ref().is_ok_and(|versions| versions.iter().copied().eq(own)) {
+                return outcome;
             }
+            break;
         }
         Err(Error::Unconfirmed(format!("the shards of {} and of its new keys are down", self.id)))
     }

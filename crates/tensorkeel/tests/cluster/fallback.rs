@@ -1,6 +1,7 @@
 //! Turns whose session's shard has no quorum.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tensorkeel_client::{Blocks, Error, Key, Turn};
@@ -102,6 +103,33 @@ async fn blocks_are_put_although_their_first_keys_shard_is_down_too() -> Result<
     let found = resolve(&cache.turn(&story.name).await?, &prompt).await?;
     assert_eq!(numbers(&found), prompt);
     assert_eq!(Vec::from_iter(found.iter().skip(4).map(|block| block.version())), versions);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_put_that_was_begun_again_and_lost_is_unconfirmed_since_its_first_attempt_may_win() -> Result<()> {
+    let story = Story::begin().await?;
+    let new = story.numbers_after(&[3], true)?;
+    story.kill_victims().await?;
+    let turn = story.cluster.caches[story.others[0]].turn(&story.name).await?;
+    let others = blocks(new.clone(), 2 * BLOCK_BYTES).into_iter().rev().collect();
+    story.cluster.caches[story.others[1]].put(others).await?;
+
+    let outcome = turn.append(4, blocks(new, BLOCK_BYTES)).await;
+
+    assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_turn_on_a_silent_node_waits_out_its_timeout_only_once() -> Result<()> {
+    let (cluster, timeout) = (Fixture::start(1).await?, Duration::from_secs(5));
+    cluster.pause(0)?;
+    let cache = cluster.caches[0].with_timeout(timeout);
+
+    let outcome = tokio::time::timeout(timeout * 19 / 10, cache.turn("agent")).await?;
+
+    assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
     Ok(())
 }
 
