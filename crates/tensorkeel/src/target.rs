@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use futures::{StreamExt, stream};
 use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::{Cache, Client};
@@ -30,10 +30,10 @@ impl NodeTarget {
         let timeout = self.timeout.unwrap_or(tensorkeel_client::DEFAULT_TIMEOUT);
         let hint = match socket.try_exists() {
             Ok(false) => "start a node with `tensorkeel up` or `tensorkeel node`, or give --socket",
-            _ => "cannot use this machine's node; see its log, or `tensorkeel doctor`",
+            _ => "see the node's log, or run `tensorkeel doctor`",
         };
         let client = Client::connect_lightly(socket, timeout).await;
-        Ok(client.context(hint)?.with_timeout(timeout))
+        Ok(client.map_err(|error| anyhow::anyhow!("{error}: {hint}"))?.with_timeout(timeout))
     }
 }
 

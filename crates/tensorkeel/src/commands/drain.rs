@@ -72,7 +72,7 @@ async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::R
 fn describe(remains: &Remains) -> String {
     let Remains { sessions, shards, backup_seats, saved_shards, fragments, obstacle, .. } = remains;
     format!(
-        "{sessions} sessions and chains, {shards} shards, {backup_seats} backup seats, \
+        "{sessions} sessions and chains, {shards} shards, {backup_seats} backups of shards, \
          {fragments} fragments on disk and {saved_shards} saved weight shards{}",
         obstacle.as_ref().map_or(String::new(), |obstacle| format!(" ({obstacle})"))
     )

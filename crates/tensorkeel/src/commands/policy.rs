@@ -74,7 +74,7 @@ impl fmt::Display for Report {
                 writeln!(f, "{time}  {policy}: {action}, because {reason}{outcome}")
             }),
             Self::Load(load) => f.write_str(&table(
-                ["NODE", "TURNS/S", "PULLS/S", "REQUESTS/S", "SHARDS", "RANGE"],
+                ["NODE", "TURNS/S", "ARRIVALS/S", "REQUESTS/S", "SHARDS", "OF DIRECTORY"],
                 load.nodes.iter().map(|node| {
                     [
                         node.name.to_string(),

@@ -22,7 +22,7 @@ use crate::steering::rules::Rulebook;
 
 /// The policy that each node runs for itself, since it needs to know nothing of the others.
 pub(crate) const WEIGHTS: &str = "weights";
-const WEIGHTS_PURPOSE: &str = "loads declared replicas again after their node has restarted";
+const WEIGHTS_PURPOSE: &str = "loads rollouts again after their node has restarted";
 /// A little longer than between reports, so that each round sees what the last one did.
 const ROUND: Duration = Duration::from_millis(1100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
