@@ -17,7 +17,7 @@ import json
 import sys
 
 RECOMPUTE_S = 0.002
-PACKING = 1.33  # what a 12-bit code makes of bf16
+PACKING = 1.45  # what an 11-bit code makes of bf16
 
 Turn = collections.namedtuple("Turn", "t session host former absent evicted")
 

@@ -1,141 +1,171 @@
-//! A frame is a header, packed groups, the raw bytes that make up no whole group, and exceptions.
+//! A frame is a header, what its groups keep, the raw bytes that make up no whole group, exceptions, and the codes.
 //!
-//! The header has the raw length in two bytes, the window's lowest exponent, and the number of exceptions. An exception
-//! is two bytes: a number's position in twelve bits, and then the four bits of its gap. A frame that would have too
-//! many is *stored*: its raw bytes follow the header.
+//! The header has the raw length and that of the body in two bytes each, the window's lowest exponent, and the number
+//! of exceptions. An exception is two bytes: a number's position in twelve bits, and then the four bits of its gap. A
+//! frame that would have too many, or would not shrink, is *stored*: its raw bytes follow the header.
 //!
 //! Everything here is inlined, so that it is compiled with its caller's processor features.
 
-use crate::group::{self, GAP, NUMBERS, PACKED_BYTES, RAW_BYTES, get, set};
-use crate::{FRAME_BYTES, Malformed};
+use crate::group::{self, COLUMNS, GAP, KEPT_BYTES, NUMBERS, RAW_BYTES, ROWS, get, set};
+use crate::{FRAME_BYTES, Malformed, code};
 
-pub(crate) const HEADER_BYTES: usize = 4;
+pub(crate) const HEADER_BYTES: usize = 6;
+const GROUPS: usize = FRAME_BYTES / RAW_BYTES;
 /// In place of the number of exceptions.
 const STORED: u8 = u8::MAX;
-const SAMPLED_GROUPS: usize = 4;
+/// A sample is four runs of this many numbers.
+const RUN_NUMBERS: usize = 64;
+const SAMPLED_NUMBERS: usize = 4 * RUN_NUMBERS;
 /// With more exceptions than one in this many, listing them takes more time than the saving is worth.
 const NUMBERS_PER_EXCEPTION: usize = 16;
+/// The codes are shortest if the mean exponent lies between this and one more above the window's lowest, in 256ths.
+const MEAN_IN_WINDOW: u16 = 9 * 256 + 64;
 
+/// `extract` is like [`crate::bits::extractor`].
 #[inline(always)]
-pub(crate) fn pack_all(raw: &[u8], packed: &mut Vec<u8>) {
+pub(crate) fn pack_all(raw: &[u8], extract: impl Fn(u64, u64) -> u64 + Copy, packed: &mut Vec<u8>) {
     for frame in raw.chunks(FRAME_BYTES) {
         let start = packed.len();
         if let Some(lowest) = window(frame)
-            && pack(frame, lowest, packed)
+            && pack(frame, lowest, extract, packed)
         {
             continue;
         }
         packed.truncate(start);
-        packed.extend(header(frame, 0, STORED));
+        packed.extend(header(frame, frame.len(), 0, STORED));
         packed.extend_from_slice(frame);
     }
 }
 
+/// `deposit` is like [`crate::bits::depositor`].
 #[inline(always)]
-pub(crate) fn unpack_all(mut packed: &[u8], mut raw: &mut [u8]) -> Result<(), Malformed> {
-    while let Some((&header, body)) = packed.split_first_chunk() {
-        let frame = raw.split_off_mut(..lengths(header)?.0).ok_or(Malformed)?;
-        packed = unpack(body, header[2], header[3], frame).ok_or(Malformed)?;
+pub(crate) fn unpack_all(
+    mut packed: &[u8],
+    deposit: impl Fn(u64, u64) -> u64 + Copy,
+    mut raw: &mut [u8],
+) -> Result<(), Malformed> {
+    while let Some(&header) = packed.first_chunk() {
+        let ((raw_bytes, packed_bytes), [.., lowest, exceptions]) = (lengths(header)?, header);
+        let body = &packed.split_off(..packed_bytes).ok_or(Malformed)?[HEADER_BYTES..];
+        let frame = raw.split_off_mut(..raw_bytes).ok_or(Malformed)?;
+        unpack(body, lowest, exceptions, deposit, frame).ok_or(Malformed)?;
     }
     if packed.is_empty() && raw.is_empty() { Ok(()) } else { Err(Malformed) }
 }
 
 /// The raw and the packed length of the frame that has this header.
 #[inline(always)]
-pub(crate) fn lengths([low, high, _, exceptions]: [u8; HEADER_BYTES]) -> Result<(usize, usize), Malformed> {
-    let raw = usize::from(u16::from_le_bytes([low, high]));
-    let body = match exceptions {
-        STORED => raw,
-        count => raw / RAW_BYTES * PACKED_BYTES + raw % RAW_BYTES + 2 * usize::from(count),
-    };
-    if (1..=FRAME_BYTES).contains(&raw) { Ok((raw, HEADER_BYTES + body)) } else { Err(Malformed) }
+pub(crate) fn lengths(header: [u8; HEADER_BYTES]) -> Result<(usize, usize), Malformed> {
+    let (raw, body) = (usize::from(get(&header, 0)), usize::from(get(&header, 1)));
+    if (1..=FRAME_BYTES).contains(&raw) && body <= raw {
+        Ok((raw, HEADER_BYTES + body))
+    } else {
+        Err(Malformed)
+    }
 }
 
-/// The lowest exponent of a window that suits a sample of the frame, if there is one.
-///
-/// Magnitudes thin out slowly downwards and fast upwards, so the window ends just above the largest in the sample.
+/// The lowest exponent of a window that suits a sample of the frame, if there is one. Windows may wrap around.
 #[inline(always)]
 pub(crate) fn window(frame: &[u8]) -> Option<u8> {
-    let (groups, _) = frame.as_chunks::<RAW_BYTES>();
-    if groups.is_empty() {
+    if frame.len() < RAW_BYTES {
         return None;
     }
+    let (runs, mut exponents) = (frame.as_chunks::<{ 2 * RUN_NUMBERS }>().0, [0; SAMPLED_NUMBERS]);
     // Not at even steps, which could all fall on one head of a cache.
-    let sample: [_; SAMPLED_GROUPS] =
-        [0, 19, 41, 62].map(|sixty_fourths| &groups[groups.len() * sixty_fourths / 64]);
-    let mut largest = 0;
-    for group in sample {
-        for at in 0..NUMBERS {
-            largest = largest.max(get(group, at) << 1);
+    for (exponents, sixty_fourths) in exponents.chunks_exact_mut(RUN_NUMBERS).zip([0, 19, 41, 62]) {
+        let run = &runs[runs.len() * sixty_fourths / 64];
+        for (at, exponent) in exponents.iter_mut().enumerate() {
+            *exponent = get(run, at) >> 7 & 0xff;
         }
     }
-    let lowest = ((largest >> 8) as u8).saturating_sub(14);
-    let mut outside = 0_u16;
-    for group in sample {
-        for at in 0..NUMBERS {
-            outside += u16::from(get(group, at).wrapping_sub(base(lowest)) & GAP != 0);
+    // Zeros would drag the mean down, though they are exceptions under any window.
+    let least = exponents.iter().fold(0, |largest, it| largest.max(*it)).saturating_sub(15);
+    let sum: u16 = exponents.iter().map(|it| least.max(*it)).sum();
+    let usual = sum.wrapping_sub(MEAN_IN_WINDOW) / SAMPLED_NUMBERS as u16;
+    // Where many numbers stand far above the rest, longer codes are better than none.
+    for lowest in [usual, least] {
+        let outside: u16 = exponents.iter().map(|it| u16::from(it.wrapping_sub(lowest) & 0xf0 != 0)).sum();
+        if usize::from(outside) * NUMBERS_PER_EXCEPTION <= SAMPLED_NUMBERS {
+            return Some(lowest as u8);
         }
     }
-    (usize::from(outside) * NUMBERS_PER_EXCEPTION <= SAMPLED_GROUPS * NUMBERS).then_some(lowest)
+    None
 }
 
-/// Returns whether there were few enough exceptions. If not, what it has appended is of no use.
+/// Returns whether it has shrunk, with few enough exceptions. If not, what it has appended is of no use.
 #[inline(always)]
-pub(crate) fn pack(frame: &[u8], lowest: u8, packed: &mut Vec<u8>) -> bool {
+pub(crate) fn pack(
+    frame: &[u8],
+    lowest: u8,
+    extract: impl Fn(u64, u64) -> u64,
+    packed: &mut Vec<u8>,
+) -> bool {
     let ((groups, rest), start) = (frame.as_chunks(), packed.len());
-    packed.resize(start + HEADER_BYTES + groups.len() * PACKED_BYTES, 0);
+    packed.resize(start + HEADER_BYTES + groups.len() * KEPT_BYTES, 0);
     let places = packed[start + HEADER_BYTES..].as_chunks_mut().0;
-    let mut flagged = 0_u64;
-    for (at, (group, place)) in groups.iter().zip(places).enumerate() {
+    let (mut pairs, mut gaps) = ([[0; _]; GROUPS], [[0; COLUMNS]; GROUPS]);
+    for (((group, kept), pairs), gaps) in groups.iter().zip(places).zip(&mut pairs).zip(&mut gaps) {
         prefetch(group.as_ptr().wrapping_add(FRAME_BYTES));
-        flagged |= u64::from(group::pack(group, base(lowest), place)) << at;
+        *gaps = group::split(group, base(lowest), kept, pairs);
     }
     packed.extend_from_slice(rest);
 
     let (most, mut count) = ((groups.len() * NUMBERS / NUMBERS_PER_EXCEPTION).min(STORED as usize - 1), 0);
-    for at in ones(flagged) {
-        for position in ones(group::exceptions(&groups[at], base(lowest))).map(|number| at * NUMBERS + number)
-        {
-            if count == most {
-                return false;
+    for group in those(GROUPS, |group| gaps[group] != [0; COLUMNS]) {
+        for column in those(COLUMNS, |column| gaps[group][column] != 0) {
+            let gap = |row| get(&groups[group], row * COLUMNS + column).wrapping_sub(base(lowest)) & GAP;
+            for row in those(ROWS, |row| gap(row) != 0) {
+                if count == most {
+                    return false;
+                }
+                packed.extend(
+                    ((group * NUMBERS + row * COLUMNS + column) as u16 | gap(row) << 1).to_le_bytes(),
+                );
+                count += 1;
             }
-            let gap = get(frame, position).wrapping_sub(base(lowest)) & GAP;
-            packed.extend((position as u16 | gap << 1).to_le_bytes());
-            count += 1;
         }
     }
-    packed[start..][..HEADER_BYTES].copy_from_slice(&header(frame, lowest, count as u8));
-    true
+    code::encode(&pairs[..groups.len()], extract, packed);
+    let body_bytes = packed.len() - start - HEADER_BYTES;
+    packed[start..][..HEADER_BYTES].copy_from_slice(&header(frame, body_bytes, lowest, count as u8));
+    body_bytes < frame.len()
 }
 
-/// Returns what follows the frame.
 #[inline(always)]
-fn unpack<'a>(mut body: &'a [u8], lowest: u8, exceptions: u8, frame: &mut [u8]) -> Option<&'a [u8]> {
+fn unpack(
+    mut body: &[u8],
+    lowest: u8,
+    exceptions: u8,
+    deposit: impl Fn(u64, u64) -> u64,
+    frame: &mut [u8],
+) -> Option<()> {
     if exceptions == STORED {
-        frame.copy_from_slice(body.split_off(..frame.len())?);
-        return Some(body);
+        return (body.len() == frame.len()).then(|| frame.copy_from_slice(body));
     }
-    let (groups, rest) = frame.as_chunks_mut();
-    for (packed, group) in
-        body.split_off(..groups.len() * PACKED_BYTES)?.as_chunks().0.iter().zip(&mut *groups)
-    {
-        group::unpack(packed, base(lowest), group);
-    }
+    let ((groups, rest), mut pairs) = (frame.as_chunks_mut(), [[0; _]; GROUPS]);
+    let kept = body.split_off(..groups.len() * KEPT_BYTES)?.as_chunks().0;
     rest.copy_from_slice(body.split_off(..rest.len())?);
-    for exception in body.split_off(..2 * usize::from(exceptions))?.as_chunks().0 {
+    let exceptions = body.split_off(..2 * usize::from(exceptions))?.as_chunks().0;
+    code::decode(body, deposit, &mut pairs[..groups.len()])?;
+    for ((kept, pairs), group) in kept.iter().zip(&pairs).zip(&mut *groups) {
+        group::join(kept, pairs, base(lowest), group);
+    }
+    for exception in exceptions {
         let exception = u16::from_le_bytes(*exception);
         let position = usize::from(exception & 0xfff);
         let (group, at) = (groups.get_mut(position / NUMBERS)?, position % NUMBERS);
         let number = get(group, at).wrapping_add(exception >> 1 & GAP);
         set(group, at, number);
     }
-    Some(body)
+    Some(())
 }
 
 #[inline(always)]
-fn header(frame: &[u8], lowest: u8, exceptions: u8) -> [u8; HEADER_BYTES] {
-    let [low, high] = (frame.len() as u16).to_le_bytes();
-    [low, high, lowest, exceptions]
+fn header(frame: &[u8], body_bytes: usize, lowest: u8, exceptions: u8) -> [u8; HEADER_BYTES] {
+    let mut header = [0, 0, 0, 0, lowest, exceptions];
+    set(&mut header, 0, frame.len() as u16);
+    set(&mut header, 1, body_bytes as u16);
+    header
 }
 
 #[inline(always)]
@@ -143,9 +173,10 @@ fn base(lowest: u8) -> u16 {
     u16::from(lowest) << 7
 }
 
-/// The positions of the bits that are set.
+/// The indices below `count` that pass. All are tested first, since a branch for each would often be mispredicted.
 #[inline(always)]
-fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
+fn those(count: usize, passes: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+    let mut bits = (0..count).fold(0, |bits, index| bits | u32::from(passes(index)) << index);
     std::iter::from_fn(move || {
         let lowest = (bits != 0).then(|| bits.trailing_zeros() as usize);
         bits &= bits.wrapping_sub(1);
@@ -156,7 +187,7 @@ fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
 /// Fetches a group of the next frame, whose sampling would defeat the processor's own prefetcher.
 #[inline(always)]
 fn prefetch(group: *const u8) {
-    for _line in [group, group.wrapping_add(RAW_BYTES / 2)] {
+    for _line in (0..RAW_BYTES / 64).map(|line| group.wrapping_add(64 * line)) {
         // SAFETY: Every x86-64 has the instruction, and it never faults.
         #[cfg(target_arch = "x86_64")]
         unsafe {

@@ -1,14 +1,19 @@
-//! An exact code for bf16 numbers, which takes three quarters of their size. Any other bytes pass through it unharmed.
+//! An exact code for bf16 numbers, which takes eleven bits for each. Any other bytes pass through it unharmed.
 //!
 //! Nearly all exponents of a real cache or model lie in a *window* of sixteen, so four of their eight bits say nothing.
-//! Those bits are dropped, and listed as *exceptions* for the few numbers that need them.
+//! Those bits are dropped, and listed as *exceptions* for the few numbers that need them. A prefix code takes about one
+//! bit off the other four.
 //!
 //! Packed bytes are a row of *frames*, each of up to 8 KiB of raw bytes and with a window of its own. So the
 //! outputs of several calls may be joined. There is no checksum: callers verify the raw bytes.
 
+mod bits;
+mod code;
 mod frame;
 mod group;
 mod unpacker;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 pub use unpacker::Unpacker;
 
@@ -51,37 +56,21 @@ pub const fn max_packed_bytes(raw_bytes: usize) -> usize {
 pub fn pack(raw: &[u8], packed: &mut Vec<u8>) {
     packed.reserve(max_packed_bytes(raw.len()));
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        // SAFETY: The processor has the feature.
-        return unsafe { avx2::pack(raw, packed) };
+    if *x86::SUITS {
+        // SAFETY: The processor has the features.
+        return unsafe { x86::pack(raw, packed) };
     }
-    frame::pack_all(raw, packed);
+    frame::pack_all(raw, bits::extractor(), packed);
 }
 
 /// Unpacks all of `packed`, which must fill `raw` exactly. Any input is safe.
 pub fn unpack(packed: &[u8], raw: &mut [u8]) -> Result<(), Malformed> {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        // SAFETY: The processor has the feature.
-        return unsafe { avx2::unpack(packed, raw) };
+    if *x86::SUITS {
+        // SAFETY: The processor has the features.
+        return unsafe { x86::unpack(packed, raw) };
     }
-    frame::unpack_all(packed, raw)
-}
-
-/// The same code, compiled for wider registers.
-#[cfg(target_arch = "x86_64")]
-mod avx2 {
-    use crate::{Malformed, frame};
-
-    #[target_feature(enable = "avx2")]
-    pub(crate) fn pack(raw: &[u8], packed: &mut Vec<u8>) {
-        frame::pack_all(raw, packed);
-    }
-
-    #[target_feature(enable = "avx2")]
-    pub(crate) fn unpack(packed: &[u8], raw: &mut [u8]) -> Result<(), Malformed> {
-        frame::unpack_all(packed, raw)
-    }
+    frame::unpack_all(packed, bits::depositor(), raw)
 }
 
 #[cfg(test)]

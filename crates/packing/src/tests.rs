@@ -26,7 +26,7 @@ fn noise(bytes: usize) -> Vec<u8> {
 fn round_trip(raw: &[u8]) -> Vec<u8> {
     let (mut packed, mut portable) = (Vec::new(), Vec::new());
     pack(raw, &mut packed);
-    frame::pack_all(raw, &mut portable);
+    frame::pack_all(raw, bits::extractor(), &mut portable);
     assert!(packed == portable && packed.len() <= max_packed_bytes(raw.len()));
     assert_unpacks_to(&packed, raw);
     packed
@@ -35,30 +35,53 @@ fn round_trip(raw: &[u8]) -> Vec<u8> {
 fn assert_unpacks_to(packed: &[u8], raw: &[u8]) {
     let (mut back, mut portable) = (vec![0xaa; raw.len()], vec![0x55; raw.len()]);
     assert_eq!(unpack(packed, &mut back), Ok(()));
-    assert_eq!(frame::unpack_all(packed, &mut portable), Ok(()));
+    assert_eq!(frame::unpack_all(packed, bits::depositor(), &mut portable), Ok(()));
     assert!(back == raw && portable == raw);
+}
+
+/// Each of `patterns` goes into `row`, among numbers that are no exceptions.
+fn assert_come_back(patterns: impl Iterator<Item = u16>, row: usize, lowest: u8) {
+    let usual = (u16::from(lowest.wrapping_add(10)) << 7 | 0x55).to_le_bytes();
+    let is_exception = |number: u16| number.wrapping_sub(u16::from(lowest) << 7) & group::GAP != 0;
+    assert!(!is_exception(u16::from_le_bytes(usual)));
+    // A whole row of 16 would be too many exceptions, so each group gets 15 patterns.
+    for patterns in Vec::from_iter(patterns).chunks(15 * 16) {
+        let (mut raw, mut packed) = (usual.repeat(FRAME_BYTES / 2), Vec::new());
+        for (at, &pattern) in patterns.iter().enumerate() {
+            group::set(
+                &mut raw,
+                at / 15 * group::NUMBERS + row * group::COLUMNS + at % group::COLUMNS,
+                pattern,
+            );
+        }
+        assert!(frame::pack(&raw, lowest, bits::extractor(), &mut packed));
+        assert_unpacks_to(&packed, &raw);
+    }
 }
 
 #[test]
 fn every_bit_pattern_comes_back_in_every_row_under_every_window() {
-    let mut packed = Vec::new();
-    for lowest in 0..=u8::MAX {
-        for row in 0..4 {
-            // One in each row of 16 would be too many exceptions, so each group gets three patterns.
-            for patterns in Vec::from_iter(0..=u16::MAX).chunks(3 * 64) {
-                let mut raw = (u16::from(lowest) << 7 | 0x55).to_le_bytes().repeat(FRAME_BYTES / 2);
-                for (at, &pattern) in patterns.iter().enumerate() {
-                    group::set(
-                        &mut raw,
-                        at / 3 * group::NUMBERS + row * group::COLUMNS + at % group::COLUMNS,
-                        pattern,
-                    );
-                }
-                packed.clear();
-                assert!(frame::pack(&raw, lowest, &mut packed));
-                assert_unpacks_to(&packed, &raw);
-            }
+    std::thread::scope(|scope| {
+        for row in 0..group::ROWS {
+            scope.spawn(move || (0..=u8::MAX).for_each(|lowest| assert_come_back(0..=u16::MAX, row, lowest)));
         }
+    });
+}
+
+#[test]
+fn codes_of_any_lengths_come_back_alike_on_both_paths() {
+    let mut random = SmallRng::seed_from_u64(3);
+    for _ in 0..3000 {
+        // From frames in which every level is empty to those in which all are full.
+        let (usual, rarity) = (random.random_range(0..16), random.random_range(0.0..1.0_f64).powi(4));
+        let mut draw = |_| {
+            let exponent = if random.random_bool(rarity) { random.random_range(0..16) } else { usual };
+            (random.random::<u16>() & 0x807f | (100 + exponent) << 7).to_le_bytes()
+        };
+        let (raw, mut packed) = (Vec::from_iter((0..FRAME_BYTES / 2).flat_map(&mut draw)), Vec::new());
+        assert!(frame::pack(&raw, 100, bits::extractor(), &mut packed));
+        assert_unpacks_to(&packed, &raw);
+        round_trip(&raw);
     }
 }
 
@@ -92,12 +115,22 @@ fn a_frame_that_only_its_sample_suits_is_stored() {
 }
 
 #[test]
-fn numbers_shrink_by_a_quarter_and_only_they_are_said_to_pay() {
+fn numbers_shrink_to_eleven_bits_and_only_they_are_said_to_pay() {
     let (numbers, noise) = (bf16(1 << 20), noise(1 << 20));
-    assert!(numbers.len() as f64 / round_trip(&numbers).len() as f64 > 1.325);
+    assert!(numbers.len() as f64 / round_trip(&numbers).len() as f64 > 1.44);
     assert!(pays([&numbers[..]]) && pays(numbers.chunks(16 << 10)) && pays([&noise[..9000], &numbers]));
     assert!(!pays([&noise[..]]) && !pays([&numbers[..9000], &noise]));
     assert!(!pays(numbers.chunks(200)) && !pays([]) && !pays([&[][..]]));
+}
+
+#[test]
+fn numbers_with_some_channels_far_above_the_rest_still_shrink() {
+    let mut raw = bf16(1 << 20);
+    for at in (0..raw.len() / 2).step_by(8) {
+        let number = group::get(&raw, at) & 0x807f | 134 << 7;
+        group::set(&mut raw, at, number);
+    }
+    assert!(pays([&raw[..]]) && round_trip(&raw).len() < raw.len() * 9 / 10);
 }
 
 #[test]
@@ -130,10 +163,16 @@ fn damaged_input_is_refused_or_gives_some_bytes() {
 
 #[test]
 fn the_format_does_not_change() {
-    let mut raw: Vec<_> =
-        (0..64).flat_map(|at: u16| (0x3f80 + at * 3 + (at << 15)).to_le_bytes()).chain([9]).collect();
+    let number = |at: u16| (0x3f80 + at * 3 + (at << 15)).wrapping_sub((at % 7 * at % 5) << 8);
+    let mut raw: Vec<_> = (0..256).flat_map(|at| number(at).to_le_bytes()).chain([9]).collect();
     group::set(&mut raw, 5, 1);
     let packed = round_trip(&raw);
-    assert_eq!(packed[..8], [129, 0, 114, 1, 0x80, 0x06, 0x83, 0x9e]);
-    assert_eq!(packed[100..], [9, 5, 0x80]);
+    assert_eq!(
+        (&packed[..10], &packed[294..297]),
+        (&[1, 2, 143, 1, 117, 1, 0, 48, 3, 51][..], &[9, 5, 128][..])
+    );
+    assert_eq!(
+        packed.iter().fold(0_u64, |sum, byte| sum.wrapping_mul(257).wrapping_add((*byte).into())),
+        11976265033719688911
+    );
 }

@@ -90,7 +90,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub link_rate: Option<String>,
-    /// When to send bf16 numbers packed, which is exact and saves a quarter: never, auto or always. `auto` packs
+    /// When to send bf16 numbers packed, which is exact and saves 31%: never, auto or always. `auto` packs
     /// unless the link is known to be faster than 50 Gbit/s [default: auto]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]

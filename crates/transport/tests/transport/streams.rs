@@ -57,7 +57,7 @@ fn a_released_stream_is_used_again_whatever_its_old_canceller_does() {
 }
 
 #[test]
-fn a_packed_payload_arrives_whole_in_three_quarters_of_the_bytes() {
+fn a_packed_payload_arrives_whole_in_two_thirds_of_the_bytes() {
     on_every_network(async |network| {
         let (a, b) = network.pair();
         let numbers =
@@ -77,7 +77,7 @@ fn a_packed_payload_arrives_whole_in_three_quarters_of_the_bytes() {
                 for part in bytes.chunks_mut(2 * PACKED_PIECE_BYTES) {
                     stream.read_packed(part, Turn, |count| wire_bytes += count)?;
                 }
-                assert!((len * 3 / 4..len * 77 / 100 + 10).contains(&wire_bytes));
+                assert!((len * 65 / 100..len * 67 / 100 + 12).contains(&wire_bytes), "{wire_bytes} of {len}");
                 assert!(prefix == [0] && bytes == numbers(len));
                 Ok(())
             })

@@ -235,10 +235,11 @@ mod tests {
     }
 
     #[test]
-    fn numbers_take_three_quarters_of_the_room() {
+    fn numbers_take_two_thirds_of_the_room() {
         let layout = "3+1".parse::<Layout>().unwrap();
         let encoded = Encoded::new(chunk(&[100_000; 3]), layout);
-        assert!(layout.fragments().all(|it| (75_000..75_500).contains(&encoded.parts(it).concat().len())));
+        let lens = Vec::from_iter(layout.fragments().map(|it| encoded.parts(it).concat().len()));
+        assert!(lens.iter().all(|len| (65_600..66_100).contains(len)), "{lens:?}");
     }
 
     #[test]

@@ -163,8 +163,8 @@ fn numbers_cross_a_slow_link_packed_between_chunks_that_do_not() {
 
         assert_eq!(fetch(&here.fetcher(&[&source]), &chunks, &[&source]).await, Ok(()));
 
-        // Each of four has saved a quarter of its 300 kB.
-        assert!((2_100_000..2_115_000).contains(&source.sent_bytes()), "{}", source.sent_bytes());
+        // Each of four has saved a third of its 300 kB.
+        assert!((1_987_500..2_002_500).contains(&source.sent_bytes()), "{}", source.sent_bytes());
     });
 }
 

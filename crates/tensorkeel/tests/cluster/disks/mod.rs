@@ -117,8 +117,8 @@ async fn bf16_blocks_are_packed_on_disk_and_come_back_whole() -> Result<()> {
     for host in 0..4 {
         written_bytes += cluster.status(host).await?.disk_written_bytes;
     }
-    // Packing saves what the parity costs.
-    assert!((6 << 20..25 << 18).contains(&written_bytes), "{written_bytes}");
+    // Packing saves more than the parity costs.
+    assert!((23 << 18..6 << 20).contains(&written_bytes), "{written_bytes}");
 
     push_out(&cluster, 0).await?;
 
