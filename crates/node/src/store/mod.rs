@@ -77,8 +77,6 @@ impl Store {
         let manifests = Manifests::start(transport.links.clone(), memory.clone(), fetcher.clone());
         let disks =
             Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
-        let own = disks.clone();
-        fetcher.own_fragments.get_or_init(|| Box::new(move |chunks| own.own_fragments(chunks)));
         Ok(Rc::new(Self { memory, fetcher, manifests, disks, promises }))
     }
 

@@ -181,11 +181,6 @@ impl Disks {
         !self.locator.find(chunks, &[], Goal::Readable).await.is_all_lost
     }
 
-    /// The indices of those of `chunks` of which this node holds a fragment.
-    pub(super) fn own_fragments(&self, chunks: &[tensorkeel_core::ChunkId]) -> Vec<u32> {
-        self.holder.locate(chunks, &[]).fragments.into_iter().map(|(index, _)| index).collect()
-    }
-
     /// Who holds what of each of `chunks`.
     pub(crate) async fn locate(&self, chunks: &[ChunkRef]) -> Vec<Locations> {
         self.locator.find(chunks, &[], Goal::Whole).await.locations

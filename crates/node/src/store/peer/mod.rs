@@ -68,7 +68,6 @@ pub struct Fetcher {
     promises: Rc<Promises>,
     transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
     is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
-    pub(super) own_fragments: OnceCell<Box<dyn Fn(&[ChunkId]) -> Vec<u32>>>,
     ticking: Cell<bool>,
     fetched_bytes: Cell<u64>,
 }
@@ -105,7 +104,6 @@ impl Fetcher {
             plan: RefCell::new(Plan::new(limits)),
             transfers: RefCell::default(),
             is_deposed: OnceCell::new(),
-            own_fragments: OnceCell::new(),
             ticking: Cell::new(false),
             fetched_bytes: Cell::new(0),
         });
@@ -137,23 +135,6 @@ impl Fetcher {
             });
             absent
         });
-        let bytes = wants.iter().map(|want| u64::from(want.chunk.bytes)).sum();
-        if purpose.is_turn()
-            && self.plan.borrow().limits().wire_time(bytes).as_millis() >= 100
-            && let Some(own_fragments) = self.own_fragments.get()
-        {
-            let mut own = own_fragments(&Vec::from_iter(wants.iter().map(|want| want.chunk.id)));
-            own.sort_unstable();
-            own.dedup();
-            own.iter().for_each(|&at| self.promises.peers_are_late(wants[at as usize].chunk.id));
-            for at in own.into_iter().rev() {
-                let mut want = wants.remove(at as usize);
-                if std::env::var_os("TENSORKEEL_TRY_DRIVES_ONLY").is_some() {
-                    want.sources.clear();
-                }
-                wants.push(want);
-            }
-        }
         if !wants.is_empty() {
             self.plan.borrow_mut().want(Instant::now(), namespace, wants, purpose.urgency());
             self.act();
