@@ -56,9 +56,10 @@ impl Holdings {
         let within = |limit: Duration| began + limit.min(deadline.saturating_duration_since(began) / 2);
         let (ahead, mut until) = (ticket.absent_bytes_ahead(), within(FETCH_WAIT));
         if let Purpose::LimitedTurn(limit, latest) = &mut purpose {
-            let due = (began + limit.worth(call.at_stake)).min(*latest);
-            let is_hopeless = ahead.is_some_and(|bytes| began + self.store.time_to_fetch(bytes) >= due);
-            *latest = if is_hopeless { began } else { due };
+            if let Some(bytes) = ahead.filter(|_| !ticket.is_held_by_views()) {
+                let due = (began + limit.worth(call.at_stake)).min(*latest);
+                *latest = if began + self.store.time_to_fetch(bytes) < due { due } else { began };
+            }
             until = until.min(*latest);
         }
         if ahead.is_some() {

@@ -104,6 +104,12 @@ impl Admission {
         Some(self.waiting.range(..id).map(|(_, (_, demand))| demand.absent_bytes).sum())
     }
 
+    /// Whether it is views more than fetches that keep turns waiting. A miss would then save no time, since the blocks
+    /// that replace it need the same memory.
+    pub fn is_held_by_views(&self) -> bool {
+        self.admitted_bytes - self.fetching_bytes() > self.capacity_bytes / FETCHING_DIVISOR
+    }
+
     /// How much it stands for, until it lapses or leaves.
     pub fn bytes(&self, id: TicketId) -> Option<u64> {
         let waiting = || self.waiting.get(&id).map(|(_, demand)| demand.bytes);
@@ -166,9 +172,7 @@ impl Admission {
     }
 
     fn admit_waiters(&mut self) {
-        let fetching =
-            self.admitted.values().filter(|it| it.fetched.is_none() && self.is_fetching(&it.demand));
-        let mut fetching_bytes: u64 = fetching.map(|it| it.demand.bytes).sum();
+        let mut fetching_bytes = self.fetching_bytes();
         let waiting = self.waiting.iter().map(|(id, (_, demand))| (*id, *demand));
         let (fetches, others): (Vec<_>, Vec<_>) = waiting.partition(|(_, demand)| self.is_fetching(demand));
         let mut all_fit = true;
@@ -191,6 +195,12 @@ impl Admission {
             self.promote(id);
             fetching_bytes += bytes;
         }
+    }
+
+    fn fetching_bytes(&self) -> u64 {
+        let fetching =
+            self.admitted.values().filter(|it| it.fetched.is_none() && self.is_fetching(&it.demand));
+        fetching.map(|it| it.demand.bytes).sum()
     }
 
     fn fits(&self, taken_bytes: u64, TicketId(Reverse(session_bytes), _): TicketId, bytes: u64) -> bool {
@@ -232,6 +242,7 @@ mod tests {
         let mut admission = Admission::new(80);
         let ids = [30, 30, 10, 5].map(|bytes| enter(&mut admission, local(bytes)));
         assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, false, true]);
+        assert!(admission.is_held_by_views());
 
         admission.leave(START, ids[0]);
         admission.poll(START);
@@ -244,7 +255,7 @@ mod tests {
         let mut admission = Admission::new(80);
         let ids = [absent(30), absent(20), absent(5), local(20)].map(|demand| enter(&mut admission, demand));
         assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, true, true, false]);
-        assert_eq!(admission.absent_bytes_ahead(ids[2]), Some(20));
+        assert_eq!((admission.absent_bytes_ahead(ids[2]), admission.is_held_by_views()), (Some(20), false));
 
         admission.fetched(START, ids[0]);
         admission.poll(START);

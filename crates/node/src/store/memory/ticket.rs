@@ -42,6 +42,11 @@ impl Ticket {
         self.memory.residency.borrow().admission.absent_bytes_ahead(self.id)
     }
 
+    /// See [`Admission::is_held_by_views`].
+    pub(crate) fn is_held_by_views(&self) -> bool {
+        self.memory.residency.borrow().admission.is_held_by_views()
+    }
+
     /// Waits to be let in, but no longer than `until`.
     pub(crate) async fn wait(&self, until: Instant) {
         let Memory { residency, clock, admission_changed, .. } = &*self.memory;
