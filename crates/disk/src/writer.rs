@@ -202,6 +202,11 @@ impl Writer {
 
     fn list(&self, unlisted: Option<Unlisted>) -> io::Result<()> {
         let Some(Unlisted { segment, entries: Some(entries) }) = unlisted else { return Ok(()) };
+        // A scan passes over rotten pieces. A summary would hide them from the next start, which must erase them.
+        let listed_bytes: u64 = entries.iter().map(|entry| entry.extent().entry_bytes()).sum();
+        if listed_bytes != self.space.entry_bytes(segment) {
+            return Ok(());
+        }
         self.device.write_summary(segment, &entries)
     }
 }

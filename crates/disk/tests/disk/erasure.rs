@@ -83,3 +83,21 @@ fn of_two_writes_of_one_id_the_later_survives_a_kill() {
     assert_eq!(host.open().1, set(&[Item(0, 2000)]));
     assert_eq!(host.offset_of(&Item(0, 1000).label()), None);
 }
+
+#[test]
+fn a_record_that_rots_with_its_summary_is_erased_after_a_restart() {
+    let (host, all) = (Host::new(1, MIB), items(0..3, 20 * KIB));
+    write(&host.open().0, &all).unwrap();
+    let (drives, _) = host.open();
+    host.flip_bit(0);
+    host.flip_bit(host.offset_of(&all[1].contents()[..16]).unwrap());
+    remove(&drives, &all[..1]);
+    drop(drives);
+
+    let (drives, found) = host.open();
+    remove(&drives, &found);
+    drop(drives);
+
+    assert_eq!(found, set(&all[2..]));
+    assert!(host.is_all_zeros());
+}
