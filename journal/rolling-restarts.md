@@ -45,3 +45,41 @@ does not drain (`Topology::is_deposed`). Under the same stops the unchanged test
 **A node that is starved is still given up.** `the_authority_is_replaced_in_three_rounds_without_a_miss` once missed a block, unoptimised and at a load average near 200 on 14 cores. Nothing said why, so a fetch now logs when it
 gives a source up, and a test that panics prints its nodes' logs. With 14 copies of the test on two busy cores, 12 runs of 42 failed, and in each the source had lost its shards to a takeover.
 We then tried waiting the full half second whenever the fetcher's own ticks were late. 7 runs of 28 still failed, four of them after that full half second. So the sources had really stood still, and the miss is one that [the promises](../docs/promises.md) allow. We kept both the test and the rule: waiting longer still would lengthen every turn that meets a paused host.
+
+## Where the 1.9 s went
+
+The slowest 1% spent 1,256 ms in retries and 673 ms queued behind them, and only 20 ms fetching. Every turn that met a stopping host ended 2.4 s after the signal, whenever it had come.
+A draining node refuses opens, and the replayer's router redirects a second after the node has exited. So the stop itself took 1.4 s.
+
+We guessed at the sessions' bytes. But the logs showed the node's backup seats changing hands 1.2 s after its shards, and the exit just after that. An owner changes a whole group only for a peer
+that has answered for four leases, so that a flapping one causes no handovers, and a draining backup still answered. It now counts as missing (3f507cc).
+
+| `tail_ms`; no block was missed | usual rule | `--announce-stops` |
+|---|---|---|
+| before, half the size on 8 cores | 1,964 (seed 1) | 80, 69 (seeds 1, 2) |
+| after, the same | 865, 903, 977 | 79 (seed 1) |
+| after, full size on 32 cores (718c59e) | 1,084 (seed 1) | 240, 54, 147 |
+
+What is left under the usual rule is the router's second. To go on serving opens during the handover would save only the rest, and was not built.
+With announced stops the tail is mostly fetches: 155 of the 240 ms. Why the three seeds differ so much was not looked into.
+
+## A drain that settled for a spare
+
+A former home keeps its copy until the new one has fetched everything. If it was drained meanwhile and the new home was silent or full, another node took the copy, but as a spare.
+That could be evicted, and a second drain left it behind. Waiting for the home would let one dead host block every drain. Moving the session would supersede the handle of a host that was only slow.
+So the taker now commits `StandIn`, and is needed just as the sender was until the home has settled (523161d).
+
+## The last moment of a stop
+
+A node acknowledged appends until its process ended, so those after the flush were never written. It now refuses new blocks once it has left the directory, and reports those under way as `Unconfirmed` (d52e5b3).
+
+The test of the flush (fb24ec2) passed without its fix: 4 s of writing fitted into the old limits, and it would have passed with no append acknowledged. The new one holds the handover up until its append of 7 s is acknowledged.
+Our first versions of both tests passed without their fixes too. The ballast that fills the other hosts was being written to slow drives, which held up the handover and then occupied the drive under test.
+
+## Nodes that start late
+
+After a stop of the whole cluster, starts 0.7 s apart had [cost 38,121 blocks](disks-on-separate-machines.md#with-faults). A search now goes on while a member that it lacks has not answered since this node started.
+
+- Waiting for any holder that is down would make every ordinary crash slow. So only a node that starts with saved shards waits.
+- Waiting only for members marked as stopping fails when etcd was stopped first.
+- The wait ends 10 s after the last start, which is about what recomputing a long context costs. The price: if a host was dead before the stop, a turn whose blocks are really gone waits that long too.
