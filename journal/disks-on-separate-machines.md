@@ -2,7 +2,7 @@
 
 On one machine all hosts share a drive, and no test there can cut the power. So `workday` ran on 16 virtual machines of 4 cores, with etcd on three more, by someone who
 had not written the tier. A machine's disk took direct writes at 236 MB/s and reads at 1.9 GB/s, against the trace's cap of 109. The users' summary is in
-[docs/separate-machines.md](../docs/separate-machines.md#a-working-day-from-disk). Each figure is one run.
+[The runs on separate machines](runs-on-separate-machines.md#a-working-day-from-disk). Each figure is one run.
 
 ## Without faults
 

@@ -54,7 +54,7 @@ Both peers are over the limit of 500 ms at load 1, and were tried at no other lo
 |---|---|---|---|---|
 | `turns-capped`, `tail_ms` | 397, 335, 351 | 351 | 397 | |
 | over `floor_ms` (338, 313, 312) | 1.18, 1.07, 1.12 | 1.12 | 1.18 | 1.5: met |
-| the same on [eight separate machines](../docs/separate-machines.md) (58cceb7, scaled by 16) | 1.58, 1.26, 1.51 | 1.51 | 1.58 | 1.5: **missed** |
+| the same on [eight separate machines](runs-on-separate-machines.md) (58cceb7, scaled by 16) | 1.58, 1.26, 1.51 | 1.51 | 1.58 | 1.5: **missed** |
 | `failover`, `tail_ms` | 130, 166, 120 | 130 | 166 | |
 | `bystander_max_ms` | 318, 335, 298 | 318 | 335 | 500: met |
 | failed turns, and bystanders' misses | 0, 0, 0 | 0 | 0 | 0: met |
@@ -81,7 +81,7 @@ No wrong byte in any run. The Xeon is slow to give a page for the first time. At
 | `rollout-large`, 3.76 GB to 8 hosts | 1.17 s | 1.71, 1.70, 1.65 s | twice Ray's rate: met. At an earlier commit, *busy*, 1.35 s against its 8.5 and 9.0 (`bench/ray_broadcast.py`) |
 | `rollout-live`, over the floor | 1.64, 1.37, 1.42; the last two alternately with 1.45 and 1.40 for 2f733d7 | 1.43, 1.39, 1.36 | 1.6: **missed** in one run of three |
 | the turns' tail during it, over that before | 0.95, 0.97, 0.92 | 0.99, 0.98, 0.97 | 1.5: met |
-| `rollout` on [300 separate machines](../docs/separate-machines.md), at an earlier commit | | 1.18 there, and 2.75 before feeds took relays, with more dead links | 1.4: met in one run |
+| `rollout` on [300 separate machines](runs-on-separate-machines.md), at an earlier commit | | 1.18 there, and 2.75 before feeds took relays, with more dead links | 1.4: met in one run |
 
 ## Sharing and policies
 
@@ -117,7 +117,7 @@ Blocks are 64 B here, and 4 KiB in `churn`. Three figures are seeds 1, 2 and 3, 
 | the 4, 4 and 0 shards that lost their owner and a backup | calls ended within 1.14 s, with an error that names the shard. Whole 0.2 and 0.3 s after their hosts returned, but empty: their sessions were recomputed | a prompt, clear error, and recovery: met |
 | starting 400 nodes | 8.6 s, *busy*, at an earlier commit. A whole run of `harbor` now takes 11 s more than its trace, with set-up and checks | 30 s: met |
 | soaks of 30 and 60 minutes at 64 hosts (`bench/soak.py`, on eight cores each), middle against last third | a node's resident memory rose by 1.0% and 1.7%, from about 12 MB. In the shorter one, what etcd has in use went from 132 to 136 KiB, with the same 385 keys | no growth, within 3%: met for 60 minutes, **missed** by that one page for 30. See [the checks](earlier-checks.md#the-soak) |
-| `harbor` on 25, 100 and 400 [separate machines](../docs/separate-machines.md) | `tail_ms` 30.2, 19.0 and 84.8, on a network that lost 1.4% of its links at 400. No miss or wrong block | at 400, twice that at 25: **missed** |
+| `harbor` on 25, 100 and 400 [separate machines](runs-on-separate-machines.md) | `tail_ms` 30.2, 19.0 and 84.8, on a network that lost 1.4% of its links at 400. No miss or wrong block | at 400, twice that at 25: **missed** |
 | cores a node there | 0.0248, 0.0253 and 0.0257 | 1.25 times: met |
 | 400 machines: ten destroyed, an owner frozen for 20 s, etcd cut off | no wrong block in 473,341 turns. 1,188 failed, since four shards lost two members | no wrong answer: met |
 

@@ -13,7 +13,7 @@ model. The price is that a key which is stored again gets the same bytes.
 2. The replayers tell each other when a turn has ended. The layer sees the same calls as on one machine, and since the notice says whether the turn
    succeeded, the next host can demand the exact list.
 
-**What the machines showed.** The figures are in `docs/separate-machines.md`.
+**What the machines showed.** The figures are in `runs-on-separate-machines.md`.
 
 - A partition of two hosts in eight took a shard's quorum, and its bystanders waited 10.6 s for the heal. Groups are neighbours on the ring, so hosts that fail
   together, such as a rack's, should not be neighbours. Nothing arranges that yet.

@@ -43,7 +43,7 @@ fall in the first five seconds, before the heads have spread, and on one machine
 the tail fell from 485 to 428 ms, against a floor of 358.
 
 On eight separate machines with capped links, the first version gave nothing: 1.51 times the floor against 1.53, for 2.5 times the bytes, and one seed missed 245 blocks
-(`../docs/separate-machines.md`). That was before the fixes below, and has not been repeated. The last of them may explain the misses, since a spare that was being topped up could not be evicted and an idle session went instead.
+(`runs-on-separate-machines.md`). That was before the fixes below, and has not been repeated. The last of them may explain the misses, since a spare that was being topped up could not be evicted and an idle session went instead.
 
 | `failover`, seed 1 | `miss_ratio` |
 |---|---|
