@@ -58,7 +58,12 @@ The throttle stays, cut to 1 s, because set-up appends faster than any drive wri
 | the same, and no migration while turns wait | 3,055 | 16% |
 | the largest session first (4b8d1b2), two runs | 0, and 10,559 in a disturbed one | 0.07%, 0.7% |
 | the same, with half of memory instead of seven eighths | 19,845 | 1.0% |
-| **and local turns before fetches** (4781674) | 0 | 1.0% |
+| and local turns before fetches (4781674), seeds 1 to 3, twice | 0, 1,008, 222; 0, 20, 313 | 1% to 3% |
+| the same without a limit | 0, 0, 0 | 0.5% to 1.6% |
+| **with a limit, which a wait for views does not use up** (7441e40) | 0, 0, 0 | 0 to 3.5% |
+
+At 9c8cec1 those seeds failed 17,463, 18,819 and 16,816 turns. At load 10 two of four runs collapsed, but the other two had tails of 84 and 94 ms, where admission has 109 to 939.
+The final runs without a limit, and of plain `workday`, are of 4781674.
 
 An agent's next session begins on time even if its last is late, so a backlog is many sessions at once. Served in turn, they all grow and push each other out. Served by size, the new ones wait while they are still small.
 
@@ -74,9 +79,13 @@ The cause on record was turns in flight. A log of each eviction in `check --memo
 
 Seed 4008479 of the simulator was a third. A node that overflowed relied on a round from before its last eviction, which had made a session small enough to move. It now asks again while any peer has ample room.
 
+Seeds 1, 2, 18003 and 18023 of the check were then clean, at d464c7a. Seed 18003 had missed 21 hits before tickets grew with their sessions. Seed 3 missed 23 at 7441e40, and that is not explained.
+
 ## What is left
 
-- Past the processors' capacity turns still fail. They are those of small sessions, which wait behind larger ones.
+- Nothing was measured at full size.
+- Far past the processors' capacity turns still fail. They are those of small sessions, which wait behind larger ones.
 - The cap sheds the largest sessions, which are the dearest to recompute. So shedding bounds calls and hardly shortens the tail.
-- Resolves by keys take no ticket, so engines that hold such views while they put can still block each other.
+- Resolves by keys take no ticket, so engines that hold such views while they put can still block each other. `workday --load 2 --by-keys` failed 1,080 turns at 9c8cec1.
+  It now fails 2,166 without a limit, on a more disturbed machine, and 10,540 with one. The likely reason, not shown: the first version wins, so what is shed is put in vain and missed again.
 - The simulator runs neither admission nor shedding.
