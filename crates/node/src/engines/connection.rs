@@ -1,6 +1,7 @@
 //! Reads one engine's calls and starts them.
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -37,14 +38,18 @@ struct Connection<S> {
 /// Serves `engine` until `stream` ends, and gives what it may still be using.
 ///
 /// Calls that are under way carry on. What they pin is never announced, and goes when the last one ends.
+///
+/// A node that exits drops this future, but its engine's views last. So the grants are then leaked: other threads
+/// still seal the chunks that they were fetching, and would write their manifests over those that had become free.
 pub(super) async fn serve(
     stream: Stream,
     protocol: Protocol,
     engine: Engine,
     service: Rc<impl Service>,
-) -> Grants {
+) -> ManuallyDrop<Grants> {
     let connection =
         Rc::new(Connection { engine, service, outbox: Outbox::new(protocol), in_flight_bytes: Cell::new(0) });
+    let connection = ManuallyDrop::new(connection);
     // Reading goes on when writing has failed, because an engine's last words are its releases.
     let receive = async {
         if let Err(error) = connection.receive(&stream).await {
@@ -53,9 +58,11 @@ pub(super) async fn serve(
             connection.outbox.push(&Answer { id: Answer::CONNECTION, result });
         }
         connection.outbox.close();
-        connection.engine.take_grants()
+        ManuallyDrop::new(connection.engine.take_grants())
     };
-    tokio::join!(biased; receive, connection.outbox.send(&stream)).0
+    let (grants, _) = tokio::join!(biased; receive, connection.outbox.send(&stream));
+    drop(ManuallyDrop::into_inner(connection));
+    grants
 }
 
 impl<S: Service> Connection<S> {

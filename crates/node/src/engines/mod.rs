@@ -22,6 +22,7 @@ mod stream;
 
 use std::cell::Cell;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
@@ -123,5 +124,6 @@ impl Engines {
             tracing::debug!("an engine left without releasing its memory, which is kept until it dies");
             process.death().await;
         }
+        drop(ManuallyDrop::into_inner(grants));
     }
 }

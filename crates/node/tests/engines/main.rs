@@ -40,6 +40,19 @@ fn blocks_arrive_inline_or_in_place_and_stay_pinned_until_released() {
     assert_eq!((reader.pins(), node.used_bytes()), (0, 0));
 }
 
+#[test]
+fn a_node_that_exits_frees_nothing_under_a_view() {
+    let node = Node::start();
+    let mut engine = RawEngine::connect(&node.socket);
+    engine.append(&[7; 1000]).unwrap();
+    let view = engine.read();
+
+    let arena = node.stop();
+
+    assert!(arena.usage().used_bytes >= 1000);
+    assert_eq!(engine.mapping.block(view.spans[0], 0).unwrap().data, [7; 1000]);
+}
+
 #[tokio::test]
 async fn a_socket_is_private_and_replaces_only_an_abandoned_one() {
     let dir = tempfile::tempdir().unwrap();

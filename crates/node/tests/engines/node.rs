@@ -22,7 +22,8 @@ pub(crate) const CAPACITY: u32 = 1 << 20;
 pub(crate) struct Node {
     pub(crate) socket: PathBuf,
     pub(crate) store: Arena,
-    _stop: oneshot::Sender<()>,
+    stop: oneshot::Sender<()>,
+    thread: thread::JoinHandle<()>,
     _dir: TempDir,
 }
 
@@ -35,8 +36,8 @@ impl Node {
         let dir = TempDir::new().unwrap();
         let (socket, store) = (dir.path().join("node.sock"), Arena::new(CAPACITY.into()).unwrap());
         let ((stop, stopped), (bound, listening)) = (oneshot::channel(), mpsc::channel());
-        let node = Self { socket: socket.clone(), store: store.clone(), _stop: stop, _dir: dir };
-        thread::spawn(move || {
+        let (path, arena) = (socket.clone(), store.clone());
+        let thread = thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             LocalSet::new().block_on(&runtime, async {
                 let engines =
@@ -53,7 +54,14 @@ impl Node {
             });
         });
         listening.recv().unwrap();
-        node
+        Self { socket: path, store: arena, stop, thread, _dir: dir }
+    }
+
+    /// Drops every task, as a node does that exits, and gives the arena that other threads may still write to.
+    pub(crate) fn stop(self) -> Arena {
+        drop(self.stop);
+        self.thread.join().unwrap();
+        self.store
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
