@@ -5,6 +5,8 @@ A lossy code would break the promise of exact blocks, and a slow one would cost 
 
 ## The code
 
+This is the first one. [A tighter one](fewer-bytes-for-the-tail.md#a-tighter-code) has since taken its place.
+
 Subtract a base from each number, so that the exponents in a window of sixteen leave four bits empty. Put every fourth number into the empty bits of three others.
 List the few numbers outside the window in two bytes each. A frame of 8 KiB has its own window, which ends just above the largest of 256 sampled numbers.
 A frame whose sample does not suit is stored as it is.
