@@ -200,3 +200,102 @@ Neither has been tightened yet.
 
 The same reading found the changed Python test of racing puts and the test of strangers as strict as before. Fixtures that count bytes now switch the `sessions` policy off, because it moved their sessions when set-up was slow.
 `check` does so too, so it may be that no fault test runs with that policy on.
+
+## Turns, streams and limits
+
+The check learned `turn`, streams and fetch limits, and three more episodes: a stranded shard, a crowd on one context, and a policy that moves sessions while a host fails.
+
+### What it found in the system
+
+| seed | seen | cause | fix |
+|---|---|---|---|
+| 21413 | **Two views changed while they were held**, both across a SIGTERM on slow links | An exiting node dropped its tasks, and with them the engines' pins. A thread that was still fetching then sealed its chunk, and wrote its manifest where a view's had been | An exit leaks the pins |
+| 21211 | **Freed blocks stayed on a disk** | Bits were flipped under a running node. An erasure scanned the segment, passed over the rotten pieces, and wrote a summary without them. The next start took their space for zeros | No summary is written unless it lists every piece |
+| 21010, 21014, 21017, 21018, 21111 | A fallen-back append was told that it had lost, and its bytes were served later | Its put was begun again at another key, and lost there. The first attempt landed when its shard came back | Such an append is `Unconfirmed` |
+| 21012, 21113 | A turn on a paused node took twice its timeout | It asked whether the shard was down with a fresh timeout | One deadline |
+
+The first two causes were read from the code and the records. Each fix has a test that fails without it, but no test overwrites a manifest.
+
+### What is left
+
+**`--memory snug` still misses owed blocks, with disks too.** Five of six runs did. In 21215 a host evicted whole sessions one or two seconds after it had been overfilled, while another was drained.
+With disks, most misses were of keys that had lived through several drains and restarts. Neither cause has been traced.
+
+**The check owes a hit to a handle whose shard was lost** (21013, 21214). Two of the group were killed, the next open began a new generation, and the old handle then missed.
+The documents call such a session lost, so the check asks too much. It has not been changed.
+
+**The finale is slow with large arenas.** With `--memory roomy --scale 8` it took ten minutes, and was last seen filling them.
+
+### Where the new checks were wrong
+
+- They held `arriving` of an unfinished stream to be exact (21011, 21118). It is at least 1 until the last batch, and the documents promise only that batch's count. The keys are compared as before.
+  The message did not say whether the count or a key was wrong, so that cause is inferred. It now does, and neither has come again.
+- They knew no cause for a fallback in a drain with etcd paused (21115). A shard that is sealed for a handover is silent until etcd is back, and the turns had waited their second.
+
+### Planted faults
+
+| planted in the node | reported |
+|---|---|
+| A stream skips one chunk in fifty | 19 times in 45 s |
+| Resolves by keys are shed without a limit | 2,329 times in 45 s |
+| A shard counts as down after 0.1 s | 8 times in 45 s |
+
+A node that logged its referrals made 86 in 90 s with `--memory roomy` on links of 20 MB/s, and 149 with `--scale 8` at 100 MB/s. So crowds are relayed there. Both runs were clean.
+
+### The runs
+
+Two or three ran side by side on eight cores, in the development profile, for 180 to 200 s each. Later rows are of later builds.
+
+| seed | flags | operations | faults | fallbacks | violations |
+|---|---|---|---|---|---|
+| 21010 | `--secure` | 358,547 | 108 | 163 | 1, the put |
+| 21011 | `--disks large` | 287,805 | 66 | 246 | 1, `arriving` |
+| 21012 | 20 MB/s | 276,240 | 126 | 209 | 1, the timeout |
+| 21013 | `roomy` | 143,518 | 66 | 96 | 1, a lost shard |
+| 21014 | `roomy --disks large` | 151,323 | 57 | 206 | 1, the put |
+| 21015 | `snug` | 116,867 | 144 | 0 | 58 of 24,239 owed hits |
+| 21016 | `--no-migration` | 341,915 | 129 | 241 | 0 |
+| 21017 | | 482,738 | 131 | 244 | 1, the put |
+| 21018 | `--disks full` | 202,908 | 93 | 363 | 1, the put |
+| 21110 | `--secure` | 364,441 | 128 | 260 | 0 |
+| 21111 | `--disks large` | 285,943 | 96 | 389 | 2, the put |
+| 21112 | `--scale 8`, 200 MB/s | 129,690 | 131 | 228 | 0 |
+| 21113 | `roomy` | 152,894 | 68 | 65 | 1, the timeout |
+| 21114 | `roomy --disks large` | 143,877 | 43 | 32 | 0 |
+| 21115 | `snug` | 119,848 | 141 | 4 | 4, etcd; no miss |
+| 21116 | `roomy --scale 8`, 300 MB/s | 115,227 | 44 | 67 | 0 |
+| 21117 | `roomy --secure` | 143,027 | 50 | 121 | 0 |
+| 21118 | `snug --disks large` | 121,664 | 82 | 0 | 25 of 23,063 owed hits; 1, `arriving` |
+| 21210 | `--secure` | 355,420 | 106 | 175 | 0 |
+| 21211 | `--disks large` | 303,307 | 52 | 139 | 1, the erasure |
+| 21212 | `--scale 8`, 100 MB/s | 125,639 | 125 | 173 | 0 |
+| 21213 | `roomy` | 152,294 | 64 | 99 | 0 |
+| 21214 | `roomy --disks large` | 146,968 | 49 | 222 | 2, a lost shard |
+| 21215 | `snug` | 116,063 | 133 | 0 | 17 of 24,277 owed hits |
+| 21216 | `roomy`, 20 MB/s | 114,514 | 58 | 80 | 0 |
+| 21217 | | 516,485 | 113 | 182 | 0 |
+| 21218 | `snug --disks large` | 123,924 | 82 | 0 | 34 of 25,381 owed hits |
+| 21410 | `--secure` | 390,699 | 110 | 213 | 0 |
+| 21411 | `--disks large` | 312,188 | 102 | 329 | 0 |
+| 21413 | `roomy`, 20 MB/s | 164,025 | 60 | 157 | 2, the views |
+| 21414 | `--disks slow --no-migration` | 239,785 | 61 | 397 | 0 |
+| 21415 | `snug` | 131,260 | 141 | 0 | 33 of 26,664 owed hits |
+| 21211, after its fix | `--disks large` | 281,217 | 59 | 182 | 0 |
+| 21514 | `roomy --disks large --secure` | 139,218 | 53 | 198 | 0 |
+| 21516 | `--disks full` | 274,059 | 93 | 270 | 0 |
+
+[The checks' page](../docs/checks.md#the-last-check) has the runs after the last fix.
+The simulator failed none of 56,000 new seeds (from 21000000, 21100000 and 21300000), nor of 24,000 with `--memory` (from 21200000 and 21400000).
+
+### A second reading of the tests that changed since 15cabc5
+
+| change | verdict |
+|---|---|
+| No excuse for a shard that changes hands (e493a41) | Stricter |
+| The flush at a stop (d52e5b3) | Stricter. Both new tests need an acknowledged append, and wait for the drain instead of sleeping. They still count fragments |
+| SGLang's refusal (7b34aa6) | Looser: it no longer showed that the server ends with our reason |
+| Heads (663174f), Transformers' hybrids (6e6816c), the next protocol version (c3f544c), what busy drives admit (dbeca35, 62c03e4), packed sizes (6b77bbd) | They follow a change of design, and are as exact |
+| A later repair in the test of a silent holder (8cb426f) | As strict. It keeps the 30 s that the test had |
+| Streams' first batch that is not empty (f6b2623) | Slightly looser for the old ways, whose first batch is never empty. The check now demands that |
+| The router's events (3435165), the moves in the tests of hints (94aaa97), more memory for the streaming crowd (442c093) | As strict |
+| `tests/cluster/agents.rs` | As strict as the documents. It excuses only `Moved`, and errors of a turn whose own host left meanwhile. Every present host must go on serving. Its earlier routing was never committed, so the two were not compared |
