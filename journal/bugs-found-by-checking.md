@@ -293,7 +293,7 @@ The simulator failed none of 56,000 new seeds (from 21000000, 21100000 and 21300
 |---|---|
 | No excuse for a shard that changes hands (e493a41) | Stricter |
 | The flush at a stop (d52e5b3) | Stricter. Both new tests need an acknowledged append, and wait for the drain instead of sleeping. They still count fragments |
-| SGLang's refusal (7b34aa6) | Looser: it no longer showed that the server ends with our reason |
+| SGLang's refusal (7b34aa6) | Looser: it no longer showed that the server ends with our reason. That test is back |
 | Heads (663174f), Transformers' hybrids (6e6816c), the next protocol version (c3f544c), what busy drives admit (dbeca35, 62c03e4), packed sizes (6b77bbd) | They follow a change of design, and are as exact |
 | A later repair in the test of a silent holder (8cb426f) | As strict. It keeps the 30 s that the test had |
 | Streams' first batch that is not empty (f6b2623) | Slightly looser for the old ways, whose first batch is never empty. The check now demands that |

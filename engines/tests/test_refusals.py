@@ -5,6 +5,7 @@ import json
 import pytest
 from harness.models import MLA, WINDOWED
 from harness.process import running, until
+from harness.sglang_server import Sglang
 from harness.vllm_server import Vllm, connector
 from sglang.srt.mem_cache.hicache_storage import PoolName
 from support import cluster_of, prompt
@@ -49,3 +50,9 @@ def test_sglang_with_a_pool_that_we_do_not_store_is_told_our_reason():
         ValueError, match="tensorkeel cannot share this model's cache: it needs the pool 'indexer'"
     ):
         storage.register_mem_host_pool_v2(None, PoolName.INDEXER)
+
+
+def test_sglang_with_a_model_that_we_cannot_serve_ends_with_our_reason(tmp_path):
+    log = last_words(Sglang(WINDOWED, tmp_path / "no node", module="sglang_without_windows"))
+
+    assert "tensorkeel cannot share this model's cache: it needs the pool 'swa'" in log
