@@ -90,7 +90,14 @@ Only fewer round trips would help. Claiming the link with the lookup would save 
 | 100 hosts | 7 | 3.9 to 4.5 | 237 to 240 | 10, 24, 33, 44, 121, 133, 161 | 0 |
 | 400 hosts at a quarter of the load | 2 | 6.3 | 203 | 318, 653 | 0 |
 
-In the two slowest runs of 100 hosts the replayer itself was up to 0.2 s late. The set-up of 60 million blocks succeeded both times. By these figures 400 hosts need 16 to 18 cores and the replayer 4, but that has not been run.
+In the two slowest runs of 100 hosts the replayer itself was up to 0.2 s late. The set-up of 60 million blocks succeeded both times. By these figures 400 hosts should need 16 to 18 cores. They took more:
+
+| 400 hosts on 32 cores, seeds 1 to 3 | cores | B a block | `tail_ms` | missed blocks |
+|---|---|---|---|---|
+| four forwarders | 22.1, -, 22.8 | 258 | 5,666, no end in 100 s, 1,410 | 78,247, -, 1,391 |
+| more of them for large batches, which is not merged | 21.8, 22.0, 22.5 | 258 to 259 | 4,557, 2,901, 705 | 105,584, 27,664, 0 |
+
+No run that ended had a takeover or a failed turn. The replayer took 3.4 cores, and in each run the virtual cores waited 108 to 297 s in all for real ones. So the machine was full, and **the goal is missed**.
 
 ## What has weakened
 
