@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::message::Place;
 use super::search::Search;
+use crate::sessions::Fetching;
 use crate::store::{Arrival, FetchError};
 
 /// Long enough for a shard to change hands.
@@ -30,6 +31,8 @@ const LAST_PROBE: usize = 24;
 #[derive(Default)]
 pub(super) struct Followed {
     rounds: u32,
+    /// Its place among the turns in flight. The deepest chain of its first round stands for the conversation.
+    admitted: Option<Fetching>,
     listed: HashSet<KeyId>,
     /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
@@ -59,6 +62,15 @@ impl Search<'_> {
         let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
         // If the shard does not answer, an earlier copy here may still do.
         join_all(unlisted.iter().map(|chain| self.prefixes.sessions.list(chain, deadline))).await;
+
+        if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
+        {
+            let chain = chain(*head);
+            let admitted = self.prefixes.sessions.admit_search(&chain, &mut self.purpose, self.deadline);
+            let (fetching, in_use) = admitted.await;
+            self.followed.admitted = Some(fetching);
+            self.sessions.push(in_use);
+        }
 
         let mut tried = Vec::new();
         for (head, middles) in &leads {

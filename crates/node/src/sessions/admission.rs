@@ -9,6 +9,7 @@ use tensorkeel_core::{Error, Result, SessionId};
 use tensorkeel_protocol::residency::Demand;
 use tokio::time::Instant;
 
+use super::Sessions;
 use super::holdings::{Holdings, InUse, is_resident};
 use crate::store::{Purpose, Ticket};
 
@@ -20,11 +21,27 @@ const VIEW_WAIT: Duration = Duration::from_secs(2);
 const LEAST_VIEW_WAIT: Duration = Duration::from_millis(500);
 
 /// One call's share of its session's ticket. The fetch counts as ended once all of them have been dropped.
-pub(super) struct Fetching {
+pub(crate) struct Fetching {
     ticket: Rc<Ticket>,
     /// How many blocks follow the first that is absent.
     at_stake: u32,
     _in_use: InUse,
+}
+
+impl Sessions {
+    /// Waits until a search by keys may fetch from `chain`. One whose time is up goes on, since it cannot be refused.
+    ///
+    /// The ticket lasts while the use does.
+    pub(crate) async fn admit_search(
+        &self,
+        chain: &SessionId,
+        purpose: &mut Purpose,
+        deadline: Instant,
+    ) -> (Fetching, InUse) {
+        let call = self.holdings.enter(chain, u32::MAX);
+        *purpose = self.holdings.admit(&call, *purpose, deadline).await.unwrap_or(*purpose);
+        (call, InUse::new(&self.holdings, chain))
+    }
 }
 
 impl Holdings {

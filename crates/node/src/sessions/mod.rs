@@ -24,6 +24,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use admission::Fetching;
 pub(crate) use by_key::{LocalCopy, Part};
 pub(crate) use chains::Lineage;
 use holdings::{Holdings, resident};
