@@ -151,7 +151,9 @@ async fn a_rewound_conversation_is_found_after_it_has_moved_and_its_first_host_h
     cluster.kill(1).await?;
     cluster.kill(0).await?;
 
-    each_is_found_alone(&cluster.caches[2], kept.clone()).await?;
+    // The chain's new home has the keys in its own memory, so only another host shows that their hints are back.
+    let asker = if cluster.status(2).await?.home_chains == 0 { 2 } else { 3 };
+    each_is_found_alone(&cluster.caches[asker], kept.clone()).await?;
     for cache in &cluster.caches[2..] {
         assert_eq!(numbers(&cache.resolve(&keys(kept.clone())).await?), Vec::from_iter(kept.clone()));
     }
