@@ -62,7 +62,8 @@ impl Attempt<'_> {
             let asked = self.request.keys.slice(positions.clone());
             let mut keys = Vec::with_capacity(positions.len());
             keys.extend(asked.iter().map(|key| self.contents.client_key(serial(key))));
-            let blocks = self.cache.resolve(&keys).await?;
+            // Keys that were shed keep their versions, so putting them again would add load and store nothing.
+            let blocks = self.cache.with_fetch_limit(None).resolve(&keys).await?;
             watch.lap(|phases| &mut phases.resolve_ms);
 
             let found = blocks.len().min(asked.len());
