@@ -17,6 +17,7 @@ import image
 T = TypeVar("T")
 # Only a bug takes this long, even on a busy machine.
 TIMEOUT = 300
+BOOT_TIMEOUT = 90
 END = "--- exit status "
 PR_SET_PDEATHSIG = 1
 # A packet of Soft-RoCE then carries 4 KiB.
@@ -42,7 +43,8 @@ class Guest:
         ]
         command += ["-kernel", str(image.kernel()), "-initrd", str(initramfs)]
         command += ["-append", "console=ttyS0 panic=-1 mitigations=off no_timer_check tsc=reliable"]
-        command += ["-serial", f"file:{self.console}", "-serial", "stdio"]
+        command += ["-serial", f"file:{self.console}", "-chardev", "stdio,id=shell"]
+        command += ["-device", "virtio-serial-pci", "-device", "virtserialport,chardev=shell"]
         networks = ["hubport,id=eth0,hubid=0"]
         for index, cable in enumerate(shared):
             networks += [
@@ -68,9 +70,14 @@ class Guest:
             preexec_fn=lambda: ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
         )
 
+    def has_booted(self) -> bool:
+        """Waits for that."""
+        assert self._qemu.stdout
+        is_ready = select.select([self._qemu.stdout], [], [], BOOT_TIMEOUT)[0]
+        return bool(is_ready and self._read_until("ready\n"))
+
     def set_up(self) -> None:
-        """Waits for it to boot. Without rails it has no libibverbs either."""
-        self._read_until("ready\n")
+        """Without rails it has no libibverbs either."""
         self.run(f"ip addr add {self.address}/24 dev eth0 && ip link set eth0 mtu {MTU} up")
         for rail in self.rails:
             self.run(f"ip addr add 198.18.{rail}.{self.number}/24 dev eth{rail}")
@@ -128,6 +135,19 @@ class Guest:
 
 
 def boot(initramfs: Path) -> list[Guest]:
+    """Under emulation the kernel now and then hangs before it starts any program, so it gets more tries."""
+    for _ in range(3):
+        guests = _power_on(initramfs)
+        if all(guest.has_booted() for guest in guests):
+            for guest in guests:
+                guest.set_up()
+            return guests
+        for guest in guests:
+            guest.stop()
+    raise AssertionError(f"the guests do not boot: see the consoles in {initramfs.parent}")
+
+
+def _power_on(initramfs: Path) -> list[Guest]:
     """Two hosts with two rails between them, and a third with no device."""
     (a, to_a), (b, to_b), (a1, b1), (a2, b2) = cables = [socket.socketpair() for _ in range(4)]
     guests = [
@@ -137,8 +157,6 @@ def boot(initramfs: Path) -> list[Guest]:
     ]
     for end in (end for cable in cables for end in cable):
         end.close()
-    for guest in guests:
-        guest.set_up()
     return guests
 
 

@@ -10,7 +10,16 @@ from pathlib import Path
 CHECKOUT = Path(__file__).resolve().parent.parent
 DEBIAN = CHECKOUT / ".tools/guests"
 LIBRARIES = [DEBIAN / "lib/x86_64-linux-gnu", DEBIAN / "usr/lib/x86_64-linux-gnu"]
-MODULES = ["virtio_pci", "virtio_net", "crc32_generic", "rdma_rxe", "crc32c_generic", "ext4", "brd"]
+MODULES = [
+    "virtio_pci",
+    "virtio_net",
+    "virtio_console",
+    "crc32_generic",
+    "rdma_rxe",
+    "crc32c_generic",
+    "ext4",
+    "brd",
+]
 # The programs and test suites that go in, by their names in Cargo and whether they are tests.
 PROGRAMS = {
     ("tensorkeel", False): "tensorkeel",
