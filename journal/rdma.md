@@ -40,6 +40,25 @@ There is one way to fall back: the reader says how many bytes it has. A first dr
 `make build` must work with only a C compiler and Rust. A Cargo feature would have given two binaries, where one was asked for. So `verbs::sys` declares 20 functions and the fields that we use.
 That interface is frozen by the library's symbol versions, and a test has the C compiler check each offset and constant against the header.
 
+## What it cost TCP
+
+The commit against its parent, alternately, on three virtual machines of 8 cores. Both traces are seed 1 at a quarter of the size, and RDMA is off.
+
+| `tail_ms` | runs of each | before: median, mean (range) | after |
+|---|---|---|---|
+| `workday` | 9 | 528, 530 (525 to 539) | 531, 535 (526 to 549) |
+| `turns` | 27 | 26.1, 29.7 (16 to 67) | 28.3, 30.1 (17 to 52) |
+
+`workday` is within 1%. For `turns` the machines were too noisy to show 5%: the pairs' ratios have a geometric mean of 1.03, with a standard error of 0.06.
+
+## The guests
+
+The tests take about five minutes, also with all three guests on two cores. Two failures were the emulator's. Its UART once lost the first 16 bytes of a command, so commands go through virtio.
+And once a kernel hung before it had started any program, so a boot is tried again.
+
+`check --seconds 30 --rate 100 --scale 16 --seed 2` also ran three times to its end while each link went down for one second in four, and found nothing. One run counted 138 reasons for falling back in its logs.
+It is not among the tests, because a fourth run outlasted the 300 s that a command may take. The check's last filling of memory had become slow, as it is without RDMA or emulation: near the brim, a session that holds its view gains two blocks a second.
+
 ## Wrong guesses
 
 - The first design had the writer wait for its link's rate between messages. The reader would have taken that for a dead path, so the wait comes before a payload is announced.
