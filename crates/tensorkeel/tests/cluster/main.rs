@@ -8,6 +8,7 @@ mod command;
 mod dead_links;
 mod disks;
 mod drains;
+mod exits;
 mod explain;
 mod failover;
 mod fallback;
