@@ -214,6 +214,8 @@ pub struct Expectation {
     pub what: String,
     /// The hosts on which it rests. If that is empty, it may rest on any.
     pub holders: Vec<Host>,
+    /// The session and epoch of the handle that was asked, if it was one.
+    pub handle: Option<(SessionNo, Stamp)>,
     /// When they were last known to have the blocks.
     pub since: Micros,
     /// When it was settled.

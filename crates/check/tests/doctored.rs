@@ -383,7 +383,14 @@ fn an_owed_block_is_missed_only_for_a_holder_that_died_or_was_silent() {
     use FaultKind::*;
     let missed = |mut story: Story, holders: &[Host], since| {
         let (what, holders, failure) = ("a hit".into(), holders.into(), Some("no".into()));
-        story.record.expectations.push(Expectation { what, holders, since, at: since + 100, failure });
+        story.record.expectations.push(Expectation {
+            what,
+            holders,
+            handle: None,
+            since,
+            at: since + 100,
+            failure,
+        });
         story
     };
     let after = |kind, host| Story::default().fault(kind, &[host]);
@@ -403,6 +410,22 @@ fn an_owed_block_is_missed_only_for_a_holder_that_died_or_was_silent() {
 
     let handed_over = Story::default().token(0, 1, [0, 1, 2]).token(0, 2, [1, 3, 4]);
     missed(handed_over, &[], 0).breaks(&[NoMiss]);
+}
+
+#[test]
+fn a_handle_is_owed_nothing_once_its_shard_is_lost() {
+    let missed = |mut story: Story, generation| {
+        let (handle, failure) = (Some((S, Stamp { generation, index: 1 })), Some("no".into()));
+        let owed = Expectation { holders: vec![0], handle, at: 100, failure, ..Expectation::default() };
+        story.record.expectations.push(owed);
+        story
+    };
+    let struck = || Story::default().token(0, 1, [1, 2, 3]).fault(FaultKind::Kill, &[1, 2]);
+
+    missed(struck().token(1, 2, [0, 3, 4]), 0).breaks(&[]);
+    missed(struck().token(1, 2, [0, 3, 4]), 1).breaks(&[NoMiss]);
+    missed(struck().token(0, 2, [0, 3, 4]), 0).breaks(&[NoMiss]);
+    missed(Story { now: 2_000_000, ..struck() }.token(1, 2, [0, 3, 4]), 0).breaks(&[NoMiss]);
 }
 
 #[test]
@@ -426,8 +449,10 @@ fn a_turn_falls_back_only_without_its_owner_and_a_backup_or_after_a_silent_secon
 
     assert!(has_cause(story().fault(Kill, &[1, 3])));
     assert!(has_cause(later(1, story().fault(Pause, &[1]))));
-    assert!(has_cause(later(1, story().fault(EtcdPause, &[0, 1, 2]))));
-    assert!(!has_cause(story().fault(EtcdPause, &[0, 1, 2])));
+    let outage = || later(2, story()).fault(EtcdPause, &[0, 1, 2]);
+    assert!(has_cause(later(1, outage().token(0, 2, [2, 3, 4]))));
+    assert!(!has_cause(outage().token(0, 2, [2, 3, 4])));
+    assert!(!has_cause(later(1, outage())));
     assert!(!has_cause(story()));
     assert!(!has_cause(story().fault(Kill, &[1])));
     assert!(!has_cause(story().fault(Kill, &[2, 3])));

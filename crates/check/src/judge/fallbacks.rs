@@ -39,13 +39,18 @@ fn has_cause(record: &Record, call: &Call) -> bool {
     let Some(slot) = call.op.session().map(|session| session.slot()) else { return false };
     let lately = |fault: &&Fault| fault.start <= call.end && call.start <= fault.end + RECOVERY;
     let faults = Vec::from_iter(record.faults.iter().filter(lately));
-    // A shard that was sealed for a handover just before etcd failed is silent until that is back.
-    let is_outage = |fault: &Fault| fault.kind.strikes_etcd() && fault.targets.len() > 1;
-    if faults.iter().any(|fault| is_outage(fault) && fault.start + SILENCE <= call.end) {
+    let tokens = || record.tokens.iter().filter(|issue| issue.slots.contains(&slot));
+    // A shard that is sealed for a handover is silent until etcd is back. Every other one must go on without etcd.
+    let holds_up_handover = |fault: &Fault| {
+        let around = fault.start.saturating_sub(RECOVERY)..=fault.end + RECOVERY;
+        fault.kind.strikes_etcd()
+            && fault.targets.len() > 1
+            && tokens().any(|issue| around.contains(&issue.seen))
+    };
+    if faults.iter().any(|fault| fault.start + SILENCE <= call.end && holds_up_handover(fault)) {
         return true;
     }
     let since = faults.iter().map(|fault| fault.start).fold(call.start, Micros::min);
-    let tokens = || record.tokens.iter().filter(|issue| issue.slots.contains(&slot));
     let later = tokens().filter(|issue| (since..=call.end + RECOVERY).contains(&issue.seen));
     tokens().rfind(|issue| issue.seen < since).into_iter().chain(later).any(|issue| {
         let lost_since = |&(member, _): &(Host, Micros)| {

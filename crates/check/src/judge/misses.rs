@@ -25,6 +25,9 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
 
 fn is_excused(record: &Record, expected: &Expectation) -> bool {
     use FaultKind::*;
+    if was_lost(record, expected) {
+        return true;
+    }
     let overlaps = |fault: &&Fault| fault.start <= expected.at && expected.since <= fault.end + RECOVERY;
     let faults = Vec::from_iter(record.faults.iter().filter(overlaps));
     let strikes_holder = |fault: &Fault| fault.targets.iter().any(|host| expected.holders.contains(host));
@@ -42,6 +45,14 @@ fn is_excused(record: &Record, expected: &Expectation) -> bool {
         FullDisk | CorruptDisk | CorruptCache | FailingCache | ForeignCache => false,
         EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff => false,
     })
+}
+
+/// Whether the handle's session had gone with its shard. The check of tokens says whether that was allowed.
+fn was_lost(record: &Record, expected: &Expectation) -> bool {
+    let Some((session, epoch)) = expected.handle else { return false };
+    let slot = session.slot();
+    let mut issued = record.tokens.iter().filter(|issue| issue.seen <= expected.at + RECOVERY);
+    issued.any(|issue| issue.generation > epoch.generation && issue.slots.contains(&slot))
 }
 
 /// The run kills a draining host only once it has said that this costs nothing.

@@ -103,12 +103,12 @@ impl Agent<'_> {
         if let Some(superseded) = last_handle.filter(|_| self.rng.random_ratio(1, 8))
             && let Ok(view) = stage.on(last_host).resolve(&superseded, u32::MAX).await
         {
-            self.expect("its last handle", &view);
+            self.expect("its last handle", &superseded, &view);
         }
 
         let asked = stage.now();
         let view = caller.resolve(&handle, u32::MAX).await?;
-        self.expect("its handle", &view);
+        self.expect("its handle", &handle, &view);
         let mut len = view.pinned.len();
         self.hold(view);
         len = len.min(self.habits.blocks - self.rng.random_range(1..=MAX_APPEND));
@@ -125,11 +125,12 @@ impl Agent<'_> {
         Ok(())
     }
 
-    fn expect(&self, through: &str, view: &View) {
+    fn expect(&self, through: &str, handle: &Handle, view: &View) {
         let what = format!("host-{} to find all of {} through {through}", self.host, self.session.name());
         let failure = (view.pinned.missed() > 0).then(|| format!("it gave {:?}", view.pinned));
         let (holders, since) = (self.holders.iter().copied().collect(), self.whole_since);
-        self.stage.expect(Expectation { what, holders, since, failure, ..Expectation::default() });
+        let handle = Some((self.session, handle.inner.handle().epoch));
+        self.stage.expect(Expectation { what, holders, handle, since, failure, ..Expectation::default() });
     }
 
     fn hold(&mut self, view: View) {

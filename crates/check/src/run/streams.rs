@@ -102,6 +102,9 @@ impl Batches {
         if earlier.iter().any(|batch| !batch.is_empty() && batch.stale() != stale) {
             return Err("only some batches were marked stale".into());
         }
+        if self.pinned.iter().any(|batch| batch.arriving() > 0 && batch.missed() > 0) {
+            return Err("blocks were missed while others were arriving".into());
+        }
         match op {
             Op::StreamKeys { keys } | Op::Context { keys, .. } => {
                 let mut found = self.pinned.iter().flat_map(Blocks::iter).zip(&*keys);
@@ -110,7 +113,9 @@ impl Batches {
                 {
                     return Err("other keys than were asked for".into());
                 }
-                if last.arriving() == 0 && !is_turn && given + missed as usize != keys.len() {
+                // A turn counts only what its session lists.
+                let total = given + missed as usize;
+                if last.arriving() == 0 && (total > keys.len() || !is_turn && total < keys.len()) {
                     return Err("the last batch did not count the missed keys".into());
                 }
             }
