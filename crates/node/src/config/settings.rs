@@ -106,7 +106,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
     #[serde(deserialize_with = "text")]
     pub spare_copies: Option<String>,
-    /// Limits what a node fetches for standby copies to this many bytes a second. Twice what a host appends keeps up [default: 200MB]
+    /// Limits what a node fetches for standby copies to this many bytes a second, with bursts of two seconds' worth. Twice what a host appends keeps up [default: 200MB]
     #[arg(help_heading = "Sessions")]
     #[arg(long, env = "TENSORKEEL_SPARE_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]

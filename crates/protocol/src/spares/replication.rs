@@ -225,6 +225,12 @@ mod tests {
     }
 
     #[test]
+    fn a_quiet_standby_saves_up_only_two_seconds_of_its_rate() {
+        let plan = plan(&mut offered(10 * MIB, &[("large", 1000)]), 30_000, 2000, &[]);
+        assert_eq!(targets(&plan), [(id("large"), 20)]);
+    }
+
+    #[test]
     fn without_memory_only_a_copy_that_has_hardly_begun_by_the_next_offer_is_declined() {
         let offers = [("half", 80), ("half", 90), ("hardly", 80), ("hardly", 90), ("new", 90)];
         let plan = plan(&mut offered(UNLIMITED, &offers), 1, 0, &[("half", 45), ("hardly", 20)]);
