@@ -31,6 +31,10 @@ const REST: Duration = Duration::from_millis(250);
 const SLOW_MOVE: Duration = Duration::from_secs(1);
 /// Where evictions are the rule, a survey that is no older than this will do.
 const FRESH: Duration = Duration::from_millis(750);
+/// A session that changes hosts takes memory on both for a moment, so a shortage this soon after a move may pass.
+const SETTLING: Duration = Duration::from_secs(1);
+/// Meanwhile the peers are asked this often.
+const RETRY: Duration = Duration::from_millis(50);
 const MAX_MOVES: usize = 8;
 /// The search for sessions to move ends at this many, once they take this fraction of the memory.
 const MAX_CANDIDATES: usize = 256;
@@ -53,7 +57,9 @@ pub(super) struct Migration {
     planned: Option<(Time, bool)>,
     /// The sessions that have just been moved here, and when.
     arrived: VecDeque<(SessionId, Time)>,
-    /// A turn waited for that round. One that works ahead leaves the peers more room, and so may give up sooner.
+    /// When a move from or to this node last ended.
+    last_move: Option<Time>,
+    /// A turn waited for the last round. One that works ahead leaves the peers more room, and so may give up sooner.
     was_awaited: bool,
     peers_have_capacity: bool,
     peers_take_chains: bool,
@@ -82,6 +88,7 @@ impl Migration {
             moving: Vec::new(),
             planned: None,
             arrived: VecDeque::new(),
+            last_move: None,
             was_awaited: false,
             peers_have_capacity: false,
             peers_take_chains: false,
@@ -107,6 +114,15 @@ impl Migration {
             Some((began, true)) => began < since || !self.was_awaited,
             _ => true,
         }
+    }
+
+    /// For a reservation that came at `since` while sessions were moving: when its last retry was due, and its next.
+    pub(super) fn retries(&self, now: Time, since: Time) -> Option<(Time, Time)> {
+        let is_settling = self.last_move.is_some_and(|ended| since < ended + SETTLING);
+        (self.is_enabled && is_settling && now < since + SETTLING).then(|| {
+            let last = since + RETRY * (now.since(since).as_nanos() / RETRY.as_nanos()) as u32;
+            (last, last + RETRY)
+        })
     }
 
     /// Memory is short. Begins a round, unless one is under way or has just been in vain.
@@ -191,7 +207,7 @@ impl Migration {
         moves
     }
 
-    pub(super) fn ended(&mut self, session: Arc<SessionId>, last_use: u64) {
+    pub(super) fn ended(&mut self, now: Time, session: Arc<SessionId>, last_use: u64) {
         // One that has moved is passed over too: what is left of it here is shared with sessions that stay.
         if self.refused.len() == MAX_REFUSED {
             self.refused.remove(0);
@@ -200,13 +216,14 @@ impl Migration {
             self.moving.remove(place);
         }
         self.refused.push((session, last_use));
-        self.has_progressed = true;
+        (self.has_progressed, self.last_move) = (true, Some(now));
     }
 
     /// Where many arrive together, the first is soon not among the busiest, and would be sent straight back.
     pub(super) fn arrived(&mut self, now: Time, session: SessionId) {
         while self.arrived.pop_front_if(|(_, when)| now.since(*when) >= 2 * REST).is_some() {}
         self.arrived.push_back((session, now));
+        self.last_move = Some(now);
     }
 
     /// Memory is sufficient.

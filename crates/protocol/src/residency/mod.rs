@@ -233,7 +233,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// An [`Action::Migrate`] has ended. If the session has moved, its entries are spares by now.
     pub fn migrated(&mut self, now: Time, session: Arc<SessionId>) {
-        self.migration.ended(session, self.table.last_use());
+        self.migration.ended(now, session, self.table.last_use());
         self.poll(now);
     }
 
@@ -386,8 +386,16 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         {
             return Some(wait);
         }
-        if now >= self.paused_until && self.migration.may_help(since, overflows, only_chains) {
+        let may_migrate = now >= self.paused_until;
+        // Only the first loss is put off by retries, so a cluster that is really full pays for them once.
+        let is_first_loss = !only_chains && self.recent_loss_bytes(now) == 0;
+        let retries = self.migration.retries(now, since).filter(|_| may_migrate && is_first_loss);
+        let asked = retries.map_or(since, |(last, _)| last);
+        if may_migrate && self.migration.may_help(asked, overflows, only_chains) {
             return within(Wait::Migration, MIGRATION_WAIT);
+        }
+        if let Some((_, next)) = retries {
+            return Some((Wait::Release, next));
         }
         // A wait could only put off their eviction, since nothing else will ever free them.
         if only_chains {

@@ -561,3 +561,41 @@ fn no_session_moves_for_memory_that_views_are_about_to_release() {
     assert!(node.after(RELEASE_WAIT).is_none());
     assert_eq!(node.residency.poll_action(), Some(Action::Survey));
 }
+
+/// A session has just arrived, a turn waits, and the peer has had no room.
+fn short_after_a_move() -> (Node, [Vec<EntryId>; 4]) {
+    let (mut node, sessions) = Node::full();
+    node.residency.allow_migration(true);
+    node.residency.arrived(node.now, session("3"));
+    assert!(node.reserve(10, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, 0)]);
+    assert!(node.outcome().is_none());
+    (node, sessions)
+}
+
+#[test]
+fn peers_that_are_full_just_after_a_move_are_asked_again_before_an_eviction() {
+    let (mut node, sessions) = short_after_a_move();
+    assert_eq!(node.residency.poll_action(), None);
+
+    assert!(node.after(node.residency.poll_timeout().unwrap().since(node.now)).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, CAPACITY)]);
+
+    assert!(matches!(node.residency.poll_action(), Some(Action::Migrate { .. })));
+    assert_eq!(node.resident(&sessions.concat()), [true; 16]);
+}
+
+#[test]
+fn peers_that_stay_full_hold_up_only_the_first_eviction_and_for_a_second() {
+    let (mut node, _) = short_after_a_move();
+    let _first = node.after(Duration::from_secs(1)).unwrap().unwrap();
+    node.residency.arrived(node.now, session("2"));
+
+    assert!(node.reserve(10, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, 0)]);
+
+    assert!(node.outcome().unwrap().is_some());
+}
