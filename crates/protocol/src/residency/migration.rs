@@ -178,19 +178,24 @@ impl Migration {
         // One that has been used here since it was tried has come back.
         let was_tried =
             |it: &Candidate| self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
-        let mut moves = Vec::new();
         for group in [&mut idle, &mut busy] {
-            if !moves.is_empty() {
-                break;
-            }
             group.retain(|it| !it.is_chain || self.peers_take_chains);
             group.retain(|it| !it.is_pinned && !was_tried(it) && !is_growing(&it.session));
             group.retain(|it| {
                 self.arrived.iter().all(|(id, when)| *id != *it.session || began.since(*when) >= REST)
             });
+        }
+        // Idle sessions that all together fall short of one move's share would only use up the turn's time.
+        let idle_bytes: u64 = idle.iter().map(|it| it.bytes).sum();
+        let groups = if idle_bytes < wanted_bytes / MAX_MOVES as u64 { [busy, idle] } else { [idle, busy] };
+        let mut moves = Vec::new();
+        for mut group in groups {
+            if !moves.is_empty() {
+                break;
+            }
             // A small session takes about as long to move as a large one, so those that fall short of their share go last.
             group.sort_by_key(|it| Reverse(wanted_bytes.div_ceil(MAX_MOVES as u64).min(it.bytes)));
-            for Candidate { session, bytes, .. } in group.drain(..) {
+            for Candidate { session, bytes, .. } in group {
                 let Some((to, available)) = peers.iter_mut().max_by_key(|(_, bytes)| *bytes) else { break };
                 let is_moving = self.moving.iter().any(|(moving, ..)| *moving == session);
                 if wanted_bytes > 0 && !is_moving && moves.len() < MAX_MOVES && *available >= bytes + margin {

@@ -599,3 +599,18 @@ fn peers_that_stay_full_hold_up_only_the_first_eviction_and_for_a_second() {
 
     assert!(node.outcome().unwrap().is_some());
 }
+
+#[test]
+fn a_busy_session_moves_before_idle_ones_that_are_all_too_small_to_help() {
+    let mut node = Node::new();
+    (0..30).for_each(|number| drop(node.write_sized(&format!("tiny-{number}"), 1, 0, Origin::Named)));
+    node.write("busy", 16, Origin::Named);
+    node.residency.allow_migration(true);
+
+    assert!(node.reserve(20, true).is_none());
+    assert_eq!(node.residency.poll_action(), Some(Action::Survey));
+    node.residency.surveyed(node.now, vec![(PEER, 2 * CAPACITY)]);
+
+    let moves = Vec::from_iter(std::iter::from_fn(|| node.residency.poll_action()));
+    assert_eq!(moves, [Action::Migrate { session: session("busy").into(), to: PEER }]);
+}
