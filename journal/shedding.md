@@ -79,7 +79,45 @@ The cause on record was turns in flight. A log of each eviction in `check --memo
 
 Seed 4008479 of the simulator was a third. A node that overflowed relied on a round from before its last eviction, which had made a session small enough to move. It now asks again while any peer has ample room.
 
-Seeds 1, 2, 18003 and 18023 of the check were then clean, at d464c7a. Seed 18003 had missed 21 hits before tickets grew with their sessions. Seed 3 missed 23 at 7441e40, and that is not explained.
+Seeds 1, 2, 18003 and 18023 of the check were then clean, at d464c7a. Seed 18003 had missed 21 hits before tickets grew with their sessions. Seed 3 missed 23 at 7441e40.
+
+### Four snug hosts are nearly full
+
+Five of six later runs failed. A throwaway log had each round, each eviction of an only copy, and every node's contents each 50 ms. In 24 runs, eight of them with the first fix below, it showed 30 first evictions by nodes that did not yet overflow.
+In 22 of them no peer had a tenth of its memory available. One host was leaving or away, so there were 128 MiB.
+
+| MiB, at those 22 evictions | least | median | most |
+|---|---|---|---|
+| sessions, each counted once | 94 | 104 | 108 |
+| chains | 1.3 | 2.0 | 2.3 |
+| sessions that are changing hosts, which count on both | 6.3 | 8.8 | 18 |
+| reserved for fetches and appends, or held only by views | 2.6 | 7.4 | 16 |
+| all of these | 116 | **123** | 130 |
+
+The sums are over all five hosts. The roomiest peer had 2.0 MiB in the median and 2.9 at most, and an agent's session takes 2.4. So **the cluster had no room in those moments**.
+By calculation the agents' blocks come to about 82 MiB. The likely reason for the rest of the 104, not shown: a truncate keeps the whole of a chunk that it cuts, and these agents truncate in every turn.
+
+The last two kinds grow as the processors fall behind, so failures follow the machine's load. The same eight seeds, side by side on a shared machine, failed eight times and then once.
+
+Two faults of the node made it worse.
+
+- **One round that found nothing was final.** Nodes evicted 1 to 60 ms after a reservation came, although memory that moving sessions take is soon free again. After a move, the first eviction now waits for up to 1 s, and the peers are asked every 50 ms.
+  Later evictions do not, so a cluster that is really full pays once for each node. That cost was not measured on a benchmark.
+- **Rounds were spent on idle chains of about 1 KiB**, since a busy session moved only if no idle one did. In one wait of 4 s, 110 of 147 moves were chains, while a peer had 8 to 19 MiB.
+  Busy sessions now go first if all the idle ones together are under an eighth of the need.
+
+Four old and four new runs went side by side with the same seeds, with the log, `--rate 300 --seconds 120`, in the development profile.
+
+| runs that missed an owed hit | before | after |
+|---|---|---|
+| the first fix alone, on 12 cores, which starves them | 4 of 4 | 3 of 4 |
+| the first fix alone, on 22 cores | 2 of 8 | 2 of 8 |
+| **both**, on 22 cores of a calmer machine | 3 of 16 | **0 of 16** |
+
+In the last row a fourth old run evicted an only copy under load, and no new one did. Those are few runs, and both fixes together were not tried on starved processors. Expect the check to fail there still.
+
+Three things remain. A reservation can use up its 4 s while later ones take the memory that the moves have freed. The search for sessions can end at a quarter of memory that is all pinned or has been tried.
+And a node that overflows does not compact: one evicted with 17 MiB free, which is how a first loss comes to cost whole sessions.
 
 ## What is left
 
