@@ -55,3 +55,9 @@ The same run showed that the events' connection mapped all of the node's memory 
 - The example first retried only requests that had not been sent. A killed engine keeps its sockets for a moment, and the test of its death got a 503. It now retries any reset before the answer begins.
 - Through Envoy, with stubs for engines, 1,000 sessions and up to 512 callers, all of 40,000 requests went to their homes. The picker took 0.11 ms of processor time for a body of 4 kB
   and 0.69 ms for one of 400 kB, and at most 107 MB. That was at 4,900 and 1,600 to 2,000 requests a second.
+
+## Long bodies hung
+
+The example first showed the picker the first 8 MiB of a body (`BUFFERED_PARTIAL`), so that no request was too long. The test with 12 MiB then hung once, on a busy machine.
+With stub engines and a picker that was paused at random, 7 of 600 such requests got no answer in 3 s, and 5 of 13 that were just over the limit. Envoy's own timeout of 1 s for the picker did not end them,
+so the fault seems to be Envoy's. With `BUFFERED` and a limit of 24 MiB, none of 800 hung. The price is that a longer body is refused.

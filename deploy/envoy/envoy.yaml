@@ -2,8 +2,8 @@
 static_resources:
   listeners:
     - address: {socket_address: {address: 0.0.0.0, port_value: 8080}}
-      # The picker is shown this much of a body. A longer one is routed by its X-Session-ID header alone.
-      per_connection_buffer_limit_bytes: 8388608
+      # A longer body is refused with 413. The picker takes up to 32 MiB.
+      per_connection_buffer_limit_bytes: 25165824
       filter_chains:
         - filters:
             - name: envoy.filters.network.http_connection_manager
@@ -41,7 +41,8 @@ static_resources:
                       message_timeout: 1s
                       processing_mode:
                         request_header_mode: SEND
-                        request_body_mode: BUFFERED_PARTIAL
+                        # Not BUFFERED_PARTIAL, with which a body over the limit can hang.
+                        request_body_mode: BUFFERED
                         response_header_mode: SKIP
                       metadata_options:
                         forwarding_namespaces: {untyped: [envoy.lb.subset_hint]}

@@ -150,7 +150,7 @@ def test_a_session_is_found_in_a_long_body_and_a_streamed_answer_arrives_whole(s
     assert end == "data: [DONE]"
 
 
-def test_a_body_that_is_too_long_to_show_is_routed_by_its_header(site):
+def test_a_very_long_body_is_routed_too(site):
     with site.gateway(patient) as (envoy, _):
         for host in range(2):
             tokens = site.begin(f"huge {host}", host)
