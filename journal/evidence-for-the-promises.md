@@ -57,3 +57,22 @@ target ran for ten minutes on one core without a failure, and all but `streams` 
 | `packing` | the bf16 decoder, and the round trip through the encoder | 0.9 million, in two minutes |
 
 A later run of `streams` ended once without a message. The likely cause is `SIGPIPE`, which a node ignores and the fuzzer then did not; six attempts did not repeat it.
+
+## After turns, streams and limits
+
+Earlier runs showed a view that changed as its node exited, and freed bytes that stayed on a damaged disk. Both are fixed. None has shown a wrong list of blocks, a freed block that came back or a lost version of weights.
+[The journal](bugs-found-by-checking.md#turns-streams-and-limits) has every run and what it found.
+
+**`--memory roomy` can report a miss that is allowed**: that of an old handle whose shard was lost.
+
+**`--memory snug` often fails, with disks too.** Five of the last six runs missed 17 to 58 of about 25,000 owed hits. [Several causes](shedding.md#the-evictions-of-a-snug-host) have been removed, and this one is not known.
+
+| `tensorkeel check` | run time | operations | faults | violations |
+|---|---|---|---|---|
+| `--secure --seed 21610 --rate 2000` | 174 s | 337,283 | 102 | 0 |
+| `--node-arg=--link-rate=20MB --seed 21611 --rate 1500` | 173 s | 258,825 | 126 | 0 |
+| `--memory roomy --node-arg=--link-rate=20MB --seed 21413 --rate 500` | 212 s | 176,912 | 69 | 0 of 20,437 owed hits |
+| `--disks large --seed 21616 --rate 1500` | 124 s | 193,993 | 67 | 0 |
+| `--memory snug --seed 21415 --rate 300` | 212 s | 131,260 | 141 | **33** of 26,664 |
+
+Those ran on machines of eight cores, in the development profile. The snug one is of a slightly older build.
