@@ -62,7 +62,7 @@ Reduced traces with `contents=bf16`, on the same busy machine. No block was wron
 
 The two slow rollouts were not explained. Other work was competing for the processors, and all five ran before the next paragraph's change.
 
-On a quiet machine, five of six runs that followed met their goals: see [the benchmarks](../docs/benchmarks.md#the-wire).
+On a quiet machine, five of six runs that followed met their goals: see [the benchmarks](second-round-benchmarks.md#the-wire).
 
 ## Wrong guesses
 
