@@ -214,7 +214,7 @@ The check learned `turn`, streams and fetch limits, and three more episodes: a s
 | 21010, 21014, 21017, 21018, 21111 | A fallen-back append was told that it had lost, and its bytes were served later | Its put was begun again at another key, and lost there. The first attempt landed when its shard came back | Such an append is `Unconfirmed` |
 | 21012, 21113 | A turn on a paused node took twice its timeout | It asked whether the shard was down with a fresh timeout | One deadline |
 
-The first two causes were read from the code and the records. Each fix has a test that fails without it, but no test overwrites a manifest.
+The first two causes were read from the code and the records. Each fix has a test that fails without it. The first was [reproduced later](#the-view-that-changed).
 
 ### What is left
 
@@ -222,7 +222,7 @@ The first two causes were read from the code and the records. Each fix has a tes
 With disks, most misses were of keys that had lived through several drains and restarts. Neither cause has been traced.
 
 **The check owes a hit to a handle whose shard was lost** (21013, 21214). Two of the group were killed, the next open began a new generation, and the old handle then missed.
-The documents call such a session lost, so the check asks too much. It has not been changed.
+The documents call such a session lost, so the check asked too much. [That rule is now narrower](#longer-runs-and-a-third-reading).
 
 **The finale is slow with large arenas.** With `--memory roomy --scale 8` it took ten minutes, and was last seen filling them.
 
@@ -299,3 +299,60 @@ The simulator failed none of 56,000 new seeds (from 21000000, 21100000 and 21300
 | Streams' first batch that is not empty (f6b2623) | Slightly looser for the old ways, whose first batch is never empty. The check now demands that |
 | The router's events (3435165), the moves in the tests of hints (94aaa97), more memory for the streaming crowd (442c093) | As strict |
 | `tests/cluster/agents.rs` | As strict as the documents. It excuses only `Moved`, and errors of a turn whose own host left meanwhile. Every present host must go on serving. Its earlier routing was never committed, so the two were not compared |
+
+## Longer runs, and a third reading
+
+No run showed wrong bytes, a wrong list, a broken fence or a lost version. Only `--memory snug` missed what the documents owe.
+
+### The view that changed
+
+`tests/cluster/exits.rs` holds a view of a freed session, and sends its node SIGTERM while that fetches 1,600 small chunks on a link of 20 MiB/s.
+The view then listed other blocks in **42 of 300 exits on the parent of bc5040c, and in none of 300 on 4d8bce8**. Its node's exit is the cause, as had been read from the code.
+
+### The runs, of up to fifteen minutes
+
+Up to three ran side by side on eight cores, in the development profile. `roomy` had `--rate 500`, and `snug` 300. 9d01b91 differs from 4d8bce8 only in the check's rules.
+
+| seed | flags | seconds | operations | faults | violations | commit |
+|---|---|---|---|---|---|---|
+| 22001 | `--secure --disks large` | 916 | 3,514,925 | 329 | 0 | 4d8bce8 |
+| 22002 | `--secure` | 915 | 3,794,472 | 589 | 0 | 4d8bce8 |
+| 22003 | `--disks full` | 907 | 3,638,211 | 388 | 0 | 4d8bce8 |
+| 22004 | `--disks slow` | 925 | 1,959,515 | 294 | 0 | 4d8bce8 |
+| 22005 | `roomy` | 907 | 721,332 | 314 | 1 of 68,730 owed hits, a lost shard | 4d8bce8 |
+| 22006 | `roomy --disks large`, 20 MB/s | 911 | 717,413 | 239 | 2 of 62,390, a lost shard | 4d8bce8 |
+| 22007 | `roomy`, 20 MB/s | 603 | 478,365 | 222 | 0 | 9d01b91 |
+| 22011 | `roomy --disks slow` | 430 | 317,987 | 85 | 0 | 9d01b91 |
+| 22012 | `roomy --secure --disks large` | 509 | 402,541 | 151 | 0 | 9d01b91 |
+| 22013 | `--rate 1500`, 20 MB/s | 506 | 762,661 | 333 | 0 | 9d01b91 |
+| 22014 | `--no-migration` | 504 | 2,070,611 | 341 | 0 | 9d01b91 |
+| 22015 | `roomy` | 506 | 402,646 | 171 | 0 | 9d01b91 |
+| 22016 | `snug` | 507 | 324,148 | 380 | **36** of 66,746 | 9d01b91 |
+| 22021 | `--secure --disks large` | 363 | 1,308,601 | 146 | 0 | e8fa85f |
+| 22022 | `--secure` | 305 | 1,295,425 | 224 | 0 | e8fa85f |
+| 22023 | `--disks full` | 304 | 1,220,536 | 142 | 0 | e8fa85f |
+| 22024 | `--disks slow` | 339 | 644,666 | 86 | 0 | e8fa85f |
+| 22025 | `roomy` | 308 | 235,924 | 131 | 0 | e8fa85f |
+| 22026 | `roomy --disks large`, 20 MB/s | 311 | 255,361 | 80 | 0 | e8fa85f |
+| 22027 | `snug` | 305 | 194,515 | 228 | 0 of 36,676 | e8fa85f |
+| 22028 | `snug` | 310 | 198,811 | 234 | 0 of 42,583 | e8fa85f |
+| 22029 | `snug --disks large` | 306 | 194,444 | 139 | **43** of 39,721 | e8fa85f |
+
+e8fa85f has [both fixes for snug hosts](shedding.md#four-snug-hosts-are-nearly-full). In 22029 nothing was missed for 168 s. The first miss came 2.7 s into a drain that began with etcd paused,
+before the drained host was wiped. Most of the rest were of keys, in the next 35 s. **Its cause has not been traced.**
+
+In 22005 and 22006 two hosts were killed together, the shard began a new generation, and a handle of the earlier one missed. The documents allow that.
+Such a handle is now owed nothing once the new token is out. With the handles added to both records, those three misses are excused.
+
+On 4d8bce8, the simulator failed none of 30,000 seeds from 22000000, nor of 12,000 with `--memory` from 22100000. The `recorded` tests passed with each seed from 22201 to 22220.
+
+### A third reading of changed tests
+
+| change | verdict |
+|---|---|
+| etcd excuses a fallback (45698f7) | **Too loose.** Any outage excused every shard, although sessions must go on without etcd. Now the shard must have got a token within 1.5 s of the outage. Judged again so, 22001 to 22006 show no other violation |
+| Only a stream's last batch counts the rest (45698f7) | Right, but it also let a turn count more blocks than it asked for. That bound is back, and no batch may have both missed and arriving blocks |
+| Hints are awaited on another host (c638c55) | Stricter: the old wait was void on the chain's new home. It allows 60 s where the documents say one, as it did before. Sixty runs took 0.48 to 0.65 s |
+| A standby's rate (9a09082) | As strict, with a window of the same width. But no test of the planner failed without the cap on what is saved up. One does now, and the setting names the burst |
+| Packed sizes (6b77bbd) | As strict. Each window has moved and kept its width, but for two bytes |
+| vLLM's streams and router (442c093, 3435165) | As strict, by reading alone. The router's test no longer retries a `Full`, and a freed session's `GPU` copy is withdrawn as the guide says. The streams' larger memory only rules out evictions, which are allowed |
