@@ -64,3 +64,5 @@ It is not among the tests, because a fourth run outlasted the 300 s that a comma
 - The first design had the writer wait for its link's rate between messages. The reader would have taken that for a dead path, so the wait comes before a payload is announced.
 - A fetch that has another source cancels a stalled stream long before 1 s. The dead path would never have been found out, so a stream that ends with a message 250 ms overdue counts against it.
 - The test of a hostile read passed nothing to the wire at first: its own queue pair allowed no reads, and it timed out. It now requires the card's refusal.
+
+On 32 quiet cores, five alternate runs of `turns` then had median tails of 35.0 ms at 8cb426f and 35.3 at 134e479, with ranges of 34.7 to 36.5 and 34.3 to 36.3. So TCP pays about 1%.
