@@ -40,8 +40,8 @@ ETCD_FIGURES = {
 }
 
 
-def write_trace(path, seconds, seed, young):
-    rng, trace = random.Random(seed), Trace(HOSTS, 64, 16 * MIB)
+def write_trace(path, seconds, seed, young, disk_bytes):
+    rng, trace = random.Random(seed), Trace(HOSTS, 64, 16 * MIB, host_disk_bytes=disk_bytes)
     sizes = dict(sessions=225 * HOSTS, mean_blocks=667, mean_append=MEAN_APPEND, prompts=18, prompt_blocks=32)
     add_agents(rng, trace, seconds=seconds, turns_per_s=20 * HOSTS, **sizes)
     for t in range(40, seconds - 30, 40):
@@ -204,10 +204,11 @@ def main():
     parser.add_argument(
         "--young", action="store_true", help="sets each session up in one append, to show warm-up"
     )
+    parser.add_argument("--disk", type=int, default=0, metavar="MIB", help="gives each host a cache disk")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         trace = Path(folder, "trace.jsonl")
-        write_trace(trace, 60 * args.minutes, args.seed, args.young)
+        write_trace(trace, 60 * args.minutes, args.seed, args.young, args.disk * MIB)
         command = [args.binary, "bench", trace, "--json"]
         bench = subprocess.Popen(command, env=os.environ | {"TMPDIR": folder}, stdout=subprocess.PIPE)
         output, samples = watch(bench, args.binary, folder)

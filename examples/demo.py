@@ -56,8 +56,9 @@ class Agent:
 
 def report(what: str, turns: list[Turn]) -> None:
     waits = [turn.wait_ms for turn in turns]
+    noun = "turn, " if len(turns) == 1 else "turns,"
     print(
-        f"  {what:<34}{len(turns):>3} turns, median {statistics.median(waits):5.1f} ms, "
+        f"  {what:<34}{len(turns):>3} {noun} median {statistics.median(waits):5.1f} ms, "
         f"slowest {max(waits):5.1f} ms, {sum(turn.found for turn in turns):>4} blocks checked, "
         f"{sum(turn.missed for turn in turns)} recomputed"
     )

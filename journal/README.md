@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Unless a file says otherwise, its
-figures come from a busy machine, and only those taken side by side can be compared.
+figures come from a busy machine, and only those taken side by side can be compared. [The second round, in one page](second-round.md) lists its decisions with their commits.
 
 | about | files |
 |---|---|
@@ -11,8 +11,8 @@ figures come from a busy machine, and only those taken side by side can be compa
 | disks | [the disk tier](disk-tier.md), [the cache's files](cache-files.md), [on separate machines](disks-on-separate-machines.md), [losing hosts and racks](losing-hosts-and-racks.md) |
 | engines | [the client](engine-client.md), [the gateway](engine-gateway.md), [writing in place](writing-in-place.md), [socket or ring](socket-or-ring.md), [adapters](engine-adapters.md), [streaming](streaming.md), [hybrid models](hybrid-models.md), [prefill and decode apart](prefill-and-decode-apart.md), [routers](routers.md) |
 | weights | [saving](saving-weights.md), [the fan-out](fan-out.md), [open uploads and restarts](open-uploads-and-restarts.md) |
-| the network | [links and rates](links-and-rates.md), [packing bf16](packing.md), [RDMA](rdma.md), [dead links](dead-links.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
-| operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md) |
+| the network | [links and rates](links-and-rates.md), [packing bf16](packing.md), [RDMA](rdma.md), [dead links](dead-links.md), [lost packets](lost-packets.md), [security](security.md), [revoking certificates](revoking-certificates.md), [talking to etcd](metadata-store.md) |
+| operating | [looking at a cluster](looking-at-a-cluster.md), [restoring the catalog](restoring-the-catalog.md), [rolling restarts](rolling-restarts.md), [upgrades](upgrades.md), [the soak](the-soak.md), [threads after a burst](threads-after-a-burst.md) |
 | testing | [the first build](first-build.md), [local clusters](local-clusters.md), [the replayer](replayer.md), [replaying in shares](replaying-in-shares.md), [replaying keys and disks](replaying-keys-and-disks.md), [the simulator](simulator.md) |
-| earlier figures | [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md) |
+| figures | [the last measurements](final-measurements.md), [the first round's benchmarks](first-round-benchmarks.md), [the second round's](second-round-benchmarks.md), [every run on separate machines](runs-on-separate-machines.md), [evidence for the promises](evidence-for-the-promises.md) |
 | bugs | found by [simulation](bugs-found-by-simulation.md), by [checking](bugs-found-by-checking.md), by [fuzzing](bugs-found-by-fuzzing.md), by [reading](bugs-found-by-reading.md); [checks before the store](earlier-checks.md) |

@@ -339,7 +339,7 @@ Up to three ran side by side on eight cores, in the development profile. `roomy`
 | 22029 | `snug --disks large` | 306 | 194,444 | 139 | **43** of 39,721 | e8fa85f |
 
 e8fa85f has [both fixes for snug hosts](shedding.md#four-snug-hosts-are-nearly-full). In 22029 nothing was missed for 168 s. The first miss came 2.7 s into a drain that began with etcd paused,
-before the drained host was wiped. Most of the rest were of keys, in the next 35 s. **Its cause has not been traced.**
+before the drained host was wiped. Most of the rest were of keys, in the next 35 s. Later runs of that seed showed [drives that were full of freed blocks](shedding.md#with-disks-and-on-starved-processors).
 
 In 22005 and 22006 two hosts were killed together, the shard began a new generation, and a handle of the earlier one missed. The documents allow that.
 Such a handle is now owed nothing once the new token is out. With the handles added to both records, those three misses are excused.
@@ -356,3 +356,164 @@ On 4d8bce8, the simulator failed none of 30,000 seeds from 22000000, nor of 12,0
 | A standby's rate (9a09082) | As strict, with a window of the same width. But no test of the planner failed without the cap on what is saved up. One does now, and the setting names the burst |
 | Packed sizes (6b77bbd) | As strict. Each window has moved and kept its width, but for two bytes |
 | vLLM's streams and router (442c093, 3435165) | As strict, by reading alone. The router's test no longer retries a `Full`, and a freed session's `GPU` copy is withdrawn as the guide says. The streams' larger memory only rules out evictions, which are allowed |
+
+## Half an hour in one run, and a fourth reading
+
+These ran on 32 cores that others overloaded: the load average was 100 to 280. No run showed wrong bytes, a wrong list, a broken fence or a lost version. Three failed otherwise.
+
+| seed | flags | seconds | operations | faults | violations | nodes of |
+|---|---|---|---|---|---|---|
+| 31001 | `--secure --disks large` | 1,819 | 6,320,038 | 531 | **2**, in one of 15 stops of the cluster | f5a7baf |
+| 31006 | `roomy --secure --disks large`, 20 MB/s | 489 | 274,879 | 92 | 0 | f5a7baf |
+| 31007 | `snug` | 490 | 217,151 | 150 | **67** of 20,196 owed hits, and **23** fallbacks | f5a7baf |
+| 31013 | `--secure --disks full` | 625 | 1,305,070 | 186 | **1** fallback | 5c3ed0b |
+| 31014, 31015 | `--secure --disks large` | 489 | 2,120,786 | 148 | 0 | a later commit, with the probe below |
+
+- **31001.** A session and a chain that were written just before a stop were missed after it. Their host had been paused five seconds earlier, and had logged that its drives were behind.
+  Of the 436 blocks that it took in its last two seconds, 6 were seen again, against about one in nine on the other hosts. The documents allow drives that are behind to leave blocks out, and the probe never asked.
+  It now writes again until the host's count of such bytes stands still, for up to 30 s, and then demands what it did before. The count was not recorded, so this cause is inferred.
+- **31007.** The misses were not traced, and look like [those of other snug runs](shedding.md#the-evictions-of-a-snug-host). The fallbacks came mostly while shards changed hands, and lookups in etcd then took 1 to 2 s.
+  A shard stays sealed until etcd has answered. The check notes a node that stands still, but not etcd. Its rule was left as it is.
+- **31013.** A turn fell back 1.6 s after a pause of two hosts had ended, where 1.5 s are allowed. Three nodes stood still during it. That rule was left too.
+
+The run of 30 minutes took 2.5 GB of memory at its peak, and its record has 1.85 GB. The simulator failed none of 4,000 seeds from 31000000, nor of 2,000 with `--memory` from 31100000. It does 20 seeds a second on a core.
+
+### The soak, with and without disks
+
+Both are of f5a7baf, and had no wrong block or failed turn. The figures are medians of a node in each third.
+
+| | resident, MB | heap, MB | descriptors | verdict |
+|---|---|---|---|---|
+| `--seed 31002` | 18.3, 18.5, 18.6 | 11.6, 11.9, 11.9 | 82, 83, 85 | passed |
+| `--seed 31005 --disk 32 --minutes 24` | 117, 145, 195 | 20.2, 21.4, 23.1 | 191, 254, 332 | **failed**, also on the directory's entries and etcd's pages |
+
+The second had 184 takeovers and 5,370 fallbacks, as the machine starved. That may explain the entries and etcd's pages, which rose only in its last minutes. Resident memory rose throughout.
+One node had 48 serving threads and 262 sockets, and 141 MB in the part of mimalloc's mapping that `fringe` does not tend. We suspect pooled streams and the pages of those threads, which have bounds. **That was not shown, nor where it ends.**
+With blocks of 64 bytes and disks that were always full, the hosts wrote 74 GB for 2.5 GB appended.
+
+### A client of its own, across real partitions
+
+A throwaway client in Python recorded every call on five hosts with certificates and disks, each in a network namespace of its own. Its judge knew nothing of the faults, and used no wall clock.
+Three runs of 3 to 5 minutes had partitions both ways and one way, an outage of etcd, pauses, kills of one, two and all hosts, an empty disk and a stop of the cluster.
+Their 177,490 calls broke none of the five promises. The judge found each of 13 planted violations.
+
+### A fourth reading of the rules
+
+| rule | verdict |
+|---|---|
+| A handle is owed nothing once its shard is lost (9d01b91) | **Too loose.** It relied on the check of tokens, which took two SIGTERMs or drains for deaths. So a rolling restart could have lost a shard unnoticed. It also excused a miss up to 1.5 s before the deaths. Now one of the two deaths must be unplanned, and both must precede the miss |
+| etcd excuses only a shard that changes hands, and a turn's last batch (9d01b91) | Stricter |
+| Over a tenth of each kind of call succeeds | Runs of 3 s at `--rate 100` failed on 0 of 0 streams (31010), and on 0 of 1 (31011). A run of under 15 s now needs 20 calls of a kind to judge it. Longer runs are judged as before |
+
+## dde8fd1 on idle machines, and a fifth reading
+
+Each run had a virtual machine of 8 cores to itself. `roomy` had `--rate 500`, and `snug` 300. No run showed wrong bytes, a broken fence or a lost version.
+[Three more runs](runs-on-separate-machines.md#every-call-judged) had a machine for each host, and one of those lost lists.
+
+| seed | flags | seconds | operations | faults | violations |
+|---|---|---|---|---|---|
+| 32001 | `--secure --disks large` | an hour | | | **no verdict** |
+| 32003 | `roomy --disks large` | 607 | 481,590 | 160 | 0 of 46,026 owed hits |
+| 32004 | `--secure --disks full` | 607 | 2,655,695 | 254 | 0 |
+| 32005 | `--secure` | 607 | 2,547,482 | 382 | 0 |
+| 32006 | `--disks slow` | 624 | 1,189,385 | 206 | 0 |
+| 32007 | `snug` | 605 | 399,470 | 494 | 0 of 81,036 |
+| 32008 | `snug` | 610 | 390,396 | 456 | 0 of 88,072 |
+| 32009 | `snug` | 605 | 395,433 | 485 | 0 of 82,087 |
+| 32010 | `snug --disks large` | 619 | 401,474 | 272 | 0 of 90,404 |
+| 32011 | `snug --disks large` | 605 | 389,106 | 265 | **31** of 78,138 |
+| 32012 | `snug --disks large` | 624 | 402,474 | 259 | **11** of 87,038 |
+| 32011 again, with the drives polled | `snug --disks large` | 424 | 274,585 | 183 | **33** of 58,106 |
+
+Four machines were lost, two at a time, for a reason that we could not learn. 32001 went with one at about its 58th minute. First runs of 32008, 32009, 32011 and 32012 went unread, and were started again.
+
+### A drain that costs misses
+
+All misses of 32011 and 32012 were of keys. In all three failed runs the first came within 3 s of the wiping of a drained host, after 290, 79 and 156 s. Seed 22029 had the same shape.
+So starved processors are not needed for it. After a wipe the drives stay uneven: one held 7 MiB while another held 58, of 62. Shortly before the first miss of the polled run,
+that one reached 59 MiB, which is what eviction frees down to. A drive takes a draining host's fragments even if it must evict for them, and the drain then reports success.
+**That is the likely cause, and it was not shown**: the status has no count of what the drives evict.
+
+### The simulator
+
+Two of 100,000 seeds from 32000000 failed, and none of 40,000 with `--memory` from 32200000.
+
+- **32059791, `FirstWins`.** A put brought back an evicted chunk while another put's append on that host was dropping it. It was acknowledged, and a later put stored another version. d342872 fixes that.
+- **32006001, `OnDisk`.** A backup rightly told a sweep of a free that its owner had not yet applied. [The checker was wrong](bugs-found-by-simulation.md#a-mistake-of-the-simulators-own), and b479f4c replaces its rule.
+
+### The soak failed on descriptors
+
+Seed 32002 had 2,300,423 turns, none failed, and no wrong block. In its thirds a node had 18,039, 18,249 and 18,417 KiB resident, and 81.5, 81.6 and **84.2** descriptors. That is 3.2%, where 3% is allowed.
+Most of it came in one step, during four pauses of etcd in a row. The seed was run again to count descriptors by kind, until its machine was lost.
+After a pause of etcd, each node had one connection to each of two more addresses, and the total then stood still for the six minutes that were read. A node connects to a member of etcd when it first needs it,
+and there are three. So this looks bounded. The soak's rule was left as it is.
+
+### A fifth reading of the rules
+
+| change | verdict |
+|---|---|
+| No planned stop excuses a lost shard (11b189a) | Stricter. It still does not ask that the two deaths overlap |
+| Runs of under 15 s (11b189a, 5c3ed0b) | Looser, as documented: fewer than 20 calls of a kind may all fail. No rule of safety changed, and the tests' runs of 15 s are judged as before |
+| The probe of a stop writes again (4a36c8a) | As strict as the documents. It excuses only what the host counts as left out, and demands all after 30 s. Its retries are not recorded, and a retry first lets the drives catch up |
+| An etcd that stands still excuses a fallback (c3d2b78) | Looser than before, and within the documents: a sealed shard is silent. But the watcher shares the check's process and the nodes' client code, so a stall of either counts as etcd's. No record shows that etcd caused the failures behind it. 32005 and 32006 pass with every such stall taken out of their records |
+| A lease of 10 s in the test of an unconfirmed append (f0fd110) | Its assertions are the same. **But the failure was true**: an owner of three hosts had acknowledged alone, which the documents allowed only with two. The longer lease hid that. It [lost lists](runs-on-separate-machines.md#an-owner-alone-and-then-without-power) on separate machines, and 04f3b44 is the fix |
+
+## eedd9e1, and a reading of its fixes
+
+Each run had a virtual machine of 8 cores to itself. `roomy` had `--rate 500`, and `snug` 300. [The soaks](the-soak.md#two-soaks-of-eedd9e1) and [the runs on separate machines](runs-on-separate-machines.md#again-at-eedd9e1) are told elsewhere. One of each failed.
+
+| seed | flags | seconds | operations | faults | violations |
+|---|---|---|---|---|---|
+| 34001 | `--secure --disks large` | 3,619 | 14,943,308 | 1,125 | **3**, in one session |
+| 34011 | `snug` | 606 | 396,392 | 484 | 0 of 84,541 owed hits |
+| 34012 | `snug --disks large` | 604 | 389,186 | 266 | 0 of 87,163 |
+| 34013 | `roomy --disks large` | 610 | 482,985 | 180 | 0 of 45,269 |
+| 34014 | `--secure --disks full` | 626 | 2,795,085 | 293 | 0 |
+| 34015 | `--secure` | 609 | 2,539,975 | 387 | 0 |
+| 34016 | `--disks slow` | 616 | 1,240,241 | 190 | 0 |
+
+Nothing was changed for [the drain that costs misses](#a-drain-that-costs-misses), so 34012 does not clear it. A first run of 34014 went unread with a lost machine.
+
+### The hour failed on the check's own keys
+
+34001 reported two violations of *Fenced* and one of *Right bytes*. At second 1,154, two turns of session 65536 were given "block 0", which nobody had written to that session.
+The fault that fills a host's memory writes block 0 under the keys `host << 32 | position`, and a session's keys are `number << 16 | position`. So host 1's ballast has the keys of session 65536, and it was in memory just then.
+The turns found intact blocks that had been stored under the keys that they asked for, as the semantics allow. **The check was wrong, and the node right.** The ballast now has keys of its own. That seed was not repeated.
+
+### The simulator's judge overflowed its stack
+
+`campaign --from 34000000 --seeds 100000` **aborted** at its last seed, 34099999. That has 400 nodes, and one chain in it gets about 5,400 requests, at a steady 115 a second.
+The search for an order recurses once for each step, and a campaign's thread has 2 MiB, which ended it at a depth of 4,660. With `RUST_MIN_STACK` raised, and in `replay`, the seed keeps every promise.
+The last 5,200 seeds were run again, since the abort hid their verdicts. No other failed, nor did any of 40,000 with `--memory` from 34200000.
+
+### The four fixes, by reading
+
+| change | verdict |
+|---|---|
+| An erasure is judged by the group's longest state (b479f4c) | As strict. It excuses an erasure only if a backup has applied the entry, and `Fenced` then demands that entry of the next cut. It also counts a chunk that only a backup lists |
+| A put that brings back a chunk whose link was lost is no winner (eedd9e1) | **Looser than the documents were**, and as strict as the sentence that the same commit added to them. Two puts that both begin after the loss can each be told that their version won. The first could claim the link again, and does not. The promises now point to this exception |
+| A put waits for the chain's lock before it probes (d342872) | Right. Nothing is awaited between the lock's release and the look at the copy, and a put holds no chain's lock while it waits. **Only the simulator's version is tested**: we found no test that fails without the node's line |
+| The pool of threads (f94f7c1) | No race or lost job between a thread's end and its being chosen. No job needs Tokio's context, and the largest buffer on a stack is 256 KiB of 1,536. If a thread cannot start, its job is now dropped. That costs a miss, which a read from disk logs as fragments that did not fit |
+
+## 04f3b44
+
+These ran on virtual machines of 8 cores, two at a time but for 36005. `roomy` had `--rate 500`, and `snug` 300. Each seed was run once, and none failed.
+[The checks' page](../docs/checks.md#the-last-check) has the hour, seed 36001. [A run on separate machines](runs-on-separate-machines.md#with-the-fix-at-04f3b44) repeats the fault that this commit fixes.
+
+| seed | flags | seconds | operations | faults | violations |
+|---|---|---|---|---|---|
+| 36003 | `snug` | 610 | 396,297 | 475 | 0 of 84,115 owed hits |
+| 36004 | `roomy --disks large` | 611 | 489,190 | 165 | 0 of 46,895 |
+| 36005 | `--secure --disks full` | 606 | 2,612,771 | 263 | 0 |
+| 36006 | `--secure` | 609 | 2,567,204 | 398 | 0 |
+| 36007 | `--disks slow` | 622 | 1,502,909 | 169 | 0 |
+
+The simulator failed none of 100,000 seeds from 36000000, nor of 40,000 with `--memory` from 36200000.
+
+The soak, seed 36002, passed: 2,300,547 turns, none failed, and no wrong block. In its thirds a node had 18,091, 18,328 and 18,540 KiB resident, and 83.7, 83.2 and 84.4 descriptors.
+`snug --disks large` and the soak with disks were not run again. Nothing was changed for their failures, so those stand.
+
+| change, by reading | verdict |
+|---|---|
+| A node that hears nobody takes no shard to itself (04f3b44) | Right for the fault. It only withholds handovers, so fencing is untouched. [Its costs and limits](fencing.md#a-node-that-hears-nobody) are with the decision |
+| vLLM's hybrids expect the last boundary of the blocks that vLLM chose, and not 1,088 tokens | As strict. It is still one exact number: 1,088 with blocks of 544, and 864 with blocks of 288. The size is read from our connector's namespace, but another test holds its hits against those of vLLM alone |

@@ -22,6 +22,14 @@ engines' adapters. *Seen* means that the test, or a script, failed before the fi
 A later reading, of a turn's way through the code, found one more. A call to a peer whose caller left, as when a listing of sessions fails for another shard,
 stayed in memory until that link broke. A guard now removes it, and `a_call_that_its_caller_abandons_…` fails without the guard.
 
+A third reading of the same path found a wrong answer. After an early answer (`at_least`), a turn did not compare that many blocks with the prompt again.
+Its next resolve therefore gave them for any prompt, even one with other keys. Now every resolve compares every block.
+`an_early_answer_does_not_vouch_…` fails without that.
+
+Following a read from disk found another. A holder's drives skip a fragment that they have already, and the new reference was added only after the write.
+If the fragment's last session was swept meanwhile, it was erased, and the writer was still told that it was kept. That cost a chunk its parity, or with two holders a miss.
+The reference now comes first, and `a_write_keeps_a_fragment_that_was_there_…` fails without that.
+
 ## A shard in pieces
 
 A node of 2 GiB held 2,000 MiB of 32 sessions, appended at random in turns of four 2 MiB blocks. Then it loaded one shard of 235 MiB.

@@ -122,6 +122,26 @@ had not begun when the chunk was evicted, and so had no excuse. A win is now cre
 Two seeds of `campaign --memory` failed by two more. In 1011931 the driver put off an overdue poll by a step whenever a call came, so a reservation seemed to pass its bound by under a millisecond.
 In 2008028 a former home named a session for the chunks that it shared with a fork, which moves nothing, and that was counted as a third move.
 
+Seed 32006001 failed as `OnDisk` by another. A holder that had missed a handover asked the former owner, by then a backup. Both backups had accepted a free, and the new
+owner had not yet heard so. The holder erased, and the checker, which read only the owner's state, found the session listed. But an entry commits when a backup accepts
+it: a cut is the owner's whole log or the longest state of all backups, so every cut has it. The checker now reads the longest state in the group. It excuses an erasure
+only if a backup has applied the entry that ends the listing, and `Fenced` then requires the next cut to have that entry. A chunk that only a backup lists yet now counts too.
+`disks::a_free_that_a_backup_has_accepted_erases_before_the_owner_hears_of_it` tells the story, then kills the owner and finds that the free holds.
+
+## The second round's last campaigns
+
+**Seen:** seed 32059791, as `FirstWins`. It was one of 100,000.
+**Cause:** a chain had lost its first and its last chunk. One put replaced the first, and its append kept only what was in memory. Meanwhile a put on the same host brought the very bytes of the last,
+found them listed, and returned. The append then cut them off. So a key that had just been put was missed, and another version could win it.
+**Change:** a put waits for its node's request about the chain before it looks for its rival (d342872). The seed fails without that. The node's own call is one line, which no test of real processes reaches.
+
+**Seen:** seed 33027901, as `FirstWins`, in the 30,000 that followed.
+**Cause:** the shard with a key's link was lost, while the chain that listed its chunk survived. A later put of the same bytes brought the chunk back and made no link. Another put then won the key.
+**Change:** none to the node, which answers such a put from memory without asking anybody. Both versions were stored under that key, so neither is a wrong byte.
+This is a **new exception** in [the semantics](../docs/semantics.md#which-version-is-kept), and the checker follows it (eedd9e1). To close it, a put that brings a chunk back would have to claim its link again.
+
+Seed 34099999 overflowed the stack of the search for an order, with 5,300 requests about one chain. It passes with a larger stack.
+
 ## Noticed by reading
 
 A block can be claimed twice at once. If the later claim was accepted and the earlier one's refusal arrived last, the node dropped the block and never released it.

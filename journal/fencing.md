@@ -48,8 +48,7 @@ free first learns the incarnation (from the local copy, or with one more round t
 **A backup seals itself last.** If only one backup is deaf to the owner, it asks the other, which still grants the lease and refuses. Nothing has been damaged. The other order would leave
 a healthy shard with one backup and force a handover.
 
-**An owner that hears nobody waits ten terms before going on alone.** If it can still reach etcd it could otherwise win the race against its backups, and take the shard to the
-side of the partition where no requester is.
+**An owner that hears nobody does not go on alone while two others may be running.** See [below](#a-node-that-hears-nobody).
 
 **A move has no "ready" entry and its abort raises no epoch.** The target itself freezes, commits and acknowledges, under its own incarnation, so there is no window in which one process holds the bytes and
 another vouches for them. Receipts already stop a refused append from landing later, so an aborted move need not cost the engine its handle.
@@ -67,6 +66,26 @@ failing together make the first one's shards unavailable. Random groups would sp
 Calls to such a shard used to end after 5 s. When both members refuse connections there is nothing to wait for, so they now end after 1 s and say why. Our first matching excused turns only
 while their shard was down, and showed waits of 3.3 s afterwards. Those were the charge for recomputing: once both hosts restart the shard begins empty, and its sessions are missed although their
 homes still have the bytes. A home's list is not proof that nothing was freed or cut since, so we do not restore from it.
+
+## A node that hears nobody
+
+At first an owner that heard nobody waited ten terms, and then went on alone at any size of cluster. The wait gave its backups the first chance. But if they could not reach etcd they could not use it.
+On [separate machines](runs-on-separate-machines.md#an-owner-alone-and-then-without-power) such an owner then lost power, and its shards began empty although both former backups had never stopped.
+
+| option | gives | costs |
+|---|---|---|
+| Keep it, and state the exception | The shards serve one host during that partition | A partition and one crash lose lists |
+| Never go on alone | Every list is always on two hosts | A cluster of two stalls whenever one is down |
+| **Go on alone only if at most one other node may be running** (04f3b44) | No list is lost in that partition, and clusters of one and two are as before | A last survivor among silent machines confirms nothing until one answers or they are forgotten. The first node of a stopped cluster may wait for a second |
+
+The rule holds for every handover, so also for a takeover or a recovery: a node that is cut off keeps its cut and stages nothing. With one silent peer an owner still waits ten terms.
+
+A second reader found these limits, by reading alone:
+
+- A refused connection counts as a process that has ended. A firewall that rejects packets therefore still leaves an owner alone, and at once.
+- Silent nodes are counted, not hosts. Two nodes on one silent host make a node wait, although they could never be two backups.
+- A node probes 16 successors at most. If all of those are silent it waits, and if all refuse it goes on alone, whoever else is running.
+- The rule is applied twice, before the seal and before staging. Either is enough for the new test, so a takeover or a recovery by a node that is cut off has no test of its own.
 
 ## What went wrong on real processes
 

@@ -27,3 +27,22 @@ They now drop packets with `IP_MINTTL`.
 
 On two cores, a test of drains also failed in 2 of 6 runs, and in 10 of 74 under stress. It asked a restarted host what it still held before that had
 read the catalog, until when a node counts every file on its disk. It now asks the catalog at once and waits for the node's count: 0 of 91 failed.
+
+## A later trial
+
+Again from a fresh clone, on two cores and without root, by the README and the pages that it links to. The machine was very busy.
+`make demo` took 416 s of processor time, `make build` then 1,530 s, and `make docs` 44 s. They left 3.6 GB. The README's times were a little short, and were raised.
+The Python examples of the README, the quick start and `python.md` all ran. A session, a key and weights outlasted a stop of the whole cluster.
+
+| stumble | now |
+|---|---|
+| `metadata backup` and `forget` did not find the etcd of `tensorkeel up` | They read the settings that it leaves, as `doctor` does |
+| `doctor` warned of an old etcd once for each member | Once for each release |
+| `sessions expire` unpinned without a word | It says so |
+| `sessions --home` with a mistyped node listed nothing | It is an error |
+| "1 blocks", and `status` called views "pins" | Mended in the operator's commands, the demo and Python |
+| No page said how to try disks with `tensorkeel up`, or that it cannot restart | They do |
+| After a drain from four hosts to three, `explain` said that all blocks would outlast a host. Killing one host lost them all | It counted fragments, of which that host had two. It now tries the loss of each host. Such stripes are still not cut anew |
+
+One page gave a takeover half a second and another a second. On four hosts, unoptimised, we timed an append whose shard's owner had just failed, ten times each.
+It took 15 to 127 ms after a kill. After a pause it took 266 to 423 ms, and once 8. So both pages now say half a second.

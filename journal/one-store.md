@@ -96,7 +96,7 @@ Evicting what is on disk or on another node loses nothing, and waits for nothing
 | it waits for | if | for at most |
 |---|---|---|
 | compaction | enough memory is free, and at least a 64th, but in holes that are too small | 1 s |
-| a migration | the `memory` policy is on, and one of eight other nodes can take an idle session. For a chain, one of them must have a third of its memory available | 4 s |
+| a migration | the `memory` policy is on, and one of eight other nodes can take an idle session. If only chains would be evicted, one of them must have a third of its memory available | 4 s |
 | the release of a view | views of sessions that have left or were freed hold enough, and the node has a session to lose | `release_wait`, 1 s |
 
 If such views hold a sixteenth of memory, they are waited for before any session moves. [Admission](../docs/overload.md#turns-in-flight) keeps turns from pinning everything.

@@ -92,6 +92,68 @@ SHA-256 of all 420 shards of the 105 acknowledged versions:
 - 376 were on two disks, those of the last 37 versions among them. 44 were on one. They are of versions from before the machine was destroyed, which was
   just over `repair_after` earlier. About 40 s after the restart repair was under way and 12 were left; its end was not waited for.
 
+## Every call judged
+
+Eight hosts of 2 cores and three members of etcd ran dde8fd1. Unlike the other runs here, these had certificates, and each node had 1 GiB of cache disk.
+The client and the judge were [the throwaway ones](bugs-found-by-checking.md#a-client-of-its-own-across-real-partitions), unchanged. Two clocks were 11 hours off in opposite directions,
+one jumped by 30 s every 2 s, and an etcd member's was 10 minutes ahead. Runs 1 and 2 took about 12 minutes each, with these faults in turn:
+
+1. Partitions of 12 to 20 s: etcd from all hosts; two hosts, and then four, with one member of etcd; one host in each direction; one pair, one way.
+   Run 1 cut etcd off twice. Run 2 instead left one host alone with two of its members.
+2. Pauses of 20 s: a node with its client, a node without it, and later all of etcd.
+3. Power loss of a host that was cut off, and of one that was not.
+4. A machine destroyed and replaced.
+5. SIGTERM to every node and to etcd, and a start.
+6. Power loss of all hosts, and then of etcd. The disks were searched for every saved shard before the start, and again at the end.
+
+| | run 1 | run 2 |
+|---|---|---|
+| memory of a node | 96 MiB | 24 MiB, so more blocks came from disk |
+| calls | 423,598 | 449,461 |
+| blocks compared | 1,172,662 | 1,223,926 |
+| blocks missed by reads and resolves | 53,554 | 59,196 |
+| sessions put in order | 8,889 | 9,855 |
+| changes refused as `Moved` | 28,909 | 30,719 |
+| moves whose target was probed | 5,399 | 4,235 |
+| versions saved, and loaded at the end | 1,970 | 2,139 |
+| reads while only etcd was away, all confirmed | 6,042 | 4,036 |
+| **violations** | **0** | **0** |
+
+The judge allowed lists to be lost only at the power loss of all. It found each of 13 violations that were planted in the record of run 1. The order between hosts was known to within 25 ms.
+It counts misses of cache blocks, but does not judge them. Nor does it see tokens, turns, streams, aliases, deletes, drains or erasure: `tensorkeel check` has all of those but aliases.
+
+### An owner alone, and then without power
+
+**Run 3 failed.** It was aimed at [an owner that goes on alone](fencing.md), which the documents then allowed only in a cluster of two.
+One host and all of etcd were cut off from the other seven. After 4 s that host had issued its four shards without backups. After 18 s it lost power, and the partition ended.
+When it was back, the four shards began empty, although their former backups had never stopped.
+
+Among 47,768 calls the judge found 13 sessions whose lists were lost, and 2 calls that missed a pinned session of such a shard on its home. No byte was wrong and no weights were lost.
+So a partition and one crash could lose lists. Since 04f3b44 such an owner waits, which leaves its shards unavailable for as long as the partition lasts.
+[The semantics](../docs/semantics.md#failures) say when an owner still goes on alone.
+
+### Again at eedd9e1
+
+Eight new hosts and three members of etcd ran eedd9e1, with 24 MiB a node and the same client, judge and wrong clocks.
+
+**The faults of run 1 broke no promise.** Its 436,144 calls compared 1,195,675 blocks, and missed 55,874. The judge put 9,473 sessions in order, probed 3,996 moves, and saw 29,351 changes refused as `Moved`.
+All 2,112 saved versions loaded at the end, and all 6,077 reads while only etcd was away were confirmed. It found each of 13 violations that were planted in this record.
+
+**The faults of run 3 failed again**, since eedd9e1 is older than their fix. The same four shards began empty. Among 54,753 calls, 13 sessions had lost their lists, and one call missed a pinned session on its home.
+The judge files five of the 13 under *Moved*, because a move had last given them a home.
+
+### With the fix, at 04f3b44
+
+Eight new hosts and three members of etcd ran 04f3b44 for 13 minutes, with 24 MiB a node and the same client, judge and wrong clocks. They had the faults of run 1, but for the pause of etcd, and these:
+
+- The faults of run 3, on two hosts in turn: only that host reaches etcd for 18 s, and then it loses power.
+- A second stop of the cluster. One node then started first, reached only etcd for 15 s, and lost power before the others started.
+
+**No promise was broken, and no node's log has a shard that was issued without backups.** The judge allowed lists to be lost only at the power loss of all.
+The 488,715 calls compared 1,321,348 blocks, and missed 63,242. The judge put 11,019 sessions in order, probed 5,036 moves, and saw 32,572 changes refused as `Moved`.
+All 2,077 saved versions loaded at the end. It judged 2,746 reads while only etcd was away, and all were confirmed. That is fewer than before, as one host missed a peer in one heartbeat of the second outage.
+It found each of 13 violations that were planted in this record.
+
 ## Turns on capped links
 
 The traces are shrunk until the machines can carry their links, so transfers take as long as at full size. Each node had the trace's `--memory` and `--link-rate`, and a `--spare-rate` shrunk alike.
@@ -137,7 +199,8 @@ A node's processor time at 400 is 1.04 times that at 25, within the aim of 1.25.
 first version of relays, the tail was 14.4 and 15.4 ms at 25 and 15.5 at 100, against which it is 5.5 times. Overhead counts the binary on every machine. At 400, links took about 4,300 relays, set-up included.
 
 Of the 4,788 slowest turns at 400, 1,404 took over 150 ms. Of those, 1,027 spent 190 to 240 ms in `resolve`, which is too short for a relay and is the length of TCP's least timeout. Without them
-the tail would be 39 ms. A few such turns occur at 25 and 100 too. The network's packets of 60,000 bytes are suspected, and **the cause is not established**.
+the tail would be 39 ms. A few such turns occur at 25 and 100 too. The network's packets of 60,000 bytes are suspected, and **the cause is not established** at this size.
+At 25, [lost packets](lost-packets.md) give stalls of that length, and a shorter timeout ends them.
 
 There were two more whole runs at 400, with more dead links, and neither had a wrong block or a failed turn:
 

@@ -116,8 +116,46 @@ Four old and four new runs went side by side with the same seeds, with the log, 
 
 In the last row a fourth old run evicted an only copy under load, and no new one did. Those are few runs, and both fixes together were not tried on starved processors. Expect the check to fail there still.
 
-Three things remain. A reservation can use up its 4 s while later ones take the memory that the moves have freed. The search for sessions can end at a quarter of memory that is all pinned or has been tried.
+Three things remained. A reservation can use up its 4 s while later ones take the memory that the moves have freed. The search for sessions can end at a quarter of memory that is all pinned or has been tried.
 And a node that overflows does not compact: one evicted with 17 MiB free, which is how a first loss comes to cost whole sessions.
+
+### With disks, and on starved processors
+
+These runs had `--rate 300` and a release build, on 32 shared cores with a load average of 60 to 430. Throwaway logs had each round, each eviction from memory or from a drive, and each failed search for fragments.
+
+**The drives filled up with what had been cut off.** A holder erases that when its sweep next asks about the session, and a round takes 15 ms for each session. The check leaves ever more chains, so rounds grew to 15 s and more.
+The drives then evicted the idlest sessions, nine in ten of them chains. Seed 22029 did so in two of three runs, and missed 39 and 10 hits. A round now hurries once an eighth of the drives has been written. The most that was seen in use fell from 57 to 42 of 64 MiB.
+
+| other causes | now |
+|---|---|
+| Repairs leave some fragments twice. A drain then found no host without a fragment, and chose the first. Its restart made the chunk unreadable | The fragment goes to a host whose own is also elsewhere |
+| A handle whose session had moved asked the directory for 100 ms. Three misses of whole sessions took 73 to 146 ms, with nothing evicted | It waits for up to 1 s, as the turn's append would |
+| Rounds moved eight small idle sessions, which freed little of what was awaited | Busy sessions compete with them if eight idle ones are not enough |
+| Later reservations took the memory that was being compacted for a large one | They leave it, once that one has waited for 200 ms |
+| Retries ended 1 s after a reservation came, although sessions were still moving | They end 1 s after the last move, and within 4 s |
+| The search for sessions ended at memory that was pinned or had been tried | Only what may move counts |
+| A node that overflowed did not compact | It does if a sixteenth of its memory is free beyond what is asked for |
+| The whole arena could not be reserved, since a reservation counted with its padding and what it would evict without | Both count with it. So does `evicted_bytes` |
+
+| runs that missed an owed hit (and their misses) | before | after |
+|---|---|---|
+| no disks, 100 s, seeds 105 to 114, side by side | 10 of 10 (212) | **2 of 10** (42) |
+| the same, seeds 101 to 104, still with the wait of 100 ms | 2 of 4 (39) | 2 of 4 (4) |
+| no disks, 210 s, not side by side, still with that wait | 3 of 3 (212) | 3 of 3 (42) |
+| `--disks large`, 210 to 330 s, three pairs side by side; three new runs still had that wait | 8 of 10 (157) | **5 of 7** (19) |
+| of those, runs in which a drive evicted | 3 of 10 | 0 of 7 |
+
+Eight more new runs with disks, of 16 or 30 s, missed nothing. In 5 of the 27 old runs and 8 of the 32 new ones a turn fell back although its shard could answer. That was not traced.
+The simulator passed 11,500 seeds of `campaign --memory`. No benchmark was run, so what the longer waits cost is not known.
+
+**The check still fails on starved processors.**
+
+- All four hosts can be full and waiting at once, for over a second (seed 105). A session that changes hosts counts on both until its new home has all of it. A former home could give up first what it has already sent; that was not built.
+- A reservation's 4 s run out when each round of moves takes a second (seed 111).
+- With disks, nearly all the remaining misses were of keys, during a rolling restart. Their cause was not found.
+- Once, two chunks that had been appended 11 s earlier were on no drive (seed 22029, 0.8 s into a drain). A log of each write and erasure, in the eight short runs, did not show it again.
+
+A truncate does keep the whole of a chunk that it cuts, as [documented](../docs/semantics.md). A model of these agents puts that at 13% of their blocks, or 11 MiB in all. It stays: a chunk's id covers all of its blocks.
 
 ## By keys
 
@@ -132,12 +170,42 @@ At first a resolve by keys took no ticket. It now takes one for the deepest chai
 | **a ticket, and no limit** | 1,518, 1,762, 1,938 | 0 | 72 | 3% |
 
 With a limit, engines stored 70 GB instead of 19, and the drives took no more for it. The first version wins, so what is shed is put in vain and missed again. So the replayer gives requests by keys no limit.
-The turns that still fail are refused memory for puts of tens of megabytes. Requests of one conversation do not wait for each other, so several may hold such a put at once; that was not confirmed.
+
+### Who held the memory
+
+The turns that still failed were refused memory for puts of tens of megabytes. A throwaway log had a node say who held its 112 MiB at each refusal, and which calls were slow. It showed three causes.
+
+- **Searches held most of it.** One whose time was up after 4 to 6 s went on without its ticket. Some 60 tickets waited on a host while their searches fetched all at once, and kept what had come for up to 30 s.
+  Often 100 MiB were pinned, and views had only 10 to 40. A search without a limit now waits for half of its time first.
+- **A search that waited kept its prefix pinned.** It now lets go, and begins again once it is admitted.
+- **No ticket covered a put.** Requests of one conversation do not wait for each other, so they all put what they had all missed. Such puts of 14 MiB each held 50 to 60 MiB together. They waited for up to 30 s to recover their chain, which needed that memory.
+  A large put now takes a ticket that goes before all turns, and those share a quarter of memory.
+
+Sending a large put in parts was not built. The first version wins only among puts that begin at the same key, so a later part would no longer lose to a rival that has all of the keys.
+
+These runs are of seed 1, with the log, on f5a7baf. Their 32 cores were shared and starved, each to a different degree. So they do not compare with the table above, and only roughly with each other.
+
+| `workday --load 2 --by-keys` | load average | `tail_ms` | failed turns | calls that got `Full` | missed |
+|---|---|---|---|---|---|
+| before | 193 | 48,562 | 4,387 | 11,285 | 21% |
+| **all three fixes** | 174 | 21,772 | **0** | 0 | 3.6% |
+| the same | 46 | 20,237 | **0** | 0 | 3.2% |
+| the same | 458 | 38,002 | 179 | 435 | 15% |
+| without tickets for puts | 292 | 30,069 | 8 | 879 | 8.9% |
+| without letting go | 381 | 38,955 | 200 | 176 | 8.7% |
+
+| by keys, where no turn failed | `tail_ms` before | after | missed before | after |
+|---|---|---|---|---|
+| `workday` | 1,076 | 471 | 0.003% | none |
+| `workday-burst`, three pairs | 3,637, 4,290, 6,588 | 16,484, 4,116, 9,828 | 0.07%, 0.17%, 0.48% | 1.0%, 0.13%, 0.28% |
+
+The burst's first pair had load averages of 167 and 307, and the others of 174 to 196. On quiet machines it had not grown, and no turn failed at load 2: see [the benchmarks](../docs/benchmarks.md#overload).
 
 ## What is left
 
 - Nothing was measured at full size.
 - Far past the processors' capacity turns still fail. They are those of small sessions, which wait behind larger ones.
 - The cap sheds the largest sessions, which are the dearest to recompute. So shedding bounds calls and hardly shortens the tail.
-- Lasting overload by keys still fails turns: see below.
+- Lasting overload by keys still fails turns where the processors are starved too. Searches then use up their wait and go on.
+- Large puts that wait for a silent shard hold up others once they have a quarter of memory.
 - The simulator runs neither admission nor shedding.

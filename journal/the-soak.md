@@ -175,3 +175,19 @@ All three stay. Without `fringe` the soak fails. The other two save 2.2 MB and 1
 The last two runs also failed on descriptors, which went from 51 to 53. That was not looked into.
 
 A second reader then planted a lease every 10 s. Leases lie in no range of keys, and they moved the median of pages in use from 148 to 150 KiB, so neither the old rule nor the new one found them. They are now counted.
+
+## Two soaks of eedd9e1
+
+Each had a virtual machine of 8 cores to itself. The figures are medians of a node in each third.
+
+| | resident, KiB | live heap, KiB | descriptors | verdict |
+|---|---|---|---|---|
+| `--seed 34002`, 30 minutes | 18,170, 18,374, 18,563 | 11,586, 11,846, 11,888 | 81.1, 83.0, 85.4 | passed |
+| `--seed 34003 --disk 32`, 45 minutes | 63,674, 75,389, 74,982 | 20,650, 21,648, **22,697** | 195, 254, 241 | **failed**, on the heap |
+
+The first had 2,301,208 turns, none failed, and no wrong block. **It passed narrowly**: descriptors rose by 2.9%, where 3% is allowed, and [had failed](bugs-found-by-checking.md#the-soak-failed-on-descriptors) at 3.2% before.
+They rose in steps, at minutes 13, 20 and 26, by 4.7 in all. Two more connections to etcd do not explain that much.
+
+The second had 3,449,221 turns, none failed, and no wrong block. Resident memory and descriptors, which had grown at f5a7baf, levelled off at about minute 25. **But the live heap rose by 4.8%.**
+It gained about 80 KiB a minute from minute 10 to 33, while the chunks in memory stayed level. For the last 13 minutes it stayed between 22,592 and 22,779 KiB.
+That looks like a slow warm-up of the disk tier's tables. **The cause was not traced**, and 13 minutes do not show that it has ended.

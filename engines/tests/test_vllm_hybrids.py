@@ -32,8 +32,11 @@ def site(request):
         ours = [*flags, *connector(module="recording")]
         engines = [Vllm(model, cluster.socket(host), ours, **sizes) for host in (0, 1)]
         with running(Vllm(model, flags=flags, **sizes), *engines) as (cold, first, second):
+            # vLLM fits its blocks to the size of a state, which is not the same on every processor.
+            block = int(re.search(r"/b(\d+)/", first.namespaces[0])[1])
             yield SimpleNamespace(
                 family=request.param,
+                last_boundary=1088 // block * block,  # of a prompt of about 1,100 tokens
                 checkpoint_pages=checkpoint_pages,
                 cache=cluster.connect(2).cache(first.namespaces[0]),
                 node=cluster.connect(1),
@@ -96,7 +99,7 @@ def test_a_move_takes_the_latest_checkpoint_along(site):
 
     _, cached = take_turn(site.second, history, "moved")
 
-    assert cached == 1088
+    assert cached == site.last_boundary
     assert site.node.status()["fetched_bytes"] == before
 
 
@@ -123,7 +126,7 @@ def test_a_rewind_finds_the_nearest_earlier_checkpoint(site):
         site.cold.generate(tokens[:length])
     alone, _ = take_turn(site.cold, edited)
 
-    assert take_turn(site.second, edited, "rewind") == (alone, 1088)
+    assert take_turn(site.second, edited, "rewind") == (alone, site.last_boundary)
 
 
 def test_control_an_altered_checkpoint_gives_other_tokens_and_a_lost_one_a_miss(site):
@@ -142,7 +145,7 @@ def test_control_an_altered_checkpoint_gives_other_tokens_and_a_lost_one_a_miss(
 
     assert turn_with([]) == (cold, 0)
     generated, cached = turn_with(wrong)
-    assert cached == 1088
+    assert cached == site.last_boundary
     assert generated != cold
 
 
@@ -154,7 +157,7 @@ def test_a_decoder_waits_for_the_checkpoint_of_a_prefill(site):
         decoding = pool.submit(take_turn, site.second, tokens, kv_transfer_params={"do_remote_prefill": True})
         site.first.generate(tokens, tokens=1)
 
-        assert decoding.result() == (cold, 1088)
+        assert decoding.result() == (cold, site.last_boundary)
 
 
 def test_a_crowd_that_is_preempted_gets_the_right_tokens_and_saves_the_right_checkpoints(site):

@@ -57,7 +57,7 @@ class SessionHandle:
         return True
 
     def __repr__(self) -> str:
-        return f"<Session {self.name!r} of {len(self)} blocks>"
+        return f"<Session {self.name!r} of {len(self)} block{'' if len(self) == 1 else 's'}>"
 
 
 class TurnHandle:

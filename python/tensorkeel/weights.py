@@ -109,7 +109,8 @@ class WeightsHandle:
         self._native.release()
 
     def __repr__(self) -> str:
-        return f"<Weights: {len(self.shards)} shards of version {self.version}>"
+        count = len(self.shards)
+        return f"<Weights: {count} shard{'' if count == 1 else 's'} of version {self.version}>"
 
 
 class Weights(WeightsHandle):

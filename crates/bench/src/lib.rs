@@ -8,6 +8,7 @@ mod contents;
 mod context;
 mod faults;
 mod groups;
+mod keys;
 mod meter;
 mod order;
 mod pace;

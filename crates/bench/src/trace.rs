@@ -13,7 +13,7 @@ use tensorkeel_core::BlockInfo;
 
 use crate::BenchError;
 use crate::contents::Values;
-use crate::request::{Age, Appearances, Keys};
+use crate::keys::{Age, Appearances, Keys};
 
 /// A whole workload.
 #[derive(Debug)]

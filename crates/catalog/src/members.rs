@@ -207,16 +207,7 @@ mod tests {
     fn a_record_under_a_colliding_name_is_refused() {
         let [ours, theirs] = ["ours", "theirs"].map(|name| Name::new(name).unwrap());
         let id = NodeId { key: NodeKey::of(&ours), incarnation: Incarnation(1) };
-        let member = Member {
-            id,
-            name: theirs.clone(),
-            host: theirs,
-            address: "a:1".into(),
-            draining: false,
-            stopping: false,
-            rack: None,
-            protocols: None,
-        };
+        let member = Member { id, ..Member::new(theirs, id.incarnation, "a:1".into()) };
         let record = KeyValue { value: encode(&member), ..KeyValue::default() };
 
         assert!(matches!(member_in(Some(&record), &ours), Err(CatalogError::Invalid(_))));

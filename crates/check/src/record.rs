@@ -177,6 +177,8 @@ pub enum FaultKind {
     StopAll,
     // Not injected: a node was seen to stand still.
     Stall,
+    // Not injected: etcd was seen to stand still.
+    EtcdStall,
 }
 
 /// A token, which was issued no later than it was seen.
@@ -386,6 +388,10 @@ impl FaultKind {
 
     pub(crate) fn hands_over(self) -> bool {
         matches!(self, Self::Terminate | Self::Drain | Self::StopAll)
+    }
+
+    pub(crate) fn is_injected(self) -> bool {
+        !matches!(self, Self::Stall | Self::EtcdStall)
     }
 
     pub(crate) fn strikes_etcd(self) -> bool {

@@ -334,11 +334,24 @@ fn an_unmet_demand_breaks_its_promise() {
 #[test]
 fn a_system_that_only_refuses_misses_or_hangs_fails() {
     let open = Op::Open { session: S };
-    assert!(Story::default().call(0, open, Answer::Refused("full".into())).says("0 of 1 calls of open"));
-    assert!(Story::begun().resolve(S, 1, view(&[], 2)).says("resolve gave only 0 of 2 blocks"));
+    let long = |story| Story { now: 15_000_000, ..story };
+    assert!(
+        long(Story::default()).call(0, open, Answer::Refused("full".into())).says("0 of 1 calls of open")
+    );
+    assert!(long(Story::begun()).resolve(S, 1, view(&[], 2)).says("resolve gave only 0 of 2 blocks"));
     let mut late = Story::begun();
     late.record.calls[1].end += 60_000_000;
     assert!(late.says("long after its timeout"));
+}
+
+#[test]
+fn only_a_run_of_a_few_seconds_may_have_too_few_calls_to_judge() {
+    let refuse = |story: Story, _| story.call(0, Op::Open { session: S }, Answer::Refused("full".into()));
+    let refused = |now, calls| (0..calls).fold(Story { now, ..Story::default() }, refuse);
+
+    assert_eq!(judge(&refused(3_000_000, 19).record).broken(), 0);
+    assert!(refused(3_000_000, 20).says("0 of 20 calls of open"));
+    assert!(refused(15_000_000, 1).says("0 of 0 calls of append"));
 }
 
 #[test]
@@ -426,6 +439,20 @@ fn a_handle_is_owed_nothing_once_its_shard_is_lost() {
     missed(struck().token(1, 2, [0, 3, 4]), 1).breaks(&[NoMiss]);
     missed(struck().token(0, 2, [0, 3, 4]), 0).breaks(&[NoMiss]);
     missed(Story { now: 2_000_000, ..struck() }.token(1, 2, [0, 3, 4]), 0).breaks(&[NoMiss]);
+
+    let after_the_miss = Story { now: 200, ..Story::default() }.token(0, 1, [1, 2, 3]);
+    missed(after_the_miss.fault(FaultKind::Kill, &[1, 2]).token(1, 2, [0, 3, 4]), 0).breaks(&[NoMiss]);
+}
+
+#[test]
+fn hosts_that_leave_by_plan_lose_no_shard() {
+    use FaultKind::*;
+    let stopped = || Story::default().token(0, 1, [1, 2, 3]).fault(Terminate, &[1]);
+    let lost = |story: Story| story.token(1, 2, [0, 3, 4]);
+
+    lost(stopped().fault(Kill, &[2])).breaks(&[]);
+    lost(stopped().fault(Terminate, &[2])).breaks(&[Fenced]);
+    lost(stopped().fault(Drain, &[2]).fault(Kill, &[2])).breaks(&[Fenced]);
 }
 
 #[test]
@@ -453,6 +480,10 @@ fn a_turn_falls_back_only_without_its_owner_and_a_backup_or_after_a_silent_secon
     assert!(has_cause(later(1, outage().token(0, 2, [2, 3, 4]))));
     assert!(!has_cause(outage().token(0, 2, [2, 3, 4])));
     assert!(!has_cause(later(1, outage())));
+    let stalled = |story: Story| later(1, story.fault(EtcdStall, &[]).token(0, 2, [2, 3, 4]));
+    assert!(has_cause(stalled(later(2, story()))));
+    assert!(!has_cause(stalled(later(2, story()).fault(EtcdPause, &[0]))));
+    assert!(!has_cause(later(1, later(2, story()).fault(EtcdStall, &[]))));
     assert!(!has_cause(story()));
     assert!(!has_cause(story().fault(Kill, &[1])));
     assert!(!has_cause(story().fault(Kill, &[2, 3])));

@@ -133,17 +133,9 @@ impl Blocks {
 
     /// Every block, in order.
     pub fn iter(&self) -> impl Iterator<Item = Block<'_>> {
-        self.iter_from(0)
-    }
-
-    /// The blocks from `position` on.
-    pub(crate) fn iter_from(&self, position: u32) -> impl Iterator<Item = Block<'_>> {
-        let Pinned { view, ends, connection, .. } = &*self.0;
-        let first = ends.partition_point(|&end| end <= position);
-        view.spans.iter().zip(ends).skip(first).flat_map(move |(&span, end)| {
-            let (blocks, skipped) =
-                (connection.mapping.span(span).expect(PINNED), position.saturating_sub(end - span.blocks));
-            (skipped..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED)))
+        self.0.view.spans.iter().flat_map(|&span| {
+            let blocks = self.0.connection.mapping.span(span).expect(PINNED);
+            (0..span.blocks).map(move |position| Block(blocks.get(position).expect(PINNED)))
         })
     }
 

@@ -70,7 +70,7 @@ impl Session {
     /// The same handle with another limit for its resolves. See [`Cache::with_fetch_limit`](crate::Cache::with_fetch_limit).
     #[must_use]
     pub fn with_fetch_limit(&self, limit: Option<FetchLimit>) -> Self {
-        Self { client: self.client.with_fetch_limit(limit), shared: self.shared.clone() }
+        self.with_client(self.client.with_fetch_limit(limit))
     }
 
     /// The session's name.

@@ -31,10 +31,10 @@ const MAX_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// How long a request without an answer waits for a call to carry it. Timers fire on the next whole millisecond.
-const RIDE: Duration = Duration::from_micros(100);
+const LINGER: Duration = Duration::from_micros(100);
 /// How long releases wait while they free little. Sent alone, they cost the node more than the resolve did.
-const LONG_RIDE: Duration = Duration::from_millis(100);
-const LONG_RIDE_BYTES: u64 = 4 << 20;
+const LONG_LINGER: Duration = Duration::from_millis(100);
+const LONG_LINGER_BYTES: u64 = 4 << 20;
 
 /// The sending half of a socket, and the calls that wait for an answer on it.
 pub(crate) struct Wire {
@@ -53,7 +53,7 @@ struct State {
     sent: usize,
     /// How many bytes have ever left.
     sent_total: u64,
-    /// When what waits for a ride has waited long enough.
+    /// When what lingers has waited long enough.
     flush_at: Option<Instant>,
     /// What the releases among it will free.
     released_bytes: u64,
@@ -104,7 +104,7 @@ impl Wire {
         self.state.lock().broken.is_some()
     }
 
-    /// Sends a request, with any that were waiting for a ride: now if the node has no other to answer, and
+    /// Sends a request, with any that were lingering: now if the node has no other to answer, and
     /// otherwise as soon as its reply is awaited or dropped.
     pub(crate) fn call(&self, request: Request, deadline_us: u64) -> Result<Reply<'_>, Lost> {
         let (reply, outcome) = oneshot::channel();
@@ -129,24 +129,24 @@ impl Wire {
 
     /// Sends a request that has no answer: with the next call, or else within about a millisecond.
     pub(crate) fn post(&self, request: Request) {
-        self.post_within(&mut self.state.lock(), request, RIDE);
+        self.post_within(&mut self.state.lock(), request, LINGER);
     }
 
     /// Ends the pin of `view`: with the next call, or else the sooner the more memory is at stake.
     pub(crate) fn release(&self, view: &View) {
         let mut state = self.state.lock();
         state.released_bytes += view.bytes;
-        let ride = if state.released_bytes <= LONG_RIDE_BYTES { LONG_RIDE } else { RIDE };
-        self.post_within(&mut state, Request::Release(view.pin), ride);
+        let linger = if state.released_bytes <= LONG_LINGER_BYTES { LONG_LINGER } else { LINGER };
+        self.post_within(&mut state, Request::Release(view.pin), linger);
     }
 
-    fn post_within(&self, state: &mut State, request: Request, ride: Duration) {
+    fn post_within(&self, state: &mut State, request: Request, linger: Duration) {
         state.enqueue(request, u64::MAX);
         if state.broken.is_some() {
             // The task may have ended with its runtime, under a node that is still alive.
             return self.flush(state);
         }
-        let due = Instant::now() + ride;
+        let due = Instant::now() + linger;
         state.flush_at = Some(state.flush_at.map_or(due, |earlier| earlier.min(due)));
         if state.alarm.is_none_or(|alarm| due < alarm) {
             state.alarm = Some(due);
@@ -194,7 +194,7 @@ impl Wire {
 
     /// Waits until the socket takes more. A standing interest in that would wake this process
     /// every time that the node reads.
-    async fn room(&self) -> io::Result<()> {
+    async fn writable(&self) -> io::Result<()> {
         tokio::net::UnixStream::from_std(self.socket.try_clone()?)?.writable().await
     }
 
@@ -331,7 +331,7 @@ impl Driver {
 
     async fn serve(&mut self) -> io::Result<()> {
         let wire = self.socket.get_ref().clone();
-        let mut ride = pin!(sleep(Duration::ZERO));
+        let mut timer = pin!(sleep(Duration::ZERO));
         let mut armed = None;
         loop {
             let (blocked, alarm) = {
@@ -343,29 +343,29 @@ impl Driver {
                 (state.blocked, state.alarm)
             };
             if let Some(alarm) = alarm.filter(|alarm| armed.replace(*alarm) != Some(*alarm)) {
-                ride.as_mut().reset(alarm);
+                timer.as_mut().reset(alarm);
             }
             tokio::select! {
                 ready = self.socket.readable() => {
                     let mut ready = ready?;
-                    let room = &mut self.inbox[self.filled..];
-                    let Ok(len) = ready.try_io(|_| (&wire.socket).read(room)) else { continue };
+                    let spare = &mut self.inbox[self.filled..];
+                    let Ok(len) = ready.try_io(|_| (&wire.socket).read(spare)) else { continue };
                     let len = match len? {
                         0 => return Err(io::Error::other("it closed the connection")),
                         len => len,
                     };
                     // A short read has emptied the socket, which saves a read that would only say so.
-                    if len < room.len() {
+                    if len < spare.len() {
                         ready.clear_ready();
                     }
                     self.filled += len;
                     self.deliver_frames()?;
                 }
-                room = wire.room(), if blocked => {
-                    room?;
+                writable = wire.writable(), if blocked => {
+                    writable?;
                     wire.flush(&mut wire.state.lock());
                 }
-                () = &mut ride, if armed.is_some() => {
+                () = &mut timer, if armed.is_some() => {
                     let mut state = wire.state.lock();
                     if state.flush_at.is_some_and(|due| due <= Instant::now()) {
                         wire.flush(&mut state);

@@ -31,6 +31,20 @@ pub struct Member {
 }
 
 impl Member {
+    /// A node that is a host of its own, in no known rack, and is not leaving.
+    pub fn new(name: Name, incarnation: Incarnation, address: String) -> Self {
+        Self {
+            id: NodeId { key: NodeKey::of(&name), incarnation },
+            host: name.clone(),
+            name,
+            address,
+            draining: false,
+            stopping: false,
+            rack: None,
+            protocols: None,
+        }
+    }
+
     /// Whether both are known to stand in one rack.
     pub fn shares_rack_with(&self, other: &Self) -> bool {
         self.rack.is_some() && self.rack == other.rack

@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use tensorkeel_core::{ChunkId, Digest};
-use tensorkeel_disk::{Drives, Fault, Options, Priority, Record, RecordId};
+use tensorkeel_disk::{Drives, Fault, Options, Record, RecordId, Urgency};
 
 const READERS: u64 = 4;
 const CALL_BYTES: u64 = 64 << 10;
@@ -58,9 +58,7 @@ fn main() -> std::io::Result<()> {
             let numbers =
                 (first..count).step_by(readers as usize).take_while(|_| began.elapsed().as_secs() < 2);
             numbers
-                .map(|number| {
-                    drives.read(id(number), Priority::Turn).expect("no error").expect("a hit").len()
-                })
+                .map(|number| drives.read(id(number), Urgency::Turn).expect("no error").expect("a hit").len())
                 .sum()
         };
         let bytes: usize = std::thread::scope(|scope| {

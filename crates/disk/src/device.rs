@@ -13,11 +13,11 @@ use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 use tensorkeel_shaper::{Shaper, Urgency};
 
+use crate::Fault;
 use crate::buffer::{Buffer, Pool};
 use crate::folder::CacheFile;
 use crate::health::{Condition, Health};
 use crate::layout::{Entry, Layout, PAGE};
-use crate::{Fault, Priority};
 
 /// The most to move in one operation, so that its time says something about the drive.
 const MAX_OPERATION_BYTES: usize = 4 << 20;
@@ -64,9 +64,9 @@ impl Device {
         *self.health.lock() = Health::default();
     }
 
-    pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], priority: Priority) -> io::Result<()> {
+    pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], urgency: Urgency) -> io::Result<()> {
         for part in into.chunks_mut(self.operation_bytes()) {
-            self.shaper.pass(part.len(), self.urgency(priority), false);
+            self.shaper.pass(part.len(), self.urgency(urgency), false);
             self.operate(|| self.file.file.read_exact_at(part, offset))?;
             self.read_bytes.fetch_add(part.len() as u64, Relaxed);
             offset += part.len() as u64;
@@ -76,7 +76,7 @@ impl Device {
 
     pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Buffer> {
         let mut buffer = self.pool.take(range.end - range.start);
-        self.read(range.start, &mut buffer, Priority::Background)?;
+        self.read(range.start, &mut buffer, Urgency::Background)?;
         Ok(buffer)
     }
 
@@ -88,7 +88,7 @@ impl Device {
         let mut whole = self.pool.take(len.next_multiple_of(PAGE));
         let (front, rest) = whole.split_at_mut(PAGE as usize);
         front.copy_from_slice(&first);
-        self.read(start + PAGE, rest, Priority::Background)?;
+        self.read(start + PAGE, rest, Urgency::Background)?;
         Ok(layout.decode_summary(segment, &whole[..len as usize]))
     }
 
@@ -109,7 +109,7 @@ impl Device {
 
     pub(crate) fn write(&self, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
         for part in bytes.chunks(self.operation_bytes()) {
-            self.shaper.pass(part.len(), self.urgency(Priority::Background), false);
+            self.shaper.pass(part.len(), self.urgency(Urgency::Background), false);
             self.operate(|| {
                 let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
                 match *self.fault.lock() {
@@ -155,9 +155,9 @@ impl Device {
         }
     }
 
-    fn urgency(&self, priority: Priority) -> Urgency {
-        let is_urgent = priority == Priority::Turn || Arc::strong_count(&self.precedence) > 1;
-        if is_urgent { Urgency::Turn } else { Urgency::Background }
+    /// Who goes first under the rate cap.
+    fn urgency(&self, asked: Urgency) -> Urgency {
+        if Arc::strong_count(&self.precedence) > 1 { Urgency::Turn } else { asked }
     }
 
     fn operation_bytes(&self) -> usize {

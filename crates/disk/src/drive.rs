@@ -14,7 +14,7 @@ use crate::index::Index;
 use crate::layout::{Extent, HEADER_BYTES, PAGE, pages_around};
 use crate::recovery::{Recovered, recover};
 use crate::writer::Writer;
-use crate::{Contents, ERASE_DELAY, Found, Priority, Record, RecordId};
+use crate::{Contents, ERASE_DELAY, Found, Record, RecordId, Urgency};
 
 /// Locks are taken in the order of the fields.
 pub(crate) struct Drive {
@@ -76,9 +76,9 @@ impl Drive {
     }
 
     /// Returns `None` if the record is not here, and removes it if it is not intact.
-    pub(crate) fn read(self: &Arc<Self>, id: RecordId, priority: Priority) -> io::Result<Option<Contents>> {
+    pub(crate) fn read(self: &Arc<Self>, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
         let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
-        let result = self.read_pieces(id, &extents, priority);
+        let result = self.read_pieces(id, &extents, urgency);
         let mut index = self.index.lock();
         index.unpin(&extents);
         if matches!(result, Ok(None)) && index.get(id) == Some(extents) {
@@ -94,14 +94,14 @@ impl Drive {
         let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
         let first = extents[0];
         let result = if extents.len() > 1 && first.content_bytes() < len {
-            self.read_pieces(id, &extents, Priority::Turn)
+            self.read_pieces(id, &extents, Urgency::Turn)
         } else {
             let start = first.offset + HEADER_BYTES + u64::from(first.label_bytes);
             let len = first.content_bytes().min(len) as usize;
             let pages = pages_around(start..start + len as u64);
             let (mut buffer, at) =
                 (self.device.pool.take(pages.end - pages.start), (start - pages.start) as usize);
-            let read = self.device.read(pages.start, &mut buffer, Priority::Turn);
+            let read = self.device.read(pages.start, &mut buffer, Urgency::Turn);
             read.map(|()| Some(Contents { buffer, range: at..at + len }))
         };
         self.index.lock().unpin(&extents);
@@ -146,7 +146,7 @@ impl Drive {
         &self,
         id: RecordId,
         extents: &[Extent],
-        priority: Priority,
+        urgency: Urgency,
     ) -> io::Result<Option<Contents>> {
         let mut buffer =
             self.device.pool.take(extents.iter().map(|extent| extent.space_bytes()).sum::<u64>() + 4 * PAGE);
@@ -157,7 +157,7 @@ impl Drive {
             self.device.read(
                 pages.start,
                 &mut buffer[at..][..(pages.end - pages.start) as usize],
-                priority,
+                urgency,
             )?;
             let at = at + (extent.offset - pages.start) as usize;
             let piece = self.device.layout().piece(extent.offset, &buffer[at..][..extent.bytes as usize]);

@@ -18,7 +18,7 @@ use crate::health::Condition;
 use crate::layout::PAGE;
 use crate::writer::Writer;
 use crate::{
-    Contents, Fault, Found, MAX_LABEL_BYTES, MAX_RECORD_BYTES, Options, Priority, Record, RecordId, Usage,
+    Contents, Fault, Found, MAX_LABEL_BYTES, MAX_RECORD_BYTES, Options, Record, RecordId, Urgency, Usage,
     WriteError,
 };
 
@@ -77,6 +77,8 @@ impl Drives {
     }
 
     /// Writes the records that are not there yet. Small ones share pages, so give many at once.
+    ///
+    /// Under the rate cap it yields to turns, unless it has [`Self::precedence`].
     pub fn write(&self, records: &[Record]) -> Result<(), WriteError> {
         let too_long = |record: &Record| {
             record.label.len() > MAX_LABEL_BYTES
@@ -116,8 +118,8 @@ impl Drives {
     }
 
     /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
-    pub fn read(&self, id: RecordId, priority: Priority) -> io::Result<Option<Contents>> {
-        self.all().find_map(|drive| drive.read(id, priority).transpose()).transpose()
+    pub fn read(&self, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
+        self.all().find_map(|drive| drive.read(id, urgency).transpose()).transpose()
     }
 
     /// No more than the first `len` bytes of a record's contents, for a turn. They are not checked, and may be anything.

@@ -26,6 +26,7 @@ use tensorkeel_core::ChunkId;
 
 pub use buffer::Contents;
 pub use drives::Drives;
+pub use tensorkeel_shaper::Urgency;
 
 /// The erasure of a removed record starts within this time. Waiting lets neighbours be erased together.
 pub const ERASE_DELAY: Duration = Duration::from_secs(5);
@@ -69,15 +70,6 @@ pub struct Record<'a> {
 
 /// A record that an earlier life wrote, and its label.
 pub type Found = (RecordId, Vec<u8>);
-
-/// Who goes first under the rate cap.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Priority {
-    /// An engine is waiting.
-    Turn,
-    /// Nobody is. So are writes, unless they have [`Drives::precedence`].
-    Background,
-}
 
 /// Why some records were not written. Others of the same call may have been: [`Drives::len_of`] tells.
 #[derive(Debug, thiserror::Error)]

@@ -19,8 +19,8 @@ const MIN_HOLE_BYTES: u64 = 128;
 pub(crate) struct Space {
     layout: Layout,
     segments: Vec<Segment>,
-    /// Each segment under its `room`.
-    by_room: BTreeSet<(Room, Reverse<u32>)>,
+    /// Each segment under its `free`.
+    by_free_space: BTreeSet<(FreeSpace, Reverse<u32>)>,
     free_pages: u64,
     usable_bytes: u64,
     /// Where the last small record ended.
@@ -31,12 +31,12 @@ struct Segment {
     /// Sorted and apart, as offsets from the segment's start.
     holes: Vec<Range<u32>>,
     /// What the holes add up to.
-    room: Room,
+    free: FreeSpace,
     entry_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Room {
+struct FreeSpace {
     pages: u32,
     /// How many bytes of bodies would fit.
     usable_bytes: u32,
@@ -45,11 +45,11 @@ struct Room {
 impl Space {
     /// All but `taken` is free. They are sorted by offset.
     pub(crate) fn new(layout: Layout, taken: &[Extent]) -> Self {
-        let (segments, by_room) = Default::default();
-        let mut space = Self { layout, segments, by_room, free_pages: 0, usable_bytes: 0, tail: 0 };
+        let (segments, by_free_space) = Default::default();
+        let mut space = Self { layout, segments, by_free_space, free_pages: 0, usable_bytes: 0, tail: 0 };
         let mut taken = taken.iter().peekable();
         for segment in 0..layout.segments() {
-            space.segments.push(Segment { holes: Vec::new(), room: Room::default(), entry_bytes: 0 });
+            space.segments.push(Segment { holes: Vec::new(), free: FreeSpace::default(), entry_bytes: 0 });
             let mut rest = layout.data_area(segment);
             while let Some(extent) = taken.next_if(|extent| extent.offset < rest.end) {
                 space.add_hole(segment, rest.start..extent.offset);
@@ -70,7 +70,7 @@ impl Space {
     }
 
     pub(crate) fn emptiest(&self) -> usize {
-        self.by_room.last().expect("a file has a segment").1.0 as usize
+        self.by_free_space.last().expect("a file has a segment").1.0 as usize
     }
 
     /// Finds a place in `segment` for as much as possible of the `left` bytes of a body, or none if another segment
@@ -82,7 +82,7 @@ impl Space {
         let after_tail = self.holes_from(segment, self.tail).next();
         let hole =
             after_tail.filter(|hole| small && hole.start == self.tail && holds(hole)).or_else(|| {
-                if self.segments[self.emptiest()].room.pages > 0 {
+                if self.segments[self.emptiest()].free.pages > 0 {
                     return self.holes_from(segment, 0).map(pages_inside).find(|pages| !pages.is_empty());
                 }
                 let useful =
@@ -100,15 +100,15 @@ impl Space {
     pub(crate) fn take(&mut self, extent: Extent) {
         let segment = self.layout.segment_of(extent.offset);
         let taken = self.relative(segment, extent.space());
-        let Segment { holes, entry_bytes, room } = &mut self.segments[segment];
+        let Segment { holes, entry_bytes, free } = &mut self.segments[segment];
         let at = holes.partition_point(|hole| hole.end <= taken.start);
         let hole = holes[at].clone();
         assert!(hole.start <= taken.start && taken.end <= hole.end, "{extent:?} is not free");
         let rests = [hole.start..taken.start, taken.end..hole.end];
-        let room = rests.iter().fold(room.without(&hole), |room, rest| room.with(rest));
+        let free = rests.iter().fold(free.without(&hole), |free, rest| free.with(rest));
         holes.splice(at..=at, rests.into_iter().filter(|rest| !rest.is_empty()));
         *entry_bytes += extent.entry_bytes();
-        self.set_room(segment, room);
+        self.set_free_space(segment, free);
     }
 
     /// Frees extents of one segment.
@@ -154,15 +154,18 @@ impl Space {
     }
 
     fn rank(&mut self, segment: usize) {
-        self.set_room(segment, self.segments[segment].holes.iter().fold(Room::default(), Room::with));
+        self.set_free_space(
+            segment,
+            self.segments[segment].holes.iter().fold(FreeSpace::default(), FreeSpace::with),
+        );
     }
 
-    fn set_room(&mut self, segment: usize, room: Room) {
-        let old = std::mem::replace(&mut self.segments[segment].room, room);
-        self.by_room.remove(&(old, Reverse(segment as u32)));
-        self.by_room.insert((room, Reverse(segment as u32)));
-        self.free_pages = self.free_pages + u64::from(room.pages) - u64::from(old.pages);
-        self.usable_bytes = self.usable_bytes + u64::from(room.usable_bytes) - u64::from(old.usable_bytes);
+    fn set_free_space(&mut self, segment: usize, free: FreeSpace) {
+        let old = std::mem::replace(&mut self.segments[segment].free, free);
+        self.by_free_space.remove(&(old, Reverse(segment as u32)));
+        self.by_free_space.insert((free, Reverse(segment as u32)));
+        self.free_pages = self.free_pages + u64::from(free.pages) - u64::from(old.pages);
+        self.usable_bytes = self.usable_bytes + u64::from(free.usable_bytes) - u64::from(old.usable_bytes);
     }
 
     fn relative(&self, segment: usize, range: Range<u64>) -> Range<u32> {
@@ -171,7 +174,7 @@ impl Space {
     }
 }
 
-impl Room {
+impl FreeSpace {
     fn of(hole: &Range<u32>) -> Self {
         let (pages, bytes) = (pages_inside(hole.start.into()..hole.end.into()), hole.len() as u64);
         Self {

@@ -90,16 +90,7 @@ impl Fleet {
         let now = Time(Duration::ZERO);
         let member = |index: usize| {
             let name = Name::new(&index.to_string()).unwrap();
-            Member {
-                id: id(index),
-                host: name.clone(),
-                name,
-                address: String::new(),
-                draining: false,
-                stopping: false,
-                rack: None,
-                protocols: None,
-            }
+            Member { id: id(index), ..Member::new(name, id(index).incarnation, String::new()) }
         };
         let node = |index| {
             let settings = Settings {

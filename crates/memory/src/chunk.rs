@@ -26,13 +26,15 @@ pub(crate) struct Resident {
     shared: Arc<Shared>,
     whole: ChunkRef,
     manifest: u64,
+    /// What its blocks occupy beyond their lengths.
+    padding_bytes: u16,
     damaged: AtomicBool,
 }
 
 impl Chunk {
     /// Takes over a manifest, and the blocks that it lists.
-    pub(crate) fn new(shared: Arc<Shared>, whole: ChunkRef, manifest: u64) -> Self {
-        Self(Arc::new(Resident { shared, whole, manifest, damaged: AtomicBool::new(false) }))
+    pub(crate) fn new(shared: Arc<Shared>, whole: ChunkRef, manifest: u64, padding_bytes: u16) -> Self {
+        Self(Arc::new(Resident { shared, whole, manifest, padding_bytes, damaged: AtomicBool::new(false) }))
     }
 
     /// A handle that does not keep the chunk.
@@ -59,6 +61,11 @@ impl Chunk {
     /// The sum of the blocks' lengths.
     pub fn bytes(&self) -> u32 {
         self.0.whole.bytes
+    }
+
+    /// What it occupies of the arena.
+    pub fn footprint(&self) -> u64 {
+        u64::from(self.0.whole.bytes) + u64::from(self.0.padding_bytes)
     }
 
     /// A block's key.

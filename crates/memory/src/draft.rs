@@ -10,7 +10,7 @@ use crate::arena::Shared;
 use crate::chunk::WeakChunk;
 use crate::extents::Placement;
 use crate::manifest::{Manifest, Place};
-use crate::{Chunk, Full};
+use crate::{Chunk, Full, footprint};
 
 /// Room for some blocks. It holds whatever was there before. Dropping it frees it.
 pub struct Draft {
@@ -92,7 +92,9 @@ impl Draft {
         Manifest::write(out, digest, blocks, self.places.make_contiguous());
         self.places.clear();
 
-        let chunk = Chunk::new(self.shared.clone(), whole, offset);
+        let padding_bytes =
+            blocks.iter().map(|block| (footprint(block.len) - u64::from(block.len)) as u16).sum();
+        let chunk = Chunk::new(self.shared.clone(), whole, offset, padding_bytes);
         state.chunks.insert(whole.id, chunk.downgrade());
         state.census.add(namespace, digest, whole);
         Ok(chunk)

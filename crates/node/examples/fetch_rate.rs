@@ -20,8 +20,7 @@ use rand::RngCore;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{Domain, Socket, Type};
 use tensorkeel_core::{
-    BlockInfo, ClusterId, Incarnation, Key, Member, Name, Namespace, NodeId, NodeKey, Version,
-    split_into_chunks,
+    BlockInfo, ClusterId, Incarnation, Key, Member, Name, Namespace, Version, split_into_chunks,
 };
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::store::peer::Fetcher;
@@ -115,18 +114,8 @@ fn write_session(store: &Arena, namespace: &Namespace, options: &Options) -> Res
 
 fn start_node(name: &str, store: Arena, options: &Options) -> Result<(Member, Transport, Rc<Fetcher>)> {
     let (listener, name) = (Listener::bind("127.0.0.1:0")?, Name::new(name)?);
-    let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
     let address = listener.local_addr()?.to_string();
-    let member = Member {
-        id,
-        host: name.clone(),
-        name,
-        address,
-        draining: false,
-        stopping: false,
-        rack: None,
-        protocols: None,
-    };
+    let member = Member::new(name, Incarnation(1), address);
     let payloads = if options.encrypt_payloads { Payloads::Encrypted } else { Payloads::Clear };
     let credentials = options.certs.as_deref().map(Credentials::load).transpose()?;
     let security = credentials.map(|credentials| Security::new(&credentials, payloads)).transpose()?;

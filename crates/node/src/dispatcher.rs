@@ -12,10 +12,11 @@ use crate::inspect::{Activity, Inspector};
 use crate::prefixes::Prefixes;
 use crate::saves::Saves;
 use crate::steering::Steering;
-use crate::store::Store;
-use crate::store::Watches;
+use crate::store::{Store, Watches};
 use crate::turns::Turns;
 use crate::weights::Weights;
+
+const STOPPING: &str = "this node is stopping: use another";
 
 pub(crate) struct Dispatcher {
     pub(crate) turns: Turns,
@@ -32,34 +33,41 @@ pub(crate) struct Dispatcher {
 impl Service for Dispatcher {
     async fn serve(self: Rc<Self>, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         let call = Activity::begin(&request);
-        let stores_blocks = matches!(
-            request,
-            Request::Session(SessionRequest::Append(_) | SessionRequest::Fork(_))
-                | Request::Keys(KeyRequest::Put(..))
-        );
-        // A node that closes its files acknowledges no block, since it might end before that is written.
-        let unless_closing =
-            |error: fn(String) -> Error| match stores_blocks && self.store.disks().is_closing() {
-                true => Err(error("this node is stopping: use another".into())),
-                false => Ok(()),
-            };
-        let result = match unless_closing(Error::Unavailable) {
-            Ok(()) => self.route(engine, request, deadline).await,
-            Err(refusal) => Err(refusal),
-        };
-        let result = result.and_then(|response| unless_closing(Error::Unconfirmed).map(|()| response));
+        let result = self.admit_and_route(engine, request, deadline).await;
         self.inspector.activity.end(call, &result);
         result
     }
 }
 
 impl Dispatcher {
-    async fn route(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
-        if let Request::Session(SessionRequest::Open(..) | SessionRequest::Fork(_))
-        | Request::Keys(KeyRequest::Put(..)) = request
-        {
+    /// Refuses what a node that is leaving must not take on.
+    ///
+    /// One that drains takes no new session or chain, but its sessions go on until they have moved. One that
+    /// closes its files acknowledges no block at all, since it might end before that is written.
+    async fn admit_and_route(
+        &self,
+        engine: &Engine,
+        request: Request,
+        deadline: Instant,
+    ) -> Result<Response> {
+        let (begins_copy, stores_blocks) = match request {
+            Request::Session(SessionRequest::Open(..)) => (true, false),
+            Request::Session(SessionRequest::Append(_)) => (false, true),
+            Request::Session(SessionRequest::Fork(_)) | Request::Keys(KeyRequest::Put(..)) => (true, true),
+            _ => (false, false),
+        };
+        let may_lose_blocks = || stores_blocks && self.store.disks().is_closing();
+        if may_lose_blocks() {
+            return Err(Error::Unavailable(STOPPING.into()));
+        }
+        if begins_copy {
             self.steering.drain.admit()?;
         }
+        let response = self.route(engine, request, deadline).await?;
+        if may_lose_blocks() { Err(Error::Unconfirmed(STOPPING.into())) } else { Ok(response) }
+    }
+
+    async fn route(&self, engine: &Engine, request: Request, deadline: Instant) -> Result<Response> {
         match request {
             Request::Session(request) => self.turns.serve(engine, request, deadline).await,
             Request::Models(request) => self.saves.serve(request, deadline).await,
@@ -79,7 +87,7 @@ impl Dispatcher {
                 self.weights.serve(engine, request, deadline).await.map(Response::Weights)
             }
             Request::Reserve(..) | Request::Discard(_) | Request::Release(_) => {
-                unreachable!("the gateway answers these itself")
+                unreachable!("`engines` answers these itself")
             }
         }
     }

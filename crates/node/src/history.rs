@@ -99,7 +99,10 @@ impl Note {
                     true => "they were not in its memory, and no other node had taken a copy".into(),
                     false => asked.iter().map(fate).collect::<Vec<_>>().join(", and "),
                 };
-                format!("{here} missed {blocks} blocks from block {at} on: {why}")
+                match blocks {
+                    1 => format!("{here} missed block {at}: {why}"),
+                    _ => format!("{here} missed {blocks} blocks from block {at} on: {why}"),
+                }
             }
             Self::Adopted { shards, from, planned } => {
                 let shards = match &shards[..] {

@@ -108,7 +108,7 @@ impl<Q, A> Drop for Forget<'_, Q, A> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeKey};
+    use tensorkeel_core::{ClusterId, Incarnation, Member, Name};
     use tensorkeel_transport::Listener;
     use tokio::task::LocalSet;
 
@@ -119,22 +119,12 @@ mod tests {
         let story = async {
             let listener = Listener::bind("127.0.0.1:0").unwrap();
             let (name, address) = (Name::new("alone").unwrap(), listener.local_addr().unwrap().to_string());
-            let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
-            let member = Member {
-                id,
-                host: name.clone(),
-                name,
-                address,
-                draining: false,
-                stopping: false,
-                rack: None,
-                protocols: None,
-            };
+            let member = Member::new(name, Incarnation(1), address);
             let links = listener.start(&member, ClusterId(1), None).unwrap().links;
             let calls = Calls::<(), ()>::new(links, Channel::Inspect);
             calls.serve(|(), _| std::future::pending());
 
-            let mut call = Box::pin(calls.call(id, (), Instant::now() + MAX_TIMEOUT));
+            let mut call = Box::pin(calls.call(member.id, (), Instant::now() + MAX_TIMEOUT));
             assert!(call.as_mut().now_or_never().is_none());
             assert_eq!(calls.waiting.borrow().len(), 1);
             drop(call);

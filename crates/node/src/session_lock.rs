@@ -23,7 +23,7 @@ pub(crate) struct SessionLock {
 }
 
 impl SessionLocks {
-    /// Queues behind whoever made [`Self::try_enter`] fail.
+    /// Queues behind whoever made [`Self::try_lock`] fail.
     pub(crate) fn queue(&self, session: &SessionId) -> oneshot::Receiver<SessionLock> {
         let (sender, receiver) = oneshot::channel();
         self.0.borrow_mut().entry(session.clone()).and_modify(|queue| {
@@ -33,19 +33,19 @@ impl SessionLocks {
         receiver
     }
 
-    pub(crate) fn try_enter(&self, session: &SessionId) -> Option<SessionLock> {
+    pub(crate) fn try_lock(&self, session: &SessionId) -> Option<SessionLock> {
         match self.0.borrow_mut().entry(session.clone()) {
             Entry::Vacant(vacant) => _ = vacant.insert(VecDeque::new()),
             Entry::Occupied(_) => return None,
         }
-        Some(self.lock(session))
+        Some(self.guard(session))
     }
 
     pub(crate) fn is_busy(&self, session: &SessionId) -> bool {
         self.0.borrow().contains_key(session)
     }
 
-    fn lock(&self, session: &SessionId) -> SessionLock {
+    fn guard(&self, session: &SessionId) -> SessionLock {
         SessionLock { locks: self.clone(), session: session.clone() }
     }
 }
@@ -63,7 +63,7 @@ impl Drop for SessionLock {
         match std::iter::from_fn(|| queue.pop_front()).find(|waiting| !waiting.is_closed()) {
             Some(next) => {
                 drop(sessions);
-                drop(next.send(self.locks.lock(&self.session)));
+                drop(next.send(self.locks.guard(&self.session)));
             }
             None => drop(sessions.remove(&self.session)),
         }

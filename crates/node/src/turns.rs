@@ -41,20 +41,20 @@ impl Turns {
             )));
         }
         let (sessions, done) = (&self.sessions, |()| Response::Done);
-        let turn = |limit| Purpose::of_call(limit, deadline);
+        let purpose = |limit| Purpose::of_call(limit, deadline);
         match request {
             SessionRequest::Open(session, limit) => {
-                self.open(session, turn(limit), deadline).await.map(Response::Session)
+                self.open(session, purpose(limit), deadline).await.map(Response::Session)
             }
             SessionRequest::Append(append) => {
                 self.append(engine, append, deadline).await.map(Response::Session)
             }
             SessionRequest::Resolve { session, handle, limit, at_least, fetch_limit } => sessions
-                .resolve(engine, &session, handle, at_least..=limit, turn(fetch_limit), deadline)
+                .resolve(engine, &session, handle, at_least..=limit, purpose(fetch_limit), deadline)
                 .await
                 .map(Response::View),
             SessionRequest::Stream { session, handle, limit, fetch_limit } => sessions
-                .stream(engine, session, handle, limit, turn(fetch_limit), deadline)
+                .stream(engine, session, handle, limit, purpose(fetch_limit), deadline)
                 .await
                 .map(Response::View),
             SessionRequest::Next(_, after) => engine.next(after).await.map(Response::View),
@@ -66,7 +66,7 @@ impl Turns {
                     .map_err(|_| Error::Unavailable(format!("no holder of {session} answered")))
             }
             SessionRequest::Read(session, limit) => {
-                sessions.read(engine, &session, turn(limit), deadline).await.map(Response::View)
+                sessions.read(engine, &session, purpose(limit), deadline).await.map(Response::View)
             }
             SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
             SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
@@ -77,10 +77,10 @@ impl Turns {
             SessionRequest::Prefetch { session, to } => {
                 self.moves.prefetch(session, &to, deadline).await.map(done)
             }
-            SessionRequest::IsDown(slot) => Ok(Response::Holds(self.directory.is_down(slot))),
+            SessionRequest::IsDown(slot) => Ok(Response::IsDown(self.directory.is_down(slot))),
             SessionRequest::ResolveStale(name, query, limit) => {
                 let session = SessionId { name, namespace: query.namespace.clone() };
-                Box::pin(self.stale_reads.resolve(engine, session, &query, turn(limit), deadline))
+                Box::pin(self.stale_reads.resolve(engine, session, &query, purpose(limit), deadline))
                     .await
                     .map(Response::View)
             }

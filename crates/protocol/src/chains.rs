@@ -99,6 +99,9 @@ pub enum PutStep {
     Read(KeyId, Duration),
     /// Ask the holders of this chain for the first key. If any keeps it, the put has lost its first keys.
     /// Otherwise call [`Putting::unavailable`].
+    ///
+    /// First wait for this node's request about the chain, if there is one. An append drops the chunks that were absent
+    /// when it was placed, and this put may have brought the same bytes since.
     Probe(KeyId),
     /// Fetch what can be had of this chain, from the chunk at this index on. Then go on as for [`Self::Probe`].
     Recover(KeyId, usize),

@@ -81,6 +81,8 @@ pub enum Safeguard {
     RecoverBeforeReplace,
     /// The chunks that follow a replaced one stay, if they can be had.
     KeepWhatFollows,
+    /// A put looks for its rival only after its node's append to that chain, which may be dropping that very chunk.
+    ProbeAfterAppends,
     /// A put that replaces a chunk gets a link of its own, since a removal of the old one may be on its way.
     ClaimsRenewLinks,
     /// A fragment that a restarted holder finds counts only once the directory has listed its chunk.
@@ -95,7 +97,8 @@ pub enum Safeguard {
 
 #[cfg(not(feature = "safeguard-switches"))]
 impl Safeguard {
-    pub(crate) const fn is_on(self) -> bool {
+    /// Whether it applies.
+    pub const fn is_on(self) -> bool {
         true
     }
 }
@@ -107,7 +110,8 @@ thread_local! {
 
 #[cfg(feature = "safeguard-switches")]
 impl Safeguard {
-    pub(crate) fn is_on(self) -> bool {
+    /// Whether it applies.
+    pub fn is_on(self) -> bool {
         OFF.get() != Some(self)
     }
 

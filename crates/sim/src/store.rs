@@ -42,16 +42,7 @@ impl Store {
         let name = |text: String| Name::new(&text).expect("it is short");
         let rack = host.checked_rem(self.racks).map(|rack| name(format!("rack-{rack}")));
         let (name, host) = (name(format!("node-{index}")), name(format!("host-{host}")));
-        let member = Member {
-            id,
-            name,
-            host,
-            address: String::new(),
-            draining: false,
-            stopping: false,
-            rack,
-            protocols: None,
-        };
+        let member = Member { id, host, rack, ..Member::new(name, incarnation, String::new()) };
         self.members.insert(key, member.clone());
         self.changes.push(Arc::new(Update { members: vec![member], ..Update::default() }));
         id

@@ -8,6 +8,7 @@ mod output;
 mod settings_page;
 mod size_classes;
 mod target;
+mod up_settings;
 mod version_name;
 
 use std::process::ExitCode;

@@ -64,6 +64,11 @@ pub(crate) fn table<const N: usize>(
     table.trim_fmt()
 }
 
+/// Such as "1 block" or "2 blocks".
+pub(crate) fn counted<N: Display + PartialEq + From<u8>>(number: N, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == N::from(1) { "" } else { "s" })
+}
+
 fn print_line(text: impl Display) {
     PRINTED.store(true, Ordering::Relaxed);
     // A reader that has left, such as `head`, is no reason to panic.

@@ -9,7 +9,10 @@ use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::{Cache, Client};
 use tensorkeel_core::Member;
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
+use tensorkeel_node::Settings;
 use tensorkeel_trust::Credentials;
+
+use crate::up_settings;
 
 const CONCURRENT_PROBES: usize = 128;
 
@@ -65,18 +68,26 @@ impl SessionTarget {
 /// The metadata store.
 #[derive(Debug, clap::Args)]
 pub(crate) struct EtcdTarget {
-    /// The members of etcd, separated by commas
+    /// The members of etcd, separated by commas [default: those of `tensorkeel up`, or else 127.0.0.1:2379]
     #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
-    #[arg(default_value = "127.0.0.1:2379")]
-    pub(crate) etcd_endpoints: Vec<String>,
+    etcd_endpoints: Option<Vec<String>>,
     /// A directory of certificates for etcd, such as the operator's from `tensorkeel certs`
     #[arg(long, env = "TENSORKEEL_ETCD_CERTS", value_name = "DIR")]
     etcd_certs: Option<PathBuf>,
 }
 
 impl EtcdTarget {
-    pub(crate) fn credentials(&self) -> anyhow::Result<Option<Credentials>> {
-        Ok(self.etcd_certs.as_deref().map(Credentials::load).transpose()?)
+    /// Its endpoints, and what to show them.
+    pub(crate) fn find(&self) -> anyhow::Result<(Vec<String>, Option<Credentials>)> {
+        let settings = Settings {
+            config: self.etcd_endpoints.is_none().then(|| up_settings::find(&default_socket())).flatten(),
+            etcd_endpoints: self.etcd_endpoints.clone(),
+            etcd_certs: self.etcd_certs.clone(),
+            ..Settings::default()
+        };
+        let config = settings.resolve()?;
+        let credentials = config.etcd_credentials()?;
+        Ok((config.etcd_endpoints, credentials))
     }
 }
 
@@ -92,7 +103,8 @@ pub(crate) struct CatalogTarget {
 
 impl CatalogTarget {
     pub(crate) fn connect(&self) -> anyhow::Result<Catalog> {
-        Ok(Catalog::connect(&self.etcd.etcd_endpoints, &self.etcd_prefix, self.etcd.credentials()?.as_ref())?)
+        let (endpoints, credentials) = self.etcd.find()?;
+        Ok(Catalog::connect(&endpoints, &self.etcd_prefix, credentials.as_ref())?)
     }
 }
 

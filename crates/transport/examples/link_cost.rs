@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::time::{ClockId, clock_gettime};
-use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
+use tensorkeel_core::{ClusterId, Incarnation, Member, Name};
 use tensorkeel_transport::{Channel, Links, Listener, Payloads, Security};
 use tensorkeel_trust::{Authority, Credentials, Role};
 use tokio::sync::Notify;
@@ -82,18 +82,8 @@ fn main() {
 fn start(index: usize, security: Option<Security>, echoes: Rc<Echoes>) -> (Member, Rc<Links>) {
     let listener = Listener::bind("127.0.0.1:0").expect("loopback works").secured(security);
     let name = Name::new(&index.to_string()).expect("a number is a name");
-    let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
     let address = listener.local_addr().expect("it is bound").to_string();
-    let member = Member {
-        id,
-        host: name.clone(),
-        name,
-        address,
-        draining: false,
-        stopping: false,
-        rack: None,
-        protocols: None,
-    };
+    let member = Member::new(name, Incarnation(1), address);
     let links = listener.start(&member, ClusterId(1), None).expect("there is a runtime").links;
     let replies = links.clone();
     links.subscribe(Channel::Policy, move |from, is_call: bool| {

@@ -18,6 +18,7 @@ mod relay;
 mod socket;
 mod streams;
 mod tls;
+mod workers;
 
 pub use descriptors::raise_descriptor_limit;
 pub use links::{Channel, Down, Links, MAX_MESSAGE_BYTES};
@@ -27,3 +28,4 @@ pub use rdma::{Rdma, RdmaFigures};
 pub use streams::{Canceller, PACKED_PIECE_BYTES, Service, Stream, Streams};
 pub use tensorkeel_shaper::Urgency;
 pub use tls::{Payloads, Security};
+pub use workers::Workers;

@@ -12,6 +12,11 @@ use tokio::time::timeout;
 /// How long a connect may take. It allows for two lost SYNs.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The least that TCP waits before it repeats a lost packet that nothing follows, as most here are.
+/// Linux's own 200 ms are meant for the Internet. A kernel that ticks at 100 Hz allows no less than this.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(20);
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
 
 /// A socket that is ready to bind or to connect to `address`. Accepted sockets inherit its options.
 pub(crate) fn open(address: SocketAddr) -> io::Result<Socket> {
@@ -22,7 +27,20 @@ pub(crate) fn open(address: SocketAddr) -> io::Result<Socket> {
     // BBR's pacing halves a stream's rate inside a data centre. Any user may choose reno; if even
     // that is refused, the default merely costs time.
     let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    // An older kernel refuses, and its host's settings apply.
+    let _ = set_min_retransmission_timeout(&socket, MIN_RETRANSMISSION_TIMEOUT);
     Ok(socket)
+}
+
+/// The kernel then also delays its acknowledgements by less than `timeout`, so that a peer repeats nothing in vain.
+fn set_min_retransmission_timeout(socket: &Socket, timeout: Duration) -> io::Result<()> {
+    let micros = timeout.as_micros() as libc::c_int;
+    let (value, len) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the option is an int, which outlives the call.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, len) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Connects to the first of the name's addresses that accepts.
@@ -72,4 +90,39 @@ pub(crate) fn unacknowledged_for(socket: &TcpStream) -> Option<Duration> {
 /// Combines the failures of a name's addresses. The result is a refusal only if all of them refused.
 pub(crate) fn worse(known: Option<io::Error>, next: io::Error) -> Option<io::Error> {
     known.filter(|error| error.kind() != io::ErrorKind::ConnectionRefused).or(Some(next))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn min_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<Duration> {
+        let mut micros: u32 = 0;
+        let (value, mut len) = ((&raw mut micros).cast(), size_of_val(&micros) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the kernel writes at most `len` bytes, which `micros` has.
+        match unsafe {
+            libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, &mut len)
+        } {
+            0 => Ok(Duration::from_micros(micros.into())),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    #[tokio::test]
+    async fn both_ends_of_a_connection_repeat_a_lost_packet_soon() {
+        let any_port: SocketAddr = "127.0.0.1:0".parse().unwrap();
+        let listener = open(any_port).unwrap();
+        if min_retransmission_timeout(&listener).is_err_and(|it| it.raw_os_error() == Some(libc::ENOPROTOOPT))
+        {
+            return eprintln!("skipped: this kernel has no TCP_RTO_MIN_US");
+        }
+        listener.bind(&any_port.into()).unwrap();
+        listener.listen(1).unwrap();
+
+        let caller = connect(&listener.local_addr().unwrap().as_socket().unwrap().to_string()).await.unwrap();
+        let (callee, _) = listener.accept().unwrap();
+
+        assert_eq!(min_retransmission_timeout(&caller).unwrap(), MIN_RETRANSMISSION_TIMEOUT);
+        assert_eq!(min_retransmission_timeout(&callee).unwrap(), MIN_RETRANSMISSION_TIMEOUT);
+    }
 }

@@ -7,8 +7,9 @@ use tensorkeel_core::Result;
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 
 use super::puts::Puts;
-use super::{History, Keys, serial};
+use super::{History, serial};
 use crate::contents::{BytesSerial, Contents};
+use crate::keys::Keys;
 use crate::record::{Counts, Stopwatch, TurnRecord, add};
 use crate::trace::Request;
 use crate::verify::{Answer, Checker, Expected};

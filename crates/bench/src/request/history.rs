@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tensorkeel_client::Block;
 
-use super::Keys;
 use crate::contents::mix;
+use crate::keys::Keys;
 
 const PAGE_KEYS: usize = 32;
 const NEVER_HELD: u16 = 0;

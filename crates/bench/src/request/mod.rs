@@ -2,7 +2,6 @@
 
 mod attempt;
 mod history;
-mod keys;
 mod puts;
 
 use std::sync::Arc;
@@ -10,7 +9,6 @@ use std::sync::atomic::Ordering;
 
 pub(crate) use self::attempt::Attempt;
 pub(crate) use self::history::History;
-pub(crate) use self::keys::{Age, Appearances, Keys};
 use self::puts::Puts;
 use crate::BenchError;
 use crate::contents::KeySerial;

@@ -12,8 +12,9 @@ use rangemap::RangeMap;
 use smallvec::{SmallVec, smallvec};
 use tensorkeel_core::{Digest, Version};
 
-use super::{Keys, serial};
+use super::serial;
 use crate::contents::{BytesSerial, Contents, mix};
+use crate::keys::Keys;
 use crate::verify::Expected;
 
 /// Keys are spread over this many locks, a page at a time, so that engines' threads rarely meet.

@@ -8,6 +8,8 @@ use crate::record::{Answer, Call, Fault, FaultKind, Host, Micros, Op, Record};
 const SILENCE: Micros = 850_000;
 /// Links are made again, and a stranded shard gets its next token, within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
+/// A stall is dated from the last answer before it, which may be this much older.
+const ETCD_GAP: Micros = 100_000;
 
 pub(super) fn check(verdict: &mut Verdict<'_>) {
     let record = verdict.record;
@@ -43,9 +45,7 @@ fn has_cause(record: &Record, call: &Call) -> bool {
     // A shard that is sealed for a handover is silent until etcd is back. Every other one must go on without etcd.
     let holds_up_handover = |fault: &Fault| {
         let around = fault.start.saturating_sub(RECOVERY)..=fault.end + RECOVERY;
-        fault.kind.strikes_etcd()
-            && fault.targets.len() > 1
-            && tokens().any(|issue| around.contains(&issue.seen))
+        is_outage_of_etcd(record, fault) && tokens().any(|issue| around.contains(&issue.seen))
     };
     if faults.iter().any(|fault| fault.start + SILENCE <= call.end && holds_up_handover(fault)) {
         return true;
@@ -60,6 +60,17 @@ fn has_cause(record: &Record, call: &Call) -> bool {
         losses.iter().flatten().any(|start| start + SILENCE <= call.end)
             || matches!(&losses[..], [Some(_), backups @ ..] if backups.iter().any(Option::is_some))
     })
+}
+
+/// The loss of one member is none, and neither is a stall that it causes: the nodes must go around that member.
+fn is_outage_of_etcd(record: &Record, fault: &Fault) -> bool {
+    let is_cause = |it: &Fault| {
+        it.kind.strikes_etcd() && (it.start.saturating_sub(ETCD_GAP)..=it.end).contains(&fault.start)
+    };
+    match fault.kind {
+        FaultKind::EtcdStall => !record.faults.iter().any(is_cause),
+        kind => kind.strikes_etcd() && fault.targets.len() > 1,
+    }
 }
 
 /// Whether `fault` may keep `member` from `caller`, or from the rest of its group.

@@ -12,6 +12,8 @@ pub(super) struct Loss {
     pub(super) slots: RangeInclusive<u32>,
     /// The second death.
     pub(super) since: Micros,
+    /// When the next token was seen.
+    pub(super) seen: Micros,
     /// The generation that began with it.
     pub(super) generation: u32,
 }
@@ -30,10 +32,11 @@ pub(super) fn check(verdict: &mut Verdict<'_>) -> Vec<Loss> {
         } else if issue.generation > before.generation {
             match second_death(record, before).filter(|&death| death <= issue.seen) {
                 Some(since) => {
-                    losses.push(Loss { slots: issue.slots.clone(), since, generation: issue.generation })
+                    let Issue { slots, seen, generation, .. } = issue.clone();
+                    losses.push(Loss { slots, since, seen, generation })
                 }
                 None => {
-                    let summary = format!("a shard was given up although two of its group lived: {before:?}");
+                    let summary = format!("no crash explains that this shard was given up: {before:?}");
                     verdict.add(Promise::Fenced, issue.seen, None, summary);
                 }
             }
@@ -59,15 +62,24 @@ pub(super) fn check(verdict: &mut Verdict<'_>) -> Vec<Loss> {
     losses
 }
 
+/// When two of the group had died, one of them without warning. A host that leaves by plan hands over first.
 fn second_death(record: &Record, issue: &Issue) -> Option<Micros> {
     let death = |&(host, born): &(Host, Micros)| {
         let kills =
             record.faults.iter().filter(|fault| fault.kind.kills_node() && fault.targets.contains(&host));
-        kills.map(|fault| fault.start).filter(|&start| start >= born).min()
+        kills.filter(|fault| fault.start >= born).min_by_key(|fault| fault.start)
     };
     let mut deaths: Vec<_> = issue.group.iter().filter_map(death).collect();
-    deaths.sort_unstable();
-    deaths.get(1).copied()
+    deaths.sort_by_key(|death| death.start);
+    let crash = deaths.iter().find(|death| !is_planned(record, death))?;
+    Some(deaths.get(1)?.start.max(crash.start))
+}
+
+/// The run kills a draining host only once it has said that this costs nothing.
+pub(super) fn is_planned(record: &Record, death: &Fault) -> bool {
+    let mut drains =
+        record.faults.iter().filter(|it| it.kind == FaultKind::Drain && it.targets == death.targets);
+    death.kind == FaultKind::Terminate || drains.any(|drain| (drain.start..=drain.end).contains(&death.start))
 }
 
 /// An append that does not truncate may be a repeat, which a node could answer from what it knows.

@@ -1,15 +1,16 @@
 //! Where there is room, a block is missed only if its holder has died or was silent, or if its caller gave a limit.
 
 use super::Verdict;
+use super::fencing::{Loss, is_planned};
 use crate::Promise;
 use crate::record::{Answer, Expectation, Fault, FaultKind, Micros, Record};
 
 /// Links are made again and hints are said again within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
 
-pub(super) fn check(verdict: &mut Verdict<'_>) {
+pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
     let record = verdict.record;
-    for expected in record.expectations.iter().filter(|expected| !is_excused(record, expected)) {
+    for expected in record.expectations.iter().filter(|it| !was_lost(losses, it) && !is_excused(record, it)) {
         verdict.report.expectations += 1;
         if let Some(failure) = &expected.failure {
             let summary = format!("expected {}, but {failure}", expected.what);
@@ -25,16 +26,13 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
 
 fn is_excused(record: &Record, expected: &Expectation) -> bool {
     use FaultKind::*;
-    if was_lost(record, expected) {
-        return true;
-    }
     let overlaps = |fault: &&Fault| fault.start <= expected.at && expected.since <= fault.end + RECOVERY;
     let faults = Vec::from_iter(record.faults.iter().filter(overlaps));
     let strikes_holder = |fault: &Fault| fault.targets.iter().any(|host| expected.holders.contains(host));
     let may_be_anywhere =
         expected.holders.is_empty() || faults.iter().any(|it| it.kind.hands_over() && strikes_holder(it));
     faults.iter().any(|fault| match fault.kind {
-        Kill | EmptyDisk if follows_drain(record, fault) => false,
+        Kill | EmptyDisk if is_planned(record, fault) => false,
         Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall => {
             may_be_anywhere || strikes_holder(fault)
         }
@@ -43,21 +41,15 @@ fn is_excused(record: &Record, expected: &Expectation) -> bool {
         Terminate | Drain | ShardMoves | SessionMoves | Overfill | Quota => false,
         WrongClock | EngineKill | CorruptMemory => false,
         FullDisk | CorruptDisk | CorruptCache | FailingCache | ForeignCache => false,
-        EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff => false,
+        EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff | EtcdStall => false,
     })
 }
 
-/// Whether the handle's session had gone with its shard. The check of tokens says whether that was allowed.
-fn was_lost(record: &Record, expected: &Expectation) -> bool {
+/// Whether the handle's session had gone with its shard, after deaths that allow that.
+fn was_lost(losses: &[Loss], expected: &Expectation) -> bool {
     let Some((session, epoch)) = expected.handle else { return false };
     let slot = session.slot();
-    let mut issued = record.tokens.iter().filter(|issue| issue.seen <= expected.at + RECOVERY);
-    issued.any(|issue| issue.generation > epoch.generation && issue.slots.contains(&slot))
-}
-
-/// The run kills a draining host only once it has said that this costs nothing.
-fn follows_drain(record: &Record, death: &Fault) -> bool {
-    let mut drains =
-        record.faults.iter().filter(|it| it.kind == FaultKind::Drain && it.targets == death.targets);
-    drains.any(|drain| (drain.start..=drain.end).contains(&death.start))
+    let mut earlier =
+        losses.iter().filter(|loss| loss.since <= expected.at && loss.seen <= expected.at + RECOVERY);
+    earlier.any(|loss| loss.generation > epoch.generation && loss.slots.contains(&slot))
 }

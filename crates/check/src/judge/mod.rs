@@ -12,7 +12,7 @@ mod sessions;
 mod timeline;
 mod weights;
 
-use crate::record::{Answer, Call, FaultKind, Micros, Op, Record};
+use crate::record::{Answer, Call, Micros, Op, Record};
 use crate::{Promise, Report, Violation};
 
 /// One fault in the system tends to break a promise many times, and the first few tell the story.
@@ -26,7 +26,7 @@ pub fn judge(record: &Record) -> Report {
     sessions::check(&mut verdict, &losses);
     fallbacks::check(&mut verdict);
     weights::check(&mut verdict);
-    misses::check(&mut verdict);
+    misses::check(&mut verdict, &losses);
     progress::check(&mut verdict);
     verdict.report
 }
@@ -57,7 +57,7 @@ fn figures(record: &Record) -> Report {
     let mut report = Report {
         seed: record.seed,
         seconds: record.calls.iter().map(|call| call.end).max().unwrap_or(0) as f64 / 1e6,
-        faults: record.faults.iter().filter(|fault| fault.kind != FaultKind::Stall).count() as u64,
+        faults: record.faults.iter().filter(|fault| fault.kind.is_injected()).count() as u64,
         tokens: record.tokens.len() as u64,
         demands: record.demands.len() as u64,
         violations: Promise::ALL.map(|promise| (promise, 0)).into(),

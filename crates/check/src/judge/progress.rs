@@ -6,6 +6,9 @@ use crate::record::Micros;
 
 /// What a busy machine may add to a call's timeout.
 const LATE: Micros = 10_000_000;
+/// In a shorter run, a kind of call may have been drawn too seldom to say anything.
+const THOROUGH_SECONDS: f64 = 15.0;
+const ENOUGH_CALLS: u64 = 20;
 const KINDS: [&str; 19] = [
     "open",
     "append",
@@ -44,6 +47,9 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
     for kind in KINDS {
         let tally = verdict.report.calls.get(kind).copied().unwrap_or_default();
         let listed = tally.blocks + tally.missed_blocks;
+        if tally.calls < ENOUGH_CALLS && verdict.report.seconds < THOROUGH_SECONDS {
+            continue;
+        }
         let summary = if tally.done * 10 <= tally.calls {
             format!("only {} of {} calls of {kind} succeeded", tally.done, tally.calls)
         } else if GIVE_BLOCKS.contains(&kind) && tally.blocks * 10 <= listed {

@@ -39,7 +39,7 @@ impl Ballast {
         let mut ballast = Self { bytes: 0, _pinned: None };
         for &len in lens {
             loop {
-                let key = (caller.host as u64) << 32 | u64::from(session.len());
+                let key = contents::ballast_key(caller.host, session.len());
                 match session.append(vec![contents::sized_block(key, BlockNo(0), len)]).await {
                     Err(Error::Full(_)) => break,
                     outcome => outcome?,

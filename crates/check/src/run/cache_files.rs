@@ -15,8 +15,7 @@ use rustix::fs::{Advice, fadvise};
 
 use super::{contents, disks};
 
-/// In a data directory, the folder of the cache and the file of the saved directory.
-pub(super) const FOLDER: &str = "cache";
+/// In a data directory, the file of the saved directory.
 const SAVED_DIRECTORY: &str = "directory";
 const PAGE: usize = 4096;
 const FLIPS: usize = 200;
@@ -72,8 +71,9 @@ impl Image {
         let mut own = files(disk);
         own.iter().try_for_each(fs::remove_file)?;
         for (path, bytes) in &self.0 {
-            let name =
-                own.pop_if(|_| disguised && path.starts_with(FOLDER)).unwrap_or_else(|| disk.join(path));
+            let name = own
+                .pop_if(|_| disguised && path.starts_with(disks::CACHE_FOLDER))
+                .unwrap_or_else(|| disk.join(path));
             name.parent().map_or(Ok(()), fs::create_dir_all)?;
             fs::write(name, bytes)?;
         }
@@ -82,7 +82,7 @@ impl Image {
 }
 
 fn files(disk: &Path) -> Vec<PathBuf> {
-    disks::files_below(&disk.join(FOLDER), |_| true).into_iter().map(|(path, _)| path).collect()
+    disks::files_below(&disk.join(disks::CACHE_FOLDER), |_| true).into_iter().map(|(path, _)| path).collect()
 }
 
 /// The node writes past the page cache, which may therefore be out of date.

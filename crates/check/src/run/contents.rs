@@ -8,6 +8,7 @@ use crate::record::BlockNo;
 
 /// Keys of sessions' blocks lie below this, and keys that are put above it.
 const PUT_KEYS: u64 = 1 << 48;
+const BALLAST_KEYS: u64 = 1 << 49;
 
 /// The highest two bits of a block's number, which say how its length is drawn.
 #[derive(Clone, Copy)]
@@ -30,6 +31,11 @@ impl Size {
 
 pub(super) fn put_key(chain: u32, position: u32) -> u64 {
     PUT_KEYS | u64::from(chain) << 16 | u64::from(position)
+}
+
+/// A key that no session or chain has.
+pub(super) fn ballast_key(host: usize, position: u32) -> u64 {
+    BALLAST_KEYS | (host as u64) << 32 | u64::from(position)
 }
 
 pub(super) fn key(number: u64) -> Key {

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tensorkeel_cluster::Disk;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::arena::Ballast;
 use super::cache_files::{self, Image};
@@ -22,6 +22,8 @@ use crate::record::{BlockNo, FaultKind, Host};
 
 /// A story is skipped if its blocks have not reached the disks by then. Nothing promises that they do.
 const WRITE_OUT: Duration = Duration::from_secs(3);
+/// Drives that still leave blocks out after this long are no excuse.
+const CATCH_UP: Duration = Duration::from_secs(30);
 const APPENDS: u32 = 3;
 const BLOCKS_AN_APPEND: u32 = 6;
 
@@ -71,8 +73,7 @@ pub(super) async fn race(stage: &Stage, hosts: &[Host], rng: &mut SmallRng) -> R
 
 /// Kills a session's home, and asks the disks of the others for it.
 pub(super) async fn lose_the_home(stage: &Stage, hosts: &[Host]) -> Result<()> {
-    let unwritten =
-        async || stage.on(hosts[0]).client().status().await.map(|it| it.disk.unwritten_bytes).ok();
+    let unwritten = async || left_out(stage, hosts[0]).await;
     let before = unwritten().await;
     let Ok(written) = Written::on(stage, hosts[0]).await else { return Ok(()) };
     let is_safe = written_out(stage, hosts[0]).await && unwritten().await == before && are_sound(stage).await;
@@ -156,10 +157,21 @@ pub(super) async fn swap_drive(stage: &Stage, hosts: &[Host], rng: &mut SmallRng
 pub(super) async fn stop_all(stage: &Stage, hosts: &[Host], rng: &mut SmallRng) -> Result<()> {
     let (cluster, here, there) = (&stage.cluster, stage.on(hosts[0]), stage.on(hosts[1]));
     cluster.wait_ready().await?;
-    let Ok(written) = Written::on(stage, here.host).await else { return Ok(()) };
-    let chain = stage.new_chain();
-    let keys = Vec::from_iter((0..4).map(|position| contents::put_key(chain, position)));
-    let versions = here.put(None, &keys, stage.new_blocks(4)).await;
+    // Drives that are behind may leave new blocks out. So it writes until they have taken all, or for too long.
+    let until = Instant::now() + CATCH_UP;
+    let (written, keys, versions) = loop {
+        let before = left_out(stage, here.host).await;
+        let Ok(written) = Written::on(stage, here.host).await else { return Ok(()) };
+        let chain = stage.new_chain();
+        let keys = Vec::from_iter((0..4).map(|position| contents::put_key(chain, position)));
+        let versions = here.put(None, &keys, stage.new_blocks(4)).await;
+        let is_taken = left_out(stage, here.host).await == before;
+        if is_taken || Instant::now() >= until || !are_sound(stage).await {
+            break (written, keys, versions);
+        }
+        here.free(written.handle.session).await.ok();
+        written_out(stage, here.host).await;
+    };
     let (is_safe, loses_power) = (are_sound(stage).await, rng.random());
 
     let mut images = Vec::new();
@@ -205,6 +217,11 @@ async fn stop_and_start(stage: &Stage, meanwhile: impl AsyncFnOnce() -> Result<(
     stage.cluster.stop().await?;
     meanwhile().await?;
     Ok(stage.cluster.start_again().await?)
+}
+
+/// How many bytes `host` has left off the drives.
+async fn left_out(stage: &Stage, host: Host) -> Option<u64> {
+    stage.on(host).client().status().await.map(|it| it.disk.unwritten_bytes).ok()
 }
 
 /// Whether `host` has come to a moment at which it had nothing left to write.

@@ -4,16 +4,19 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tensorkeel_client::Bytes;
 use tensorkeel_cluster::LocalCluster;
 
-use super::cache_files;
-use super::stage::HOSTS;
+use super::contents;
+use super::stage::{HOSTS, Stage};
+use crate::Promise;
 
+/// In a data directory, the folder of the cache.
+pub(super) const CACHE_FOLDER: &str = "cache";
 /// Room for the checksums that follow a shard in its file.
 const TRAILER_BYTES: u64 = 4096;
 
@@ -42,7 +45,7 @@ pub(super) async fn fewest_copies(cluster: &LocalCluster, shards: Vec<(String, B
 
 /// The files of weights, with their sizes: all but the cache and the top of a data directory, which has a node's settings.
 pub(super) fn stored_files(disk: &Path) -> Vec<(PathBuf, u64)> {
-    files_below(disk, |folder| folder != disk && !folder.starts_with(disk.join(cache_files::FOLDER)))
+    files_below(disk, |folder| folder != disk && !folder.starts_with(disk.join(CACHE_FOLDER)))
 }
 
 pub(super) fn files_below(top: &Path, is_wanted: impl Fn(&Path) -> bool) -> Vec<(PathBuf, u64)> {
@@ -83,4 +86,21 @@ impl Damage {
         anyhow::ensure!(!remains, "{} is still damaged", self.path.display());
         Ok(())
     }
+}
+
+/// Demands that earlier damage be repaired, so that one more lost disk is a single failure.
+pub(super) async fn weights_are_safe(stage: &Stage) -> bool {
+    let repaired = async || {
+        for host in 0..HOSTS {
+            let unsettled = stage.on(host).client().status().await?.unsettled_shards;
+            ensure!(unsettled == 0, "host-{host} has {unsettled} unsettled shards");
+        }
+        let saved = stage.saved.lock().clone();
+        for version in saved {
+            let copies = fewest_copies(&stage.cluster, contents::shards(version, false)).await;
+            ensure!(copies >= 2, "a shard of version {version} has {copies} intact copies");
+        }
+        Ok(())
+    };
+    stage.eventually(Promise::Saved, "two intact copies of every saved shard", repaired).await
 }

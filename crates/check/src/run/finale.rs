@@ -9,7 +9,7 @@ use tensorkeel_client::{Error, NodeStatus};
 
 use super::arena::Ballast;
 use super::stage::{HOSTS, Stage};
-use super::{cache_files, disks, engine, nemesis, probes, quota};
+use super::{cache_files, disks, engine, probes, quota};
 use crate::Promise;
 use crate::record::SessionNo;
 
@@ -36,7 +36,7 @@ pub(super) async fn finish(stage: &Stage) {
     stage
         .eventually(Promise::Progress, "a publish and its rollout", async || roll_out_anew(stage).await)
         .await;
-    nemesis::weights_are_safe(stage).await;
+    disks::weights_are_safe(stage).await;
     stage
         .eventually(Promise::Saved, "every saved version on every host", async || load_all(stage).await)
         .await;

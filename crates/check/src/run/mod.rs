@@ -127,8 +127,9 @@ pub async fn run(options: Options) -> Result<Record> {
         load.spawn(turn_agent::converse(stage.clone(), seeds.random()));
     }
     for host in 0..HOSTS {
-        load.spawn(stalls::watch(stage.clone(), host));
+        load.spawn(stalls::watch_node(stage.clone(), host));
     }
+    load.spawn(stalls::watch_etcd(stage.clone()));
 
     let faults = nemesis.run().await;
     stage.end_load();

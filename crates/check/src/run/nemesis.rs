@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::FutureExt;
 use futures::future::join_all;
 use rand::rngs::SmallRng;
@@ -23,7 +23,7 @@ use super::engine::{self, EngineProcess};
 use super::probes::{self, LocalCopies};
 use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use super::{clocks, contents, disk_faults, operator, quota, stranding, tokens};
+use super::{clocks, disk_faults, operator, quota, stranding, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
@@ -256,7 +256,7 @@ impl<'a> Nemesis<'a> {
     async fn single(&mut self, kind: FaultKind, hosts: &[Host]) -> Result<()> {
         use FaultKind::*;
         let (stage, cluster, host) = (self.stage, &self.stage.cluster, hosts[0]);
-        if kind.harms_disk() && !weights_are_safe(stage).await {
+        if kind.harms_disk() && !disks::weights_are_safe(stage).await {
             return Ok(());
         }
         match kind {
@@ -298,7 +298,7 @@ impl<'a> Nemesis<'a> {
             FailingCache => disk_faults::fail_reads(stage, host, &mut self.rng).await,
             ForeignCache => disk_faults::swap_drive(stage, hosts, &mut self.rng).await,
             StopAll => disk_faults::stop_all(stage, hosts, &mut self.rng).await,
-            Stall => unreachable!("no deck has it"),
+            Stall | EtcdStall => unreachable!("no deck has it"),
             ShardMoves => operator::shuffle_shards(stage, host, &mut self.rng).await,
             SessionMoves => {
                 let (kind, mut rng) = (self.brief_fault(), SmallRng::seed_from_u64(self.rng.random()));
@@ -500,23 +500,6 @@ impl<'a> Nemesis<'a> {
     fn a_while(&mut self, least_ms: u64, most_ms: u64) -> Sleep {
         sleep(Duration::from_millis(self.rng.random_range(least_ms..=most_ms)))
     }
-}
-
-/// Demands that earlier damage be repaired, so that one more lost disk is a single failure.
-pub(super) async fn weights_are_safe(stage: &Stage) -> bool {
-    let repaired = async || {
-        for host in 0..HOSTS {
-            let unsettled = stage.on(host).client().status().await?.unsettled_shards;
-            ensure!(unsettled == 0, "host-{host} has {unsettled} unsettled shards");
-        }
-        let saved = stage.saved.lock().clone();
-        for version in saved {
-            let copies = disks::fewest_copies(&stage.cluster, contents::shards(version, false)).await;
-            ensure!(copies >= 2, "a shard of version {version} has {copies} intact copies");
-        }
-        Ok(())
-    };
-    stage.eventually(Promise::Saved, "two intact copies of every saved shard", repaired).await
 }
 
 fn disk_after(kind: FaultKind) -> Disk {

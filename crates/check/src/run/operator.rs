@@ -12,7 +12,7 @@ use tensorkeel_cluster::{Disk, Members};
 use tokio::time::{sleep, timeout};
 
 use super::stage::{HOSTS, Stage};
-use super::{nemesis, tokens};
+use super::{disks, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
@@ -28,7 +28,7 @@ const MOVES_A_ROUND: usize = 4;
 ///
 /// With `is_harsh`, etcd is paused for a while during the drain, and the host loses its disk too.
 pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host, is_harsh: bool) -> Result<()> {
-    if is_harsh && !nemesis::weights_are_safe(stage).await {
+    if is_harsh && !disks::weights_are_safe(stage).await {
         return Ok(());
     }
     let (here, there, name) = (stage.on(host), stage.on(other), stage.cluster.name(host));

@@ -64,8 +64,6 @@ pub struct Turn {
 struct State {
     /// `None` once the turn has fallen back.
     session: Option<Session>,
-    /// How many blocks an early answer has given. They need not be compared with the prompt again.
-    early: u32,
     has_diverged: bool,
     /// The blocks that were found by their keys, and from where on. The session gets them with its next append.
     by_keys: Option<(u32, Vec<Blocks>)>,
@@ -89,7 +87,7 @@ impl Cache {
         let deadline = self.client.deadline().at;
         let is_down = async || {
             let question = self.client.call(Request::Session(SessionRequest::IsDown(slot)), Effect::Reads);
-            matches!(timeout_at(deadline, question).await, Ok(Ok(Response::Holds(true))))
+            matches!(timeout_at(deadline, question).await, Ok(Ok(Response::IsDown(true))))
         };
         let watch = async {
             sleep(WATCH_INTERVAL).await;
@@ -154,25 +152,20 @@ impl Turn {
     ///
     /// To get the rest, call it again with the same prompt.
     pub async fn resolve_early(&self, prompt: &(impl Prompt + ?Sized), at_least: u32) -> Result<Blocks> {
-        let wanted = prompt.blocks();
         let listed = match self.session() {
-            Some(session) => session.resolve_early(wanted, at_least).await?,
+            Some(session) => session.resolve_early(prompt.blocks(), at_least).await?,
             None => Box::pin(self.resolve_stale(prompt)).await?,
         };
-        let agreed = agreeing(&listed, prompt, self.state.lock().early);
-        let has_diverged = agreed < listed.len();
-        let by_keys = match agreed < wanted && (has_diverged || is_exhausted(&listed)) {
-            true => Some(Box::pin(self.resolve_keys(prompt, agreed)).await?),
-            false => None,
-        };
-        let blocks = match &by_keys {
-            Some(rest) => listed.joined(agreed, rest),
-            None => listed,
+        let (blocks, by_keys) = match self.switch_to_keys(&listed, prompt) {
+            Some(from) => {
+                let rest = Box::pin(self.resolve_keys(prompt, from)).await?;
+                (listed.joined(from, &rest), Some((from, vec![rest])))
+            }
+            None => (listed, None),
         };
         let last = blocks.len().checked_sub(1).and_then(|last| prompt.keys_from(last).next());
         let mut state = self.state.lock();
-        state.by_keys = by_keys.filter(|_| state.session.is_some()).map(|rest| (agreed, vec![rest]));
-        (state.early, state.has_diverged) = (if blocks.arriving() > 0 { agreed } else { 0 }, has_diverged);
+        state.by_keys = by_keys.filter(|_| state.session.is_some());
         state.end = last.map(|key| (blocks.len(), key));
         Ok(blocks)
     }
@@ -197,7 +190,7 @@ impl Turn {
             }
         };
         let mut state = self.state.lock();
-        (state.early, state.by_keys, state.end) = (0, None, end);
+        (state.by_keys, state.end) = (None, end);
         Ok(versions)
     }
 
@@ -213,6 +206,16 @@ impl Turn {
             self.state.lock().end = end;
         }
         Ok(())
+    }
+
+    /// The position from which `prompt` is to be sought by its keys, if the session is of no use beyond it.
+    ///
+    /// It also notes whether `listed`, the session's answer, has diverged from the prompt.
+    fn switch_to_keys(&self, listed: &Blocks, prompt: &(impl Prompt + ?Sized)) -> Option<u32> {
+        let agreed = agreeing(listed, prompt);
+        let has_diverged = agreed < listed.len();
+        self.state.lock().has_diverged = has_diverged;
+        (agreed < prompt.blocks() && (has_diverged || is_exhausted(listed))).then_some(agreed)
     }
 
     async fn resolve_stale(&self, prompt: &(impl Prompt + ?Sized)) -> Result<Blocks> {
@@ -300,15 +303,14 @@ fn is_exhausted(listed: &Blocks) -> bool {
     listed.stale() && !listed.shed() || listed.arriving() + listed.missed() == 0
 }
 
-/// How many of the first of `blocks` are what `prompt` asks for, given that the first `known` are.
-fn agreeing(blocks: &Blocks, prompt: &(impl Prompt + ?Sized), known: u32) -> u32 {
-    let known = known.min(blocks.len());
-    let (mut keys, versions) = (prompt.keys_from(known), prompt.versions());
+/// How many of the first of `blocks` are what `prompt` asks for.
+fn agreeing(blocks: &Blocks, prompt: &(impl Prompt + ?Sized)) -> u32 {
+    let (mut keys, versions) = (prompt.keys_from(0), prompt.versions());
     let agrees = |(position, block): &(usize, Block)| {
         keys.next().is_some_and(|key| key.as_bytes() == block.key())
             && versions.is_none_or(|versions| versions.get(*position) == Some(&block.version()))
     };
-    known + (known as usize..).zip(blocks.iter_from(known)).take_while(agrees).count() as u32
+    blocks.iter().enumerate().take_while(agrees).count() as u32
 }
 
 /// As much of `prompt` from `position` on as one call can name.

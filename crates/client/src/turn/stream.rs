@@ -3,7 +3,7 @@
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Key, Result};
 
-use super::{Turn, agreeing};
+use super::{State, Turn};
 use crate::{Blocks, Stream};
 
 /// The blocks of [`Turn::resolve`], as a [`Stream`] gives them. The timeout bounds the session's part, and then the rest.
@@ -32,7 +32,7 @@ impl Turn {
         let source = self
             .session()
             .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));
-        *self.state.lock() = super::State { session: self.session(), ..Default::default() };
+        *self.state.lock() = State { session: self.session(), ..State::default() };
         TurnStream { turn: self.clone(), keys, given: 0, source }
     }
 
@@ -83,12 +83,8 @@ impl TurnStream {
     /// As much of the session's next blocks as has the next keys. Goes on by keys where the session is of no more use.
     fn agreeing_part(&mut self, listed: &Blocks) -> Result<Blocks> {
         let keys = &self.keys[self.given as usize..];
-        let agreed = agreeing(listed, keys, 0);
-        let (rest, has_diverged) = (&keys[agreed as usize..], agreed < listed.len());
-        self.turn.state.lock().has_diverged = has_diverged;
-        if rest.is_empty() || !(has_diverged || super::is_exhausted(listed)) {
-            return Ok(listed.clone());
-        }
+        let Some(agreed) = self.turn.switch_to_keys(listed, keys) else { return Ok(listed.clone()) };
+        let rest = &keys[agreed as usize..];
         self.source = Source::Keys(self.turn.cache.stream(rest, None)?);
         Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
     }

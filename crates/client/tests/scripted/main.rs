@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use node::{Host, NAMESPACE, session_of, view_of};
 use tensorkeel_client::{Bytes, Client, Error, Key, Namespace, Version};
-use tensorkeel_core::engine::{DraftId, KeyRequest, Payload, PinId, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{DraftId, KeyRequest, Payload, PinId, Request, Response, SessionRequest, View};
 use tensorkeel_core::{MAX_BLOCK_BYTES, frame};
 use tokio::io::AsyncWriteExt;
 use tokio::join;
@@ -20,7 +20,7 @@ fn blocks(count: u8, len: usize) -> Vec<(Key, Bytes)> {
 #[tokio::test]
 async fn blocks_are_found_across_spans_and_released_by_their_last_clone() {
     let (session, mut node) = Host::new().open(4).await;
-    let (first, second) = (node.run(&["a", "bb", "ccc"]), node.run(&["d", "ee", "fff"]));
+    let (first, second) = (node.chunk(&["a", "bb", "ccc"]), node.chunk(&["d", "ee", "fff"]));
     let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(7, &[(&first, 1..3), (&second, 0..2)]))));
     let view = view.unwrap();
 
@@ -39,7 +39,7 @@ async fn blocks_are_found_across_spans_and_released_by_their_last_clone() {
 #[tokio::test]
 async fn verify_notices_bytes_that_changed() {
     let (session, mut node) = Host::new().open(1).await;
-    let chunk = node.run(&["intact"]);
+    let chunk = node.chunk(&["intact"]);
     let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(1, &[(&chunk, 0..1)]))));
     drop(chunk);
     node.store.reserve(&[6]).unwrap().block_mut(0).fill(0);
@@ -82,6 +82,26 @@ async fn an_unconfirmed_append_is_repeated_exactly() {
 
     let (versions, second) = join!(session.append(blocks(2, 10)), node.serve(Ok(session_of(7))));
     assert_eq!((first, versions.unwrap().len(), session.len()), (second, 2, 7));
+}
+
+#[tokio::test]
+async fn an_early_answer_does_not_vouch_for_the_blocks_of_another_prompt() {
+    let (session, mut node) = Host::new().open(3).await;
+    let (turn, chunk) = (session.turn(), node.chunk(&["a", "b", "c"]));
+    let [first, second] =
+        [["a", "b", "c"], ["x", "b", "c"]].map(|keys| keys.map(|key| Key::new(key.as_bytes()).unwrap()));
+    let Response::View(two) = view_of(1, &[(&chunk, 0..2)]) else { unreachable!() };
+    let early = node.serve(Ok(Response::View(View { arriving: 1, ..two })));
+    let (early, _) = join!(turn.resolve_early(&first[..], 2), early);
+    assert_eq!(early.as_ref().unwrap().len(), 2);
+
+    let script = async {
+        node.serve(Ok(view_of(2, &[(&chunk, 0..3)]))).await;
+        assert!(matches!(node.serve(Ok(view_of(3, &[]))).await, Request::Keys(KeyRequest::Resolve(..))));
+    };
+    let resolve = async { assert_eq!(turn.resolve(&second[..]).await.unwrap().len(), 0) };
+    join!(resolve, script);
+    assert!(turn.has_diverged());
 }
 
 #[tokio::test]
@@ -172,7 +192,7 @@ async fn calls_beyond_the_socket_buffer_wait_for_room_and_are_answered_in_any_or
 async fn a_client_outlives_its_node_and_so_do_its_views() {
     let host = Host::new();
     let (session, mut node) = host.open(1).await;
-    let chunk = node.run(&["kept"]);
+    let chunk = node.chunk(&["kept"]);
     let (view, _) = join!(session.resolve(), node.serve(Ok(view_of(1, &[(&chunk, 0..1)]))));
 
     let dies = async move { node.next().await };

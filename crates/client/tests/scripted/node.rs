@@ -110,7 +110,7 @@ impl Node {
     }
 
     /// Stores a chunk with a block for each text, which is both its key and its bytes.
-    pub(crate) fn run(&self, texts: &[&str]) -> Chunk {
+    pub(crate) fn chunk(&self, texts: &[&str]) -> Chunk {
         let namespace = Namespace::new(NAMESPACE).unwrap();
         let info = |text: &[u8]| BlockInfo {
             key: Key::new(text).unwrap(),

@@ -201,8 +201,8 @@ pub enum Response {
     Operator(OperatorResponse),
     /// What was looked at.
     Inspect(Box<InspectResponse>),
-    /// Whether what was asked is so.
-    Holds(bool),
+    /// Whether the shard that was asked about is down.
+    IsDown(bool),
     /// Changes in what the node holds.
     Changes(Box<Changes>),
 }

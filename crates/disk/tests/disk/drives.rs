@@ -12,7 +12,7 @@ fn a_failing_drive_costs_only_its_own_records() {
     old.iter().for_each(|&item| write(&drives, &[item]).unwrap());
 
     drives.inject(Some(0), Some(Fault::Errors));
-    assert_eq!(old.iter().filter(|item| drives.read(item.id(), Priority::Turn).is_err()).count(), 5);
+    assert_eq!(old.iter().filter(|item| drives.read(item.id(), Urgency::Turn).is_err()).count(), 5);
     assert_eq!((drives.usage().failed_drives, drives.usage().errors), (1, 5));
     new.iter().for_each(|&item| write(&drives, &[item]).unwrap());
     assert!(has_all(&drives, &new));
@@ -88,9 +88,9 @@ fn a_turn_reads_before_the_background() {
     write(&host.open().0, &[turn, background]).unwrap();
     host.options.bytes_per_s = Some(1_000_000);
     let (drives, _) = host.open();
-    let read = |item: Item, priority| drives.read(item.id(), priority).map(|_| Instant::now()).unwrap();
+    let read = |item: Item, urgency| drives.read(item.id(), urgency).map(|_| Instant::now()).unwrap();
     std::thread::scope(|scope| {
-        let background_ended = scope.spawn(|| read(background, Priority::Background));
-        assert!(read(turn, Priority::Turn) < background_ended.join().unwrap());
+        let background_ended = scope.spawn(|| read(background, Urgency::Background));
+        assert!(read(turn, Urgency::Turn) < background_ended.join().unwrap());
     });
 }

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 use tensorkeel_core::{ChunkId, Digest};
-use tensorkeel_disk::{Drives, Fault, Options, Priority, Record, RecordId, WriteError};
+use tensorkeel_disk::{Drives, Fault, Options, Record, RecordId, Urgency, WriteError};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -112,7 +112,7 @@ fn write(drives: &Drives, items: &[Item]) -> Result<(), WriteError> {
 
 /// Whether the item can be read. Wrong bytes fail the test.
 fn has(drives: &Drives, item: Item) -> bool {
-    let contents = drives.read(item.id(), Priority::Turn).unwrap();
+    let contents = drives.read(item.id(), Urgency::Turn).unwrap();
     contents.inspect(|contents| assert!(**contents == item.contents(), "{item:?} has wrong bytes")).is_some()
 }
 

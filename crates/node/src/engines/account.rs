@@ -26,7 +26,7 @@ struct Account {
 }
 
 /// One connection's claim on its process's account.
-pub(super) struct Seat {
+pub(super) struct Permit {
     pub(super) caller: Caller,
     account: Rc<Account>,
     quota_bytes: u64,
@@ -48,7 +48,7 @@ impl Accounts {
         }
     }
 
-    pub(super) fn seat(&mut self, caller: Caller) -> Result<Seat> {
+    pub(super) fn admit(&mut self, caller: Caller) -> Result<Permit> {
         let known = caller.pid.and_then(|pid| self.by_pid.get(&pid)?.upgrade());
         let account = known.unwrap_or_default();
         if account.connections.get() >= MAX_CONNECTIONS_PER_PROCESS {
@@ -62,11 +62,11 @@ impl Accounts {
         self.by_pid.extend(caller.pid.map(|pid| (pid, Rc::downgrade(&account))));
         account.connections.update(|count| count + 1);
         self.connections.update(|count| count + 1);
-        Ok(Seat { caller, account, quota_bytes: self.quota_bytes, connections: self.connections.clone() })
+        Ok(Permit { caller, account, quota_bytes: self.quota_bytes, connections: self.connections.clone() })
     }
 }
 
-impl Seat {
+impl Permit {
     pub(super) fn charge(&self, bytes: u64) -> Result<Charge> {
         let (held, quota) = (self.account.held_bytes.get(), self.quota_bytes);
         if bytes > quota - held {
@@ -79,7 +79,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.account.connections.update(|count| count - 1);
         self.connections.update(|count| count - 1);

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::Service;
 use super::engine::{Engine, Grants};
 use super::outbox::{KEPT_BUFFER_BYTES, Outbox};
-use super::stream::Stream;
+use super::socket::Socket;
 
 /// The least that one read asks for.
 const READ_BYTES: usize = 32 << 10;
@@ -35,14 +35,14 @@ struct Connection<S> {
     in_flight_bytes: Cell<usize>,
 }
 
-/// Serves `engine` until `stream` ends, and gives what it may still be using.
+/// Serves `engine` until `socket` ends, and gives what it may still be using.
 ///
 /// Calls that are under way carry on. What they pin is never announced, and goes when the last one ends.
 ///
 /// A node that exits drops this future, but its engine's views last. So the grants are then leaked: other threads
 /// still seal the chunks that they were fetching, and would write their manifests over those that had become free.
 pub(super) async fn serve(
-    stream: Stream,
+    socket: Socket,
     protocol: Protocol,
     engine: Engine,
     service: Rc<impl Service>,
@@ -52,7 +52,7 @@ pub(super) async fn serve(
     let connection = ManuallyDrop::new(connection);
     // Reading goes on when writing has failed, because an engine's last words are its releases.
     let receive = async {
-        if let Err(error) = connection.receive(&stream).await {
+        if let Err(error) = connection.receive(&socket).await {
             tracing::warn!(%error, "closing an engine's connection");
             let result = Err(Error::Invalid(error.to_string()));
             connection.outbox.push(&Answer { id: Answer::CONNECTION, result });
@@ -60,13 +60,13 @@ pub(super) async fn serve(
         connection.outbox.close();
         ManuallyDrop::new(connection.engine.take_grants())
     };
-    let (grants, _) = tokio::join!(biased; receive, connection.outbox.send(&stream));
+    let (grants, _) = tokio::join!(biased; receive, connection.outbox.send(&socket));
     drop(ManuallyDrop::into_inner(connection));
     grants
 }
 
 impl<S: Service> Connection<S> {
-    async fn receive(self: &Rc<Self>, socket: &Stream) -> Result<(), FrameError> {
+    async fn receive(self: &Rc<Self>, socket: &Socket) -> Result<(), FrameError> {
         let (mut buffer, mut burst_bytes) = (Vec::new(), 0);
         loop {
             buffer.reserve(READ_BYTES);
@@ -75,7 +75,7 @@ impl<S: Service> Connection<S> {
             }
             let mut consumed = 0;
             while let Some(body) = frame::peek(&buffer[consumed..], MAX_FRAME_BYTES)? {
-                self.outbox.room().await;
+                self.outbox.ready().await;
                 self.dispatch(self.outbox.protocol.decode(body)?, body.len() + CALL_OVERHEAD_BYTES);
                 consumed += frame::HEADER_BYTES + body.len();
                 burst_bytes += body.len() + CALL_OVERHEAD_BYTES;

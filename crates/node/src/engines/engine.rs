@@ -15,9 +15,9 @@ use tensorkeel_memory::{Chunk, Draft};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
-use super::account::{Charge, Seat};
+use super::account::{Charge, Permit};
 use super::feed::{Backlog, Batch, Feed};
-use crate::store::{Memory, Need};
+use crate::store::{Memory, Need, Ticket};
 
 /// The most views that one engine may hold.
 const MAX_PINS: usize = 65_536;
@@ -27,7 +27,7 @@ const MAX_DRAFTS: usize = 16_384;
 /// The caller of a request.
 pub struct Engine {
     memory: Rc<Memory>,
-    seat: Rc<Seat>,
+    permit: Rc<Permit>,
     grants: RefCell<Grants>,
     /// Ids are never reused, so a repeated release cannot end somebody else's view.
     last_id: Cell<u64>,
@@ -40,6 +40,8 @@ pub struct Engine {
 pub(super) struct Grants {
     pins: HashMap<PinId, Pin>,
     drafts: HashMap<DraftId, (Draft, Charge)>,
+    /// Those of large puts. Each lasts from its draft's reservation to the end of the call that uses it.
+    tickets: HashMap<DraftId, Ticket>,
 }
 
 struct Pin {
@@ -51,8 +53,8 @@ struct Pin {
 }
 
 impl Engine {
-    pub(super) fn new(memory: Rc<Memory>, seat: Rc<Seat>, pins: Rc<Cell<u64>>) -> Self {
-        Self { memory, seat, grants: RefCell::default(), last_id: Cell::new(0), pins }
+    pub(super) fn new(memory: Rc<Memory>, permit: Rc<Permit>, pins: Rc<Cell<u64>>) -> Self {
+        Self { memory, permit, grants: RefCell::default(), last_id: Cell::new(0), pins }
     }
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
@@ -60,7 +62,7 @@ impl Engine {
         if self.grants.borrow().pins.len() >= MAX_PINS {
             return Err(Error::Full(format!("this engine holds {MAX_PINS} views: release some")));
         }
-        let (_charge, id) = (self.seat.charge(bytes)?, PinId(self.next_id()));
+        let (_charge, id) = (self.permit.charge(bytes)?, PinId(self.next_id()));
         self.pins.update(|pins| pins + 1);
         self.grants
             .borrow_mut()
@@ -93,7 +95,7 @@ impl Engine {
 
     /// Runs `fetch`, which gives up by a deadline of its own, and pins the first blocks that it pushes.
     pub(crate) async fn stream(&self, wanted: u32, fetch: impl AsyncFnOnce(Feed) + 'static) -> Result<View> {
-        let (backlog, feed) = Backlog::new(self.seat.clone(), wanted);
+        let (backlog, feed) = Backlog::new(self.permit.clone(), wanted);
         let mut fetch = Box::pin(async move { fetch(feed).await });
         if fetch.as_mut().now_or_never().is_none() {
             spawn_local(fetch);
@@ -126,7 +128,7 @@ impl Engine {
     }
 
     pub(super) fn authorise(&self, request: &Request) -> Result<()> {
-        if request.is_administrative() { self.seat.caller.check_admin() } else { Ok(()) }
+        if request.is_administrative() { self.permit.caller.check_admin() } else { Ok(()) }
     }
 
     pub(super) async fn reserve(
@@ -140,15 +142,25 @@ impl Engine {
             return Err(Error::Full(format!("this engine holds {MAX_DRAFTS} reservations")));
         }
         // First, so that nothing is evicted for an engine that may not have the room.
-        let charge = self.seat.charge(lens.iter().copied().map(u64::from).sum())?;
+        let bytes = lens.iter().copied().map(u64::from).sum();
+        let charge = self.permit.charge(bytes)?;
+        let ticket = match session {
+            None => Box::pin(self.memory.admit_put(bytes, deadline)).await?,
+            Some(_) => None,
+        };
         let draft = self.new_draft(lens, session, deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
+        if let Some(ticket) = ticket {
+            ticket.fetched();
+            self.grants.borrow_mut().tickets.insert(id, ticket);
+        }
         Ok(Response::Reserved { draft: id, offsets })
     }
 
     pub(super) fn discard(&self, id: DraftId) {
         self.grants.borrow_mut().drafts.remove(&id);
+        self.grants.borrow_mut().tickets.remove(&id);
     }
 
     pub(super) fn release(&self, id: PinId) {
@@ -199,6 +211,7 @@ impl Engine {
     }
 
     fn take_draft(&self, id: DraftId, lens: &[u32]) -> Result<Draft> {
+        self.grants.borrow().tickets.get(&id).into_iter().for_each(Ticket::resume);
         match self.grants.borrow_mut().drafts.remove(&id) {
             Some((draft, _)) if draft.lens().eq(lens.iter().copied()) => Ok(draft),
             Some(_) => Err(Error::Invalid("the blocks do not have the lengths that were reserved".into())),

@@ -12,14 +12,14 @@ use tensorkeel_core::Result;
 use tensorkeel_memory::Chunk;
 use tokio::sync::Notify;
 
-use super::account::{Charge, Seat};
+use super::account::{Charge, Permit};
 
 /// Where a fetch puts consecutive blocks. Once the engine has lost interest, they are dropped.
 pub(crate) struct Feed(Weak<Backlog>);
 
 /// What has arrived and has not been handed over yet. It counts against the engine's quota.
 pub(super) struct Backlog {
-    seat: Rc<Seat>,
+    permit: Rc<Permit>,
     parts: RefCell<Vec<(Chunk, Range<u32>, Charge)>>,
     /// How many of the wanted blocks have not been pushed.
     awaited: Cell<u32>,
@@ -57,7 +57,7 @@ impl Feed {
     /// Adds the blocks that follow those before.
     pub(crate) fn push(&self, chunk: &Chunk, blocks: Range<u32>) {
         let Some(backlog) = self.0.upgrade().filter(|backlog| backlog.end.get().is_none()) else { return };
-        match backlog.seat.charge(chunk.bytes().into()) {
+        match backlog.permit.charge(chunk.bytes().into()) {
             Ok(charge) => {
                 backlog.awaited.update(|awaited| awaited.saturating_sub(blocks.len() as u32));
                 backlog.parts.borrow_mut().push((chunk.clone(), blocks, charge));
@@ -81,9 +81,9 @@ impl Feed {
 
 impl Backlog {
     /// Both ends, for about `wanted` blocks.
-    pub(super) fn new(seat: Rc<Seat>, wanted: u32) -> (Rc<Self>, Feed) {
+    pub(super) fn new(permit: Rc<Permit>, wanted: u32) -> (Rc<Self>, Feed) {
         let (parts, end, changed, guard) = Default::default();
-        let this = Rc::new(Self { seat, parts, awaited: Cell::new(wanted), end, changed, guard });
+        let this = Rc::new(Self { permit, parts, awaited: Cell::new(wanted), end, changed, guard });
         let feed = Feed(Rc::downgrade(&this));
         (this, feed)
     }

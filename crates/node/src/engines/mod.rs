@@ -15,10 +15,10 @@ mod connection;
 mod engine;
 mod feed;
 mod handshake;
+mod listener;
 mod outbox;
 mod process;
-pub(crate) mod socket;
-mod stream;
+mod socket;
 
 use std::cell::Cell;
 use std::io;
@@ -34,9 +34,10 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 pub use self::access::Access;
-use self::account::{Accounts, Seat};
+use self::account::{Accounts, Permit};
 pub use self::engine::Engine;
 pub(crate) use self::feed::{Feed, Missed};
+pub(crate) use self::listener::Listener;
 use self::socket::Socket;
 use crate::store::Memory;
 
@@ -45,7 +46,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// The gateway for this node's engines.
 pub struct Engines {
-    socket: Socket,
+    listener: Listener,
     quota_bytes: Option<u64>,
     memory: Rc<Memory>,
     pins: Rc<Cell<u64>>,
@@ -55,7 +56,7 @@ pub struct Engines {
 pub trait Service: 'static {
     /// Answers any request but `Reserve`, `Discard` and `Release`.
     ///
-    /// Each call is a task of its own. An engine's calls start in the order in which it sent them, and
+    /// Each call that has to wait is a task of its own. An engine's calls start in the order in which it sent them, and
     /// are never cancelled, so the service must itself give up at `deadline`.
     fn serve(
         self: Rc<Self>,
@@ -69,7 +70,7 @@ impl Engines {
     /// Listens at `path`, in place of a socket that a dead node left there.
     pub fn bind(path: &Path, access: Access, memory: Rc<Memory>) -> io::Result<Rc<Self>> {
         Ok(Rc::new(Self {
-            socket: Socket::bind(path, access)?,
+            listener: Listener::bind(path, access)?,
             quota_bytes: access.quota_bytes,
             memory,
             pins: Rc::default(),
@@ -80,11 +81,14 @@ impl Engines {
     pub async fn serve(self: Rc<Self>, welcome: Welcome, service: Rc<impl Service>) {
         let mut accounts = Accounts::new(self.quota_bytes);
         loop {
-            match self.socket.accept().await {
-                Ok((stream, caller)) => match caller.and_then(|caller| accounts.seat(caller)) {
-                    Ok(seat) => {
-                        drop(spawn_local(self.clone().attend(stream, seat, welcome.clone(), service.clone())))
-                    }
+            match self.listener.accept().await {
+                Ok((stream, caller)) => match caller.and_then(|caller| accounts.admit(caller)) {
+                    Ok(permit) => drop(spawn_local(self.clone().serve_engine(
+                        stream,
+                        permit,
+                        welcome.clone(),
+                        service.clone(),
+                    ))),
                     Err(error) => handshake::turn_away(stream, error),
                 },
                 Err(error) => {
@@ -101,10 +105,10 @@ impl Engines {
     }
 
     /// The whole life of one engine.
-    async fn attend(
+    async fn serve_engine(
         self: Rc<Self>,
         mut stream: UnixStream,
-        seat: Seat,
+        permit: Permit,
         welcome: Welcome,
         service: Rc<impl Service>,
     ) {
@@ -112,14 +116,14 @@ impl Engines {
             Ok(admitted) => admitted,
             Err(error) => return tracing::debug!(%error, "refused an engine"),
         };
-        let stream = match stream::Stream::new(stream) {
-            Ok(stream) => stream,
+        let socket = match Socket::new(stream) {
+            Ok(socket) => socket,
             Err(error) => return tracing::warn!(%error, "cannot watch an engine's socket"),
         };
-        // The seat is kept for as long as any descriptor or memory is.
-        let seat = Rc::new(seat);
-        let engine = Engine::new(self.memory.clone(), seat.clone(), self.pins.clone());
-        let grants = connection::serve(stream, protocol, engine, service).await;
+        // The permit is kept for as long as any descriptor or memory is.
+        let permit = Rc::new(permit);
+        let engine = Engine::new(self.memory.clone(), permit.clone(), self.pins.clone());
+        let grants = connection::serve(socket, protocol, engine, service).await;
         if !grants.is_empty() {
             tracing::debug!("an engine left without releasing its memory, which is kept until it dies");
             process.death().await;

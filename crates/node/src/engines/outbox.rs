@@ -10,7 +10,7 @@ use tensorkeel_core::engine::{Answer, MAX_FRAME_BYTES};
 use tensorkeel_core::{Error, Protocol, frame};
 use tokio::sync::Notify;
 
-use super::stream::Stream;
+use super::socket::Socket;
 
 /// No further call is read while more than this is unsent.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
@@ -52,7 +52,7 @@ impl Outbox {
     }
 
     /// Waits until the engine has read enough of its answers to deserve more.
-    pub(super) async fn room(&self) {
+    pub(super) async fn ready(&self) {
         while self.unsent.borrow().len() > MAX_UNSENT_BYTES {
             self.drained.notified().await;
         }
@@ -65,7 +65,7 @@ impl Outbox {
     }
 
     /// Writes answers to `socket` until the outbox is closed and empty.
-    pub(super) async fn send(&self, socket: &Stream) {
+    pub(super) async fn send(&self, socket: &Socket) {
         let mut batch = Vec::new();
         loop {
             mem::swap(&mut batch, &mut self.unsent.borrow_mut());

@@ -1,53 +1,67 @@
-//! The listening socket, and who may connect to it.
+//! An engine's socket, watched only for something to read.
 //!
-//! An engine can read and write the whole arena, so this is the node's boundary on its own machine.
+//! Tokio's own stream also watches for room to write, and a Unix socket announces that every time the engine
+//! reads an answer. That would wake the node twice for each call.
 
-use std::fs::{self, Permissions};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt, chown};
-use std::path::Path;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
-use socket2::{Domain, SockAddr, Type};
-use tensorkeel_core::Result;
-use tokio::net::{UnixListener, UnixStream};
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::time::sleep;
 
-use super::access::{Access, Caller};
+/// How often a full socket is tried while there is no descriptor to watch it with.
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-const BACKLOG: i32 = 1024;
-
-pub(crate) struct Socket(UnixListener, Access);
+pub(super) struct Socket(AsyncFd<UnixStream>);
 
 impl Socket {
-    pub(crate) fn bind(path: &Path, access: Access) -> io::Result<Self> {
-        let (address, group) = (SockAddr::unix(path)?, access.file_group());
-        if is_abandoned(path, &address)? {
-            fs::remove_file(path)?;
+    pub(super) fn new(stream: tokio::net::UnixStream) -> io::Result<Self> {
+        // SAFETY: the stream owns its descriptor for as long as it lives.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(stream.into_std()?, Interest::READABLE) }?))
+    }
+
+    /// Reads into the spare capacity of `buffer`. Zero bytes mean that the stream has ended.
+    pub(super) async fn read(&self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let spare = buffer.capacity() - buffer.len();
+        loop {
+            let mut ready = self.0.readable().await?;
+            match recv(&self.0, spare_capacity(buffer), RecvFlags::empty()) {
+                Ok((len, _)) => {
+                    // A short read has emptied the socket, which saves a read that would only say so.
+                    if len < spare {
+                        ready.clear_ready();
+                    }
+                    return Ok(len);
+                }
+                Err(Errno::AGAIN) => ready.clear_ready(),
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        let socket = unix_socket()?;
-        socket.bind(&address)?;
-        // Nobody can connect before `listen`, so the default permissions are never in force.
-        chown(path, None, group)?;
-        fs::set_permissions(path, Permissions::from_mode(if group.is_some() { 0o660 } else { 0o600 }))?;
-        socket.listen(BACKLOG)?;
-        Ok(Self(UnixListener::from_std(socket.into())?, access))
     }
 
-    /// The next connection, and who made it or why they may not.
-    pub(crate) async fn accept(&self) -> io::Result<(UnixStream, Result<Caller>)> {
-        let (stream, _) = self.0.accept().await?;
-        let caller = self.1.identify(&stream);
-        Ok((stream, caller))
+    pub(super) async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match send(&self.0, bytes, SendFlags::NOSIGNAL) {
+                Ok(len) => bytes = &bytes[len..],
+                Err(Errno::AGAIN) => self.writable().await?,
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
     }
-}
 
-/// Whether `path` is a socket on which no process listens, not even a paused one.
-fn is_abandoned(path: &Path, address: &SockAddr) -> io::Result<bool> {
-    Ok(fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket())
-        && unix_socket()?
-            .connect(address)
-            .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused))
-}
-
-fn unix_socket() -> io::Result<socket2::Socket> {
-    socket2::Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
+    async fn writable(&self) -> io::Result<()> {
+        match self.0.get_ref().try_clone().and_then(tokio::net::UnixStream::from_std) {
+            Ok(watcher) => watcher.writable().await?,
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+        Ok(())
+    }
 }

@@ -61,15 +61,23 @@ impl Inspector {
 }
 
 fn disk_view(chunks: &[ChunkRef], locations: &[Locations], topology: &Topology) -> Option<DiskView> {
-    let first_blocks_with = |surplus| {
-        let found = chunks.iter().zip(locations).take_while(|(_, it)| it.surplus() >= Some(surplus));
+    let first_blocks_with = |holds: &dyn Fn(&Locations) -> bool| {
+        let found = chunks.iter().zip(locations).take_while(|(_, it)| holds(it));
         found.map(|(chunk, _)| chunk.blocks).sum()
     };
     let fragments = locations.iter().flat_map(Locations::usable);
     let nodes = BTreeSet::from_iter(fragments.map(|(node, _)| name_of(node, topology)));
     chunks.iter().any(|chunk| chunk.stripe.is_some()).then(|| DiskView {
-        blocks: first_blocks_with(0),
-        redundant_blocks: first_blocks_with(1),
+        blocks: first_blocks_with(&Locations::is_readable),
+        redundant_blocks: first_blocks_with(&|it| outlasts_any_host(it, topology)),
         nodes: Vec::from_iter(nodes),
     })
+}
+
+/// A spare fragment is not enough: a cluster that has shrunk keeps two of a stripe on one host.
+fn outlasts_any_host(locations: &Locations, topology: &Topology) -> bool {
+    let host = |node: NodeId| topology.member(node.key).map(|member| &member.host);
+    let Locations(all) = locations;
+    let without = |lost| Locations(all.iter().copied().filter(|&(node, _)| host(node) != lost).collect());
+    locations.is_readable() && all.iter().all(|&(node, _)| without(host(node)).is_readable())
 }

@@ -65,11 +65,14 @@ impl Search<'_> {
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
-            let chain = chain(*head);
-            let admitted = self.prefixes.sessions.admit_search(&chain, &mut self.purpose, self.deadline);
-            let (fetching, in_use) = admitted.await;
+            let (fetching, in_use) = self.prefixes.sessions.enter_search(&chain(*head));
+            let has_let_go = fetching.is_waiting() && self.let_go();
+            self.purpose = self.prefixes.sessions.admit_search(&fetching, self.purpose, self.deadline).await;
             self.followed.admitted = Some(fetching);
             self.sessions.push(in_use);
+            if has_let_go {
+                return true;
+            }
         }
 
         let mut tried = Vec::new();

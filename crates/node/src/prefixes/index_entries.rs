@@ -25,7 +25,7 @@ use crate::sessions::LocalCopy;
 /// How many more keys become index entries when the last is crowded.
 const STEP: usize = 8;
 /// How long an append waits for its hints to arrive. They are no part of its commit.
-const PATIENCE: Duration = Duration::from_millis(50);
+const SETTLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How many steps it waits for.
 const MAX_AWAITED_STEPS: usize = 32;
 
@@ -95,7 +95,8 @@ impl IndexEntries {
                 self.inner.borrow_mut().sessions.get_mut(id).map(|indexed| std::mem::take(&mut indexed.told));
             let Some(told) = told.filter(|told| !told.is_empty()) else { return };
             // A link keeps its order, so any word of crowding has been acted on when the answer comes.
-            join_all(told.into_iter().map(|owner| self.peers.ask(owner, Question::Ping, PATIENCE))).await;
+            join_all(told.into_iter().map(|owner| self.peers.ask(owner, Question::Ping, SETTLE_TIMEOUT)))
+                .await;
         }
     }
 

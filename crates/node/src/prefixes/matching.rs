@@ -24,9 +24,9 @@ const MAX_MATCHES: usize = 3;
 const MAX_ASKED: usize = 8;
 /// The most matches that are tried for one stretch of a prefix.
 const MAX_CONFIRMATIONS: usize = 6;
-const NODE_PATIENCE: Duration = Duration::from_millis(500);
+const NODE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough for a shard to change hands.
-const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a first key at which no session was indexed is not looked up again.
 const QUIET_TIME: Duration = Duration::from_secs(5);
@@ -77,7 +77,7 @@ impl Search<'_> {
         matches.retain(|found| found.blocks > from);
         matches.sort_by_key(|found| Reverse(found.blocks));
         matches.dedup_by(|one, other| one.session == other.session);
-        let deadline = Instant::now() + CONFIRM_PATIENCE;
+        let deadline = Instant::now() + CONFIRM_TIMEOUT;
         for Match { session, blocks } in matches.into_iter().take(MAX_CONFIRMATIONS) {
             let session = SessionId { name: session, namespace: self.query.namespace.clone() };
             if self.prefixes.directory.is_down(session.slot()) {
@@ -178,9 +178,8 @@ impl Search<'_> {
                 asked.push(node);
             }
         }
-        let ask = |node: &NodeId| {
-            self.prefixes.peers.ask(*node, Question::Match(self.query.clone()), NODE_PATIENCE)
-        };
+        let ask =
+            |node: &NodeId| self.prefixes.peers.ask(*node, Question::Match(self.query.clone()), NODE_TIMEOUT);
         let answers = join_all(asked[known..].iter().map(ask)).await.into_iter();
         answers
             .flat_map(|answer| if let Ok(Answer::Matches(matches)) = answer { matches } else { Vec::new() })

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::message::{Answer, Question};
 
 /// A peer that has let a question lapse is hardly waited for, for as long again as that took.
-const SUSPECT_PATIENCE: Duration = Duration::from_millis(20);
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// The questions that this node has open.
 pub(super) struct Peers {
@@ -89,12 +89,12 @@ impl Peers {
         self.send(peer, &Message::Question(None, question));
     }
 
-    /// Asks `peer`, and waits for up to `patience`.
+    /// Asks `peer`, and waits for up to `limit`.
     pub(super) async fn ask(
         &self,
         peer: NodeId,
         question: Question,
-        patience: Duration,
+        limit: Duration,
     ) -> Result<Answer, Unanswered> {
         self.last_id.update(|id| id + 1);
         let (id, (asker, answer)) = (self.last_id.get(), oneshot::channel());
@@ -105,14 +105,14 @@ impl Peers {
 
         let is_recent = |(silence, seen): &(Duration, Instant)| seen.elapsed() < *silence;
         let is_suspect =
-            self.suspects.borrow().get(&peer).is_some_and(|lapse| lapse.0 >= patience && is_recent(lapse));
-        match timeout(if is_suspect { SUSPECT_PATIENCE } else { patience }, answer).await {
+            self.suspects.borrow().get(&peer).is_some_and(|lapse| lapse.0 >= limit && is_recent(lapse));
+        match timeout(if is_suspect { SUSPECT_TIMEOUT } else { limit }, answer).await {
             Ok(answer) => answer.map_err(|_| Unanswered::Gone),
             Err(_) if is_suspect => Err(Unanswered::Silent),
             Err(_) => {
                 let mut suspects = self.suspects.borrow_mut();
                 suspects.retain(|_, lapse| is_recent(lapse));
-                suspects.insert(peer, (patience, Instant::now()));
+                suspects.insert(peer, (limit, Instant::now()));
                 Err(Unanswered::Silent)
             }
         }

@@ -77,7 +77,7 @@ impl Prefixes {
     async fn lock_first_key(&self, piece: &Piece<'_>) -> Option<SessionLock> {
         let key = KeyId::of(piece.namespace, piece.blocks[0].key.as_bytes());
         let name = SessionId::chain(piece.namespace, key);
-        if let Some(lock) = self.first_keys.try_enter(&name) {
+        if let Some(lock) = self.first_keys.try_lock(&name) {
             return Some(lock);
         }
         let left = piece.deadline.saturating_duration_since(Instant::now());
@@ -147,6 +147,7 @@ impl Prefixes {
                     if let PutStep::Recover(_, first) = step {
                         sessions.recover_chain(&chain(head), first, deadline).await?;
                     }
+                    sessions.await_requests(&chain(head), deadline).await?;
                     let winners = self.probe(&chain(head), piece.blocks).await;
                     if winners.is_empty() {
                         step = putting.unavailable();

@@ -166,6 +166,15 @@ impl Search<'_> {
         }
     }
 
+    /// Unpins and forgets all that it has found, if a walk can find that again and nobody has seen it. Says whether so.
+    pub(super) fn let_go(&mut self) -> bool {
+        let can = self.feed.is_none() && self.sessions.is_empty();
+        if can {
+            (self.len, self.parts, self.listings, self.followed, self.positions) = Default::default();
+        }
+        can
+    }
+
     /// These blocks continue the prefix.
     pub(super) fn push(&mut self, chunk: Chunk, blocks: Range<u32>) {
         if let Some(feed) = self.feed {

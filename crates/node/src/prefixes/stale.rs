@@ -211,8 +211,9 @@ impl Reading<'_> {
             }
             if end > self.len {
                 let reference = memory.refer(&self.session, want.chunk, Class::Spare);
-                chunks.push((start, end, reference.get()));
-                absent.extend((!reference.is_resident()).then_some(want));
+                let here = reference.get();
+                absent.extend(here.is_none().then_some(want));
+                chunks.push((start, end, here));
                 self.references.push(reference);
             }
         }

@@ -43,7 +43,7 @@ use self::repairer::Repairer;
 pub(crate) use self::repairer::Tally;
 use self::replica_writer::ReplicaWriter;
 use crate::Config;
-use crate::engines::socket::Socket;
+use crate::engines::Listener;
 
 const CONCURRENT_PINGS: usize = 16;
 
@@ -83,7 +83,7 @@ impl Saves {
             members_changed: Notify::new(),
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs }),
         });
-        let publishers = Socket::bind(&socket_beside(&config.socket), config.access)?;
+        let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
         spawn_local(Repairer::new(saves.clone(), config.upkeep).run());
         Ok(saves)

@@ -27,7 +27,7 @@ use super::feed::Feed;
 use super::models::failed;
 use super::order::{Keep, Refusal};
 use super::{Saves, blocking};
-use crate::engines::socket::Socket;
+use crate::engines::Listener;
 
 /// Further publishers wait to be accepted.
 const MAX_PUBLISHERS: usize = 16;
@@ -37,7 +37,7 @@ const MAX_ROUNDS: usize = 64;
 /// The wait after a round that went wrong, in which this node's list of members can catch up.
 const SETBACK_PAUSE: Duration = Duration::from_millis(100);
 
-pub(super) async fn accept(saves: Rc<Saves>, listener: Socket) {
+pub(super) async fn accept(saves: Rc<Saves>, listener: Listener) {
     let seats = std::sync::Arc::new(Semaphore::new(MAX_PUBLISHERS));
     while let Ok(seat) = seats.clone().acquire_owned().await {
         let Ok((socket, caller)) = listener.accept().await else {

@@ -14,17 +14,7 @@ use super::*;
 fn start(name: &str) -> (Member, Transport) {
     let listener = Listener::bind("127.0.0.1:0").unwrap();
     let (name, address) = (Name::new(name).unwrap(), listener.local_addr().unwrap().to_string());
-    let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
-    let member = Member {
-        id,
-        host: name.clone(),
-        name,
-        address,
-        draining: false,
-        stopping: false,
-        rack: None,
-        protocols: None,
-    };
+    let member = Member::new(name, Incarnation(1), address);
     let transport = listener.start(&member, ClusterId(1), None).unwrap();
     (member, transport)
 }

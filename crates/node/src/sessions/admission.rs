@@ -2,10 +2,11 @@
 //!
 //! The calls of one session share its tickets, which last for as long as it is in use. Every wait has a bound.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{Error, Result, SessionId};
+use tensorkeel_core::{Result, SessionId};
 use tensorkeel_protocol::residency::Demand;
 use tokio::time::Instant;
 
@@ -20,27 +21,37 @@ const VIEW_WAIT: Duration = Duration::from_secs(2);
 /// One that has waited for fetches still waits this long for views.
 const LEAST_VIEW_WAIT: Duration = Duration::from_millis(500);
 
+/// A ticket of a session.
+pub(super) struct SharedTicket {
+    pub(super) ticket: Ticket,
+    /// How many calls have yet to end their fetch under it.
+    fetching_calls: Cell<usize>,
+}
+
 /// One call's share of its session's ticket. The fetch counts as ended once all of them have been dropped.
 pub(crate) struct Fetching {
-    ticket: Rc<Ticket>,
+    shared: Rc<SharedTicket>,
     /// How many blocks follow the first that is absent.
     at_stake: u32,
     _in_use: InUse,
 }
 
 impl Sessions {
-    /// Waits until a search by keys may fetch from `chain`. One whose time is up goes on, since it cannot be refused.
+    /// Queues a search by keys that will fetch from `chain`. The ticket lasts while the use does.
+    pub(crate) fn enter_search(&self, chain: &SessionId) -> (Fetching, InUse) {
+        (self.holdings.enter(chain, u32::MAX), InUse::new(&self.holdings, chain))
+    }
+
+    /// Waits until that search may fetch.
     ///
-    /// The ticket lasts while the use does.
-    pub(crate) async fn admit_search(
-        &self,
-        chain: &SessionId,
-        purpose: &mut Purpose,
-        deadline: Instant,
-    ) -> (Fetching, InUse) {
-        let call = self.holdings.enter(chain, u32::MAX);
-        *purpose = self.holdings.admit(&call, *purpose, deadline).await.unwrap_or(*purpose);
-        (call, InUse::new(&self.holdings, chain))
+    /// It cannot be refused, so one whose time is up goes on. That overfills memory, so without a limit it first waits
+    /// for half of its time.
+    pub(crate) async fn admit_search(&self, call: &Fetching, purpose: Purpose, deadline: Instant) -> Purpose {
+        if purpose == Purpose::Turn {
+            let now = Instant::now();
+            Box::pin(call.shared.ticket.wait(now + deadline.saturating_duration_since(now) / 2)).await;
+        }
+        self.holdings.admit(call, purpose, deadline).await.unwrap_or(purpose)
     }
 }
 
@@ -56,7 +67,9 @@ impl Holdings {
             }
         });
         let in_use = InUse::new(self, session);
-        Fetching { ticket: in_use.ticket(demand), at_stake, _in_use: in_use }
+        let shared = in_use.ticket(demand);
+        shared.fetching_calls.update(|calls| calls + 1);
+        Fetching { shared, at_stake, _in_use: in_use }
     }
 
     /// Waits until that call may go on. Its purpose then leaves only the time that its fetch is still worth.
@@ -69,7 +82,7 @@ impl Holdings {
         if !call.is_waiting() {
             return Ok(purpose);
         }
-        let (ticket, began) = (&call.ticket, Instant::now());
+        let (ticket, began) = (&call.shared.ticket, Instant::now());
         let within = |limit: Duration| began + limit.min(deadline.saturating_duration_since(began) / 2);
         let (ahead, mut until) = (ticket.absent_bytes_ahead(), within(FETCH_WAIT));
         if let Purpose::LimitedTurn(limit, latest) = &mut purpose {
@@ -84,25 +97,28 @@ impl Holdings {
             ticket.pass_fetches();
         }
         Box::pin(ticket.wait(within(VIEW_WAIT.max(began.elapsed() + LEAST_VIEW_WAIT)))).await;
-        ticket.time_out();
-        match ticket.is_waiting() {
-            true => Err(Error::Full("other turns are using all of this node's memory".into())),
-            false => Ok(purpose),
-        }
+        ticket.time_out().map(|()| purpose)
+    }
+}
+
+impl SharedTicket {
+    pub(super) fn new(ticket: Ticket) -> Rc<Self> {
+        Rc::new(Self { ticket, fetching_calls: Cell::new(0) })
     }
 }
 
 impl Fetching {
-    pub(super) fn is_waiting(&self) -> bool {
-        self.ticket.is_waiting()
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.shared.ticket.is_waiting()
     }
 }
 
 impl Drop for Fetching {
     fn drop(&mut self) {
-        // The other is that of the session's users.
-        if Rc::strong_count(&self.ticket) == 2 {
-            self.ticket.fetched();
+        let SharedTicket { ticket, fetching_calls } = &*self.shared;
+        fetching_calls.update(|calls| calls - 1);
+        if fetching_calls.get() == 0 {
+            ticket.fetched();
         }
     }
 }

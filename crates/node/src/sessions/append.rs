@@ -27,7 +27,7 @@ impl Sessions {
         let Append { session, handle, at, truncate, new } = append;
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
-        let lock = self.enter(&session, deadline).await?;
+        let lock = self.lock(&session, deadline).await?;
         let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
         if at > len {

@@ -62,7 +62,7 @@ impl Sessions {
         new: &[Chunk],
         deadline: Instant,
     ) -> Result<Reply> {
-        let lock = self.enter(chain, deadline).await?;
+        let lock = self.lock(chain, deadline).await?;
         let listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
         let op = SessionOp::Create([inherited, &listing].concat());
         let reply = self.commit(lock, op, new.to_vec(), deadline).await?.0;
@@ -72,7 +72,7 @@ impl Sessions {
 
     /// Makes this node the home of `chain`, if that exists.
     pub(crate) async fn open_chain(self: &Rc<Self>, chain: &SessionId, deadline: Instant) -> Result<Reply> {
-        let lock = self.enter(chain, deadline).await?;
+        let lock = self.lock(chain, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
         if reply.handle_for(self.me).is_some() {
             // Its other branches come too, since the former home is about to let go of them.
@@ -92,6 +92,11 @@ impl Sessions {
         let gathered =
             self.holdings.fetch(chain, u32::MAX, |index, _| index >= first, Purpose::Turn, Tiers::All);
         gathered.wait_for_any(chain, deadline).await.map(drop)
+    }
+
+    /// Waits until the copy of `chain` shows the outcome of this node's earlier requests about it.
+    pub(crate) async fn await_requests(&self, chain: &SessionId, deadline: Instant) -> Result<()> {
+        self.lock(chain, deadline).await.map(drop)
     }
 
     /// Asks for what is absent of a chain whose former homes are to be released. Returns whether it is still in that
@@ -116,7 +121,7 @@ impl Sessions {
         new: &[Chunk],
         deadline: Instant,
     ) -> Result<Option<Vec<Chunk>>> {
-        let lock = self.enter(chain, deadline).await?;
+        let lock = self.lock(chain, deadline).await?;
         let place = self.holdings.with_copy(chain, |copy| {
             let (at, kept) = putting.place(copy, epoch, is_resident)?;
             Some((copy.handle(), at, Vec::from_iter(kept.into_iter().filter_map(resident))))

@@ -41,7 +41,7 @@ impl Sessions {
         }
         let (parts, chunks) = prefix.chunks.into_iter().unzip();
         let child = SessionId { name: child, namespace: parent.namespace };
-        let lock = self.enter(&child, deadline).await?;
+        let lock = self.lock(&child, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Create(parts), chunks, deadline).await?;
         if reply.verdict == Verdict::Conflict {
             return Err(Error::Conflict(format!("{child} exists, with other blocks")));

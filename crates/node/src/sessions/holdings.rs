@@ -15,9 +15,10 @@ use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Verdict};
 use tokio::sync::Notify;
 
 use super::LocalCopy;
+use super::admission::SharedTicket;
 use crate::clock::Clock;
 use crate::session_lock::SessionLocks;
-use crate::store::{Arrival, Cached, Purpose, Store, Ticket, Want};
+use crate::store::{Arrival, Cached, Purpose, Store, Want};
 
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(crate) const MAX_SOURCES: usize = 8;
@@ -42,7 +43,7 @@ pub(crate) struct Holdings {
 #[derive(Default)]
 struct Users {
     count: usize,
-    tickets: Vec<Rc<Ticket>>,
+    tickets: Vec<Rc<SharedTicket>>,
 }
 
 /// A chunk that was asked for.
@@ -276,16 +277,17 @@ impl InUse {
     /// The session's latest ticket. If those that it has do not cover `demand`, that is a new one for the rest.
     ///
     /// They last until its last use ends.
-    pub(super) fn ticket(&self, demand: Demand) -> Rc<Ticket> {
+    pub(super) fn ticket(&self, demand: Demand) -> Rc<SharedTicket> {
         let mut users = self.holdings.users.borrow_mut();
         let Users { tickets, .. } = users.get_mut(&self.session).expect("a use has its entry");
-        tickets.retain(|ticket| ticket.bytes().is_some());
-        let bytes = demand.bytes.saturating_sub(tickets.iter().filter_map(|ticket| ticket.bytes()).sum());
+        tickets.retain(|it| it.ticket.bytes().is_some());
+        let bytes = demand.bytes.saturating_sub(tickets.iter().filter_map(|it| it.ticket.bytes()).sum());
         match tickets.last() {
-            Some(last) if bytes == 0 || last.is_waiting() => last.clone(),
+            Some(last) if bytes == 0 || last.ticket.is_waiting() => last.clone(),
             _ => {
                 let rest = Demand { bytes, absent_bytes: demand.absent_bytes.min(bytes) };
-                tickets.push_mut(self.holdings.store.memory().ticket(demand.bytes, rest).into()).clone()
+                let ticket = self.holdings.store.memory().ticket(demand.bytes, rest);
+                tickets.push_mut(SharedTicket::new(ticket)).clone()
             }
         }
     }

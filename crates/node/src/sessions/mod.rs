@@ -112,7 +112,7 @@ impl Sessions {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<Handle> {
-        let lock = self.enter(session, deadline).await?;
+        let lock = self.lock(session, deadline).await?;
         let (reply, _lock) = self.commit(lock, SessionOp::Open, Vec::new(), deadline).await?;
         self.opened(session, &reply, purpose, deadline)
     }
@@ -226,7 +226,7 @@ impl Sessions {
     }
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {
-        let mut lock = self.enter(session, deadline).await?;
+        let mut lock = self.lock(session, deadline).await?;
         let mut op = SessionOp::Free(self.holdings.with_copy(session, |copy| copy.handle().incarnation));
         loop {
             let reply;
@@ -271,7 +271,7 @@ impl Sessions {
         hold: bool,
         deadline: Instant,
     ) -> Result<Reply> {
-        let lock = self.enter(session, deadline).await?;
+        let lock = self.lock(session, deadline).await?;
         Ok(self.commit(lock, SessionOp::Read { hold }, Vec::new(), deadline).await?.0)
     }
 
@@ -295,13 +295,13 @@ impl Sessions {
         self.holdings.clock.now()
     }
 
-    async fn enter(&self, session: &SessionId, deadline: Instant) -> Result<SessionLock> {
-        if let Some(lock) = self.holdings.locks.try_enter(session) {
+    async fn lock(&self, session: &SessionId, deadline: Instant) -> Result<SessionLock> {
+        if let Some(lock) = self.holdings.locks.try_lock(session) {
             return Ok(lock);
         }
         // The one ahead may be an unconfirmed write, which keeps its lock for as long as its shard is down.
-        let (slot, turn) = (session.slot(), self.holdings.locks.queue(session));
-        self.directory.wait_on(slot, deadline, turn).await.and_then(Result::ok).ok_or_else(|| {
+        let (slot, queued) = (session.slot(), self.holdings.locks.queue(session));
+        self.directory.wait_on(slot, deadline, queued).await.and_then(Result::ok).ok_or_else(|| {
             let trouble = self.directory.trouble_at(slot);
             Error::Unavailable(format!("an earlier request about {session} is still open: {trouble}"))
         })

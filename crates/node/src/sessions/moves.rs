@@ -193,7 +193,7 @@ impl Moves {
     }
 
     async fn ask(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Reply> {
-        let lock = self.sessions.enter(id, deadline).await?;
+        let lock = self.sessions.lock(id, deadline).await?;
         Ok(self.sessions.commit(lock, op, Vec::new(), deadline).await?.0)
     }
 }

@@ -29,7 +29,7 @@ impl Sessions {
         retention: Retention,
         deadline: Instant,
     ) -> Result<()> {
-        let lock = self.enter(session, deadline).await?;
+        let lock = self.lock(session, deadline).await?;
         let epoch = self.holdings.with_copy(session, |copy| copy.handle().epoch).unwrap_or_default();
         match self.commit(lock, SessionOp::Retain(epoch, retention), Vec::new(), deadline).await?.0.verdict {
             Verdict::Applied => Ok(()),
@@ -39,7 +39,7 @@ impl Sessions {
 
     /// Frees `session` unless it has been opened since `epoch`.
     pub(crate) async fn expire(&self, session: &SessionId, epoch: Stamp, deadline: Instant) -> Result<()> {
-        let lock = self.enter(session, deadline).await?;
+        let lock = self.lock(session, deadline).await?;
         self.commit(lock, SessionOp::Expire(epoch), Vec::new(), deadline).await.map(drop)
     }
 

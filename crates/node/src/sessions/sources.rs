@@ -16,8 +16,9 @@ use super::Sessions;
 use super::holdings::MAX_SOURCES;
 use super::prefix::Prefix;
 
-/// How long a shard may have kept this node waiting, in all, before misses stop waiting for it.
-const TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a shard may have kept this node waiting, in all, before misses stop waiting for it. A shard that is busy or
+/// changes hands answers sooner, and the turn's append would wait for it in any case.
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// The question stays open for this long. A late answer serves the next resolve, and until then none waits again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(2);
 /// How often in a row a call starts afresh without getting further.

@@ -25,7 +25,7 @@ use crate::store::{Cached, Purpose};
 const MAX_CHECKERS: usize = 8;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a settlement waits for an append, with which it shares every message on the way to its commit.
-const SETTLEMENT_RIDE: Duration = Duration::from_millis(100);
+const SETTLEMENT_LINGER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The copies that have to be asked about.
@@ -100,7 +100,7 @@ impl Sessions {
             fetch.await;
             this.holdings.changed(&session);
             if this.holdings.with_copy(&session, SessionCopy::owes_settlement) == Some(true) {
-                sleep(SETTLEMENT_RIDE).await;
+                sleep(SETTLEMENT_LINGER).await;
             }
             this.settle_if_whole(&session);
         });
@@ -181,7 +181,7 @@ impl Sessions {
     }
 
     async fn inquire(&self, session: &SessionId, inquiry: Inquiry, deadline: Instant) -> Result<Finding> {
-        let lock = match inquiry.is_exclusive().then(|| self.holdings.locks.try_enter(session)) {
+        let lock = match inquiry.is_exclusive().then(|| self.holdings.locks.try_lock(session)) {
             Some(None) => return Ok(Finding::Overlapped),
             lock => lock,
         };

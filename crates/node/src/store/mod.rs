@@ -7,13 +7,14 @@
 //! any host's drives. `promises` says which of the two is tried when.
 
 mod arrival;
+mod blocking;
 mod disk;
 mod incoming;
 mod memory;
 mod partial;
 pub mod peer;
 mod promises;
-mod remote;
+mod transfer_handle;
 
 use std::collections::BTreeMap;
 use std::io;

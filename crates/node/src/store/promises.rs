@@ -41,12 +41,13 @@ struct Pending {
     /// The first urgent fetch that asked for it, and the size that it gave.
     fetch: Option<(FetchId, u64)>,
     peers_may_have: bool,
-    disks: Disks,
+    disks: DiskRead,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Disks {
-    OutOfTheQuestion,
+enum DiskRead {
+    /// The chunk has no stripe, or too few fragments.
+    RuledOut,
     Untried,
     Trying,
 }
@@ -99,12 +100,12 @@ impl Promises {
             urgency,
             fetch: None,
             peers_may_have: true,
-            disks: Disks::OutOfTheQuestion,
+            disks: DiskRead::RuledOut,
         });
-        if chunk.stripe.is_some() && pending.disks == Disks::OutOfTheQuestion {
-            (pending.chunk, pending.disks) = (chunk, Disks::Untried);
+        if chunk.stripe.is_some() && pending.disks == DiskRead::RuledOut {
+            (pending.chunk, pending.disks) = (chunk, DiskRead::Untried);
         }
-        if urgency < pending.urgency && pending.disks == Disks::Trying {
+        if urgency < pending.urgency && pending.disks == DiskRead::Trying {
             self.tell_disks(pending.chunk);
         }
         (pending.urgency, pending.peers_may_have) = (urgency.min(pending.urgency), true);
@@ -162,9 +163,9 @@ impl Promises {
     /// Every peer that may still have `chunk` is slow to answer.
     pub(super) fn peers_are_late(&self, chunk: ChunkId) {
         if let Some(pending) =
-            self.pending.borrow_mut().get_mut(&chunk).filter(|it| it.disks == Disks::Untried)
+            self.pending.borrow_mut().get_mut(&chunk).filter(|it| it.disks == DiskRead::Untried)
         {
-            pending.disks = Disks::Trying;
+            pending.disks = DiskRead::Trying;
             self.tell_disks(pending.chunk);
         }
     }
@@ -175,7 +176,7 @@ impl Promises {
     }
 
     pub(super) fn disks_lack(&self, chunk: ChunkId) {
-        self.rule_out(chunk, |pending| pending.disks = Disks::OutOfTheQuestion);
+        self.rule_out(chunk, |pending| pending.disks = DiskRead::RuledOut);
     }
 
     /// Waits for chunks that should be read from disk, or whose reading has become more urgent.
@@ -202,7 +203,7 @@ impl Promises {
     fn rule_out(&self, chunk: ChunkId, tier: impl FnOnce(&mut Pending)) {
         let is_missing = self.pending.borrow_mut().get_mut(&chunk).is_some_and(|pending| {
             tier(pending);
-            !pending.peers_may_have && pending.disks == Disks::OutOfTheQuestion
+            !pending.peers_may_have && pending.disks == DiskRead::RuledOut
         });
         if is_missing {
             self.settle(chunk, Err(FetchError::Missing));

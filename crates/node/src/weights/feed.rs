@@ -41,7 +41,7 @@ pub(super) struct Transfer {
     /// Each with the number that its first chunk has in the topic.
     pub(super) shards: Vec<(u64, Arc<Resident>)>,
     pub(super) stripe: Stripe,
-    pub(super) intake: Arc<Intake>,
+    pub(super) received: Arc<Received>,
 }
 
 pub(super) enum Source {
@@ -51,7 +51,7 @@ pub(super) enum Source {
 
 /// What a feed has brought since it was last taken.
 #[derive(Debug, Default)]
-pub(super) struct Intake {
+pub(super) struct Received {
     /// As they were on the wire, since the tracker compares them with the rate of links.
     pub(super) bytes: AtomicU64,
     pub(super) starved: AtomicBool,
@@ -172,7 +172,7 @@ impl Lane {
             stream.read_exact(&mut byte, URGENCY)?;
             let tag = Tag::of(byte[0] & !PACKED).ok_or_else(|| wrong("a tag"))?;
             if matches!(tag, Tag::Awaited | Tag::Waiting) {
-                self.feed.intake.starved.store(true, Relaxed);
+                self.feed.received.starved.store(true, Relaxed);
             }
             match tag {
                 Tag::Ready | Tag::Awaited => return Ok(byte[0] & PACKED != 0),
@@ -206,7 +206,7 @@ impl Lane {
             }
             None => read(&mut vec![0; len])?,
         }
-        self.feed.intake.bytes.fetch_add(wire_bytes as u64, Relaxed);
+        self.feed.received.bytes.fetch_add(wire_bytes as u64, Relaxed);
         Ok(())
     }
 

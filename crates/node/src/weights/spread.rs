@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::Resident;
-use super::feed::{Intake, Source, Transfer};
+use super::feed::{Received, Source, Transfer};
 use super::holds::Hold;
 use super::{Message, Weights};
 
@@ -65,7 +65,7 @@ struct Running {
     _timers: [AbortOnDropHandle<()>; 2],
 }
 
-type OpenFeed = (Arc<Intake>, AbortOnDropHandle<()>);
+type OpenFeed = (Arc<Received>, AbortOnDropHandle<()>);
 
 impl Load {
     /// The shards, in the order of their numbers.
@@ -222,8 +222,12 @@ impl Spread {
     fn drive(self: &Rc<Self>, event: impl FnOnce(&mut Replica, Time)) {
         let mut running = self.running.borrow_mut();
         let Some(Running { replica, feeds, turn_bytes, .. }) = &mut *running else { return };
-        for (&feed, (intake, _)) in feeds.iter() {
-            replica.handle_intake(feed, intake.bytes.swap(0, Relaxed), intake.starved.swap(false, Relaxed));
+        for (&feed, (received, _)) in feeds.iter() {
+            replica.handle_received(
+                feed,
+                received.bytes.swap(0, Relaxed),
+                received.starved.swap(false, Relaxed),
+            );
         }
         let before = std::mem::replace(turn_bytes, self.weights.links.turn_bytes());
         replica.handle_turn_traffic(*turn_bytes - before);
@@ -251,8 +255,8 @@ impl Spread {
         };
         let shards =
             shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))).collect();
-        let intake = Arc::<Intake>::default();
-        let transfer = Transfer { topic: self.topic, source, shards, stripe, intake: intake.clone() };
+        let received = Arc::<Received>::default();
+        let transfer = Transfer { topic: self.topic, source, shards, stripe, received: received.clone() };
         let transfer = transfer.run(links.bytes_per_s(), self.weights.processors);
         let this = Rc::downgrade(self);
         let task = spawn_local(async move {
@@ -261,7 +265,7 @@ impl Spread {
             this.running.borrow_mut().as_mut().map(|running| running.feeds.remove(&id));
             this.drive(|replica, now| replica.handle_feed_end(now, id, outcome));
         });
-        (intake, AbortOnDropHandle::new(task))
+        (received, AbortOnDropHandle::new(task))
     }
 
     async fn tick(this: Weak<Self>) {

@@ -38,6 +38,18 @@ fn pins_and_drafts_have_a_quota_for_each_engine() {
 }
 
 #[test]
+fn a_large_put_waits_for_another_but_not_for_ever() {
+    let node = Node::start();
+    let mut engine = RawEngine::connect(&node.socket);
+    let reserve = |id, session| call(id, NEVER, Request::Reserve(vec![CAPACITY / 4], session));
+
+    engine.write(&[reserve(1, None), reserve(2, None), reserve(3, Some(session()))].concat());
+
+    let answers = [(); 3].map(|()| engine.answer().unwrap());
+    assert_eq!(answers.map(|answer| (answer.id, answer.result.is_ok())), [(1, true), (3, true), (2, true)]);
+}
+
+#[test]
 fn calls_beyond_the_limit_are_refused_and_the_others_answered() {
     const CALLS: usize = 33_000;
     let node = Node::start();

@@ -33,6 +33,8 @@ pub(super) struct Group {
     pub(super) steady_for: Duration,
     /// For how long all the candidates that were passed over have been silent.
     pub(super) others_silent_for: Duration,
+    /// How many candidates have not answered, although they may be running.
+    unheard: usize,
 }
 
 impl Group {
@@ -43,6 +45,7 @@ impl Group {
             decided: true,
             steady_for: Duration::MAX,
             others_silent_for: Duration::MAX,
+            unheard: 0,
         };
         let Some(myself) = topology.member(me.key) else { return Self { decided: false, ..group } };
         let mut hosts: SmallVec<[&Name; BACKUPS + 1]> = SmallVec::from_slice(&[&myself.host]);
@@ -62,13 +65,24 @@ impl Group {
                 }
                 Health::Unknown => {
                     group.decided = false;
+                    group.unheard += 1;
                     hosts.push(&candidate.host);
                 }
-                Health::Silent(span) => group.others_silent_for = group.others_silent_for.min(span),
+                Health::Silent(span) => {
+                    group.others_silent_for = group.others_silent_for.min(span);
+                    group.unheard += 1;
+                }
                 Health::Gone => {}
             }
         }
         group
+    }
+
+    /// Whether this node hears nobody, while enough others to make a group may be running.
+    ///
+    /// It must not take a shard to itself then, or its crash alone would lose what they could have kept.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.backups.is_empty() && self.unheard >= BACKUPS
     }
 }
 

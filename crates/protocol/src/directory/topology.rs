@@ -139,16 +139,7 @@ mod tests {
 
     fn member(id: NodeId) -> Member {
         let name = Name::new("node").unwrap();
-        Member {
-            id,
-            name: name.clone(),
-            host: name,
-            address: String::new(),
-            draining: false,
-            stopping: false,
-            rack: None,
-            protocols: None,
-        }
+        Member { id, ..Member::new(name, id.incarnation, String::new()) }
     }
 
     fn config(first: u32, last: u32, epoch: u64, id: u64) -> ShardConfig {

@@ -9,12 +9,15 @@
 //! | anybody | which members a stripe means, and how a chunk is cut | [`members`], [`Layout`] |
 //! | a writer | which chunks are worth the wear, and when they leave | [`WriteBudget`], [`WriteQueue`] |
 //! | a holder | what it keeps, and what goes when it is full | [`References`] |
+//! | a holder | how often it asks what is still listed | [`SweepPace`] |
+//! | a holder | who takes its fragments when it leaves | [`adds_a_holder`] |
 //! | a holder | which lost fragments it makes again | [`Siblings`], [`to_rebuild`] |
 //! | a reader | whom to ask, and which fragments to read from whom | [`Search`], [`ReadPlan`] |
 //! | a reader | whom to wait for while the cluster starts | [`Latecomers`] |
 
 mod budget;
 mod latecomers;
+mod pace;
 mod queue;
 mod reads;
 mod references;
@@ -28,10 +31,11 @@ use std::time::Duration;
 
 pub use budget::WriteBudget;
 pub use latecomers::Latecomers;
+pub use pace::SweepPace;
 pub use queue::{Queued, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
 pub use references::{Listing, Reference, References, Released, Stored};
-pub use repair::{Siblings, to_rebuild};
+pub use repair::{Siblings, adds_a_holder, to_rebuild};
 pub use search::{Goal, Holdings, Locations, Search};
 pub use stripe::{Fragment, FragmentId, Layout, members, stripe_of, writable};
 

@@ -15,7 +15,7 @@ use tensorkeel_core::{ChunkRef, SessionId, Stamp};
 use super::Reference;
 use crate::Time;
 
-/// Less than this waits for company, but no longer than [`LINGER`].
+/// Less than this waits for more, but no longer than [`LINGER`].
 const MIN_BATCH_BYTES: u64 = 256 << 10;
 const LINGER: Duration = Duration::from_secs(1);
 const MAX_BATCH_BYTES: u64 = 4 << 20;
@@ -99,14 +99,14 @@ impl<B> WriteQueue<B> {
     /// Whether `bytes` more should be meant for the drives. `follows_disk` is as for [`super::WriteBudget::admit`].
     pub fn admit(&mut self, now: Time, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (is_behind, queued_bytes) = (self.is_behind(now), self.queued_bytes());
-        let has_room = !is_behind || queued_bytes <= 2 * self.limit_bytes;
+        let is_within_bound = !is_behind || queued_bytes <= 2 * self.limit_bytes;
         let is_admitted = match follows_disk {
             _ if self.is_full(now) => false,
             // A hole would make all the rest of the session useless.
-            Some(true) => has_room,
+            Some(true) => is_within_bound,
             None => !is_behind,
             Some(false) if queued_bytes <= self.limit_bytes / IDLE_DIVISOR => return true,
-            Some(false) => has_room && self.debt_bytes < 2 * self.limit_bytes,
+            Some(false) => is_within_bound && self.debt_bytes < 2 * self.limit_bytes,
         };
         self.debt_bytes = match follows_disk {
             _ if !is_admitted => self.debt_bytes,
@@ -149,9 +149,9 @@ impl<B> WriteQueue<B> {
         Some(if is_enough { since } else { since + LINGER })
     }
 
-    /// The next batch, if one is due or if `hurry`. Its chunks have one stripe. Say when it is [`Self::done`].
-    pub fn take(&mut self, now: Time, hurry: bool) -> Option<Vec<Queued<B>>> {
-        self.poll_timeout().filter(|due| hurry || *due <= now)?;
+    /// The next batch, if one is due or if `is_flushing`. Its chunks have one stripe. Say when it is [`Self::done`].
+    pub fn take(&mut self, now: Time, is_flushing: bool) -> Option<Vec<Queued<B>>> {
+        self.poll_timeout().filter(|due| is_flushing || *due <= now)?;
         let (stripe, mut batch, mut bytes) = (self.waiting.front()?.1.chunk.stripe, Vec::new(), 0);
         while bytes < MAX_BATCH_BYTES
             && batch.len() < MAX_BATCH_CHUNKS

@@ -244,7 +244,7 @@ impl<B> ReadPlan<B> {
             *ticks -= 1;
             *ticks > 0
         });
-        let (mut hedged, mut hopeless) = (Vec::new(), Vec::new());
+        let (mut hedged, mut timed_out) = (Vec::new(), Vec::new());
         for pull in self.pulls.values_mut() {
             pull.ticks += 1;
             let is_late = pull.is_urgent && pull.ticks > LATE_TICKS + 3 * self.usual_ticks / 16;
@@ -253,10 +253,10 @@ impl<B> ReadPlan<B> {
             }
             let timeout = if pull.is_urgent { TIMEOUT_TICKS } else { BACKGROUND_TIMEOUT_TICKS };
             if u64::from(pull.ticks) > u64::from(timeout) + pull.bytes / self.limits.least_bytes_per_tick {
-                hopeless.push(pull.holder);
+                timed_out.push(pull.holder);
             }
         }
-        hopeless.into_iter().for_each(|holder| self.give_up(holder));
+        timed_out.into_iter().for_each(|holder| self.give_up(holder));
         hedged.into_iter().for_each(|chunk| self.review(chunk));
     }
 
@@ -311,7 +311,7 @@ impl<B> ReadPlan<B> {
     /// Restores a chunk if it can be, pulls what it still needs, or misses it.
     fn review(&mut self, chunk: ChunkId) {
         let Some(wanted) = self.chunks.get_mut(&chunk).filter(|wanted| !wanted.is_restoring) else { return };
-        if wanted.is_hopeless() {
+        if wanted.is_unrecoverable() {
             self.forget(chunk);
             return self.actions.push_back(ReadAction::Miss(chunk));
         }
@@ -415,7 +415,7 @@ impl<B> Wanted<B> {
         self.usable().filter(|(_, it)| counts(it)).fold(0, |bits, (_, it)| bits | 1 << it.fragment.index())
     }
 
-    fn is_hopeless(&self) -> bool {
+    fn is_unrecoverable(&self) -> bool {
         let left = self.fragments(|offer| !matches!(offer.progress, Progress::Lacking)).count_ones();
         (left as usize) < self.needed || self.suspect >= Some(self.offers.len())
     }

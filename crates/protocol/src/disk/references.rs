@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, Namespace, SessionId, Stamp, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, Namespace, SessionId, Stamp, Stripe};
 
 use super::{Fragment, FragmentId, Holdings};
 use crate::lists::make_room;
@@ -94,6 +94,22 @@ struct Held {
     is_confirmed: bool,
 }
 
+impl Reference {
+    /// Each of `chunks` with its reference. The first is at position `at`.
+    pub fn to_each(
+        session: &SessionId,
+        stamp: Stamp,
+        mut at: u32,
+        chunks: &[ChunkRef],
+    ) -> impl Iterator<Item = (ChunkRef, Self)> {
+        chunks.iter().map(move |chunk| {
+            let position = at;
+            at += chunk.blocks;
+            (*chunk, Self { session: session.clone(), stamp, position })
+        })
+    }
+}
+
 impl References {
     /// `stored` has been written for `reference`, or was there already. Returns whether the reference is new.
     pub fn add(&mut self, now: Time, stored: Stored, reference: &Reference) -> bool {
@@ -111,6 +127,11 @@ impl References {
     /// The fragments of `chunk` that are here, whether or not they count yet.
     pub fn stored(&self, chunk: ChunkId) -> impl Iterator<Item = Stored> {
         self.of_chunk(chunk).map(|(id, held)| held.stored(*id))
+    }
+
+    /// Whether a fragment is here, whether or not it counts yet.
+    pub fn has(&self, id: FragmentId) -> bool {
+        self.fragments.contains_key(&id)
     }
 
     /// Whether `session` refers to anything.
@@ -133,11 +154,6 @@ impl References {
     /// Every session that refers to something, from the one that follows `after`.
     pub fn sessions(&self, after: Option<&SessionId>) -> impl Iterator<Item = &SessionId> {
         self.sessions.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(id, _)| id)
-    }
-
-    /// How many those are.
-    pub fn session_count(&self) -> usize {
-        self.sessions.len()
     }
 
     /// Those of them that were found on disk, and that have not been judged since.

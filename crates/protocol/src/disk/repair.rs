@@ -3,7 +3,7 @@
 //! Only a change among the members calls for repair. A fragment that a running holder has evicted is not made again, or full
 //! drives would wear each other out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_core::{Member, NodeId, NodeKey, Stripe};
@@ -12,8 +12,8 @@ use super::{Fragment, Layout, Locations, members};
 use crate::Time;
 use crate::directory::Topology;
 
-/// So many members beyond a layout's may have stood in for others.
-const STAND_INS: usize = 2;
+/// So many members beyond a layout's may hold fragments in place of others.
+const SUBSTITUTES: usize = 2;
 /// A member that went without a word gets one part in this many of the grace. Few come back that soon, a second
 /// loss meanwhile costs whole sessions, and a repair that was not needed costs only what it has written by then.
 const SILENCE_DIVISOR: u32 = 6;
@@ -66,7 +66,7 @@ impl Siblings {
         }
         let is_hit = |stripe: &Stripe| {
             let distance = |key: NodeKey| key.0.wrapping_sub(u64::from(stripe.0.get()) << u32::BITS);
-            let (members, nearest) = (members(topology, *stripe), layout.fragments().len() + STAND_INS);
+            let (members, nearest) = (members(topology, *stripe), layout.fragments().len() + SUBSTITUTES);
             let reach = members.get(..nearest).and_then(|it| it.iter().map(|it| distance(it.id.key)).max());
             changed.iter().any(|key| reach.is_none_or(|reach| distance(*key) <= reach))
         };
@@ -82,4 +82,33 @@ pub fn to_rebuild(me: NodeId, locations: &Locations) -> Option<(Fragment, Vec<(N
     let &(_, first) = left.first().filter(|(holder, _)| *holder == me)?;
     let lost = first.family().find(|fragment| left.iter().all(|(_, it)| it != fragment))?;
     Some((lost, left))
+}
+
+/// Whether more of a chunk's different fragments would lie on different holders, if `new` joined `locations`.
+///
+/// That may be so for a holder that has a fragment already: repairs and late writes leave some fragments twice.
+pub fn adds_a_holder(locations: &[(NodeId, Fragment)], new: (NodeId, Fragment)) -> bool {
+    let same_layout = locations.iter().copied().filter(|(_, it)| it.needed() == new.1.needed());
+    let before = Vec::from_iter(same_layout);
+    spread(&[&before[..], &[new]].concat(), new.1) > spread(&before, new.1)
+}
+
+/// The size of a maximum matching of the holders with the fragments of the family of `one`.
+fn spread(locations: &[(NodeId, Fragment)], one: Fragment) -> usize {
+    let mut matched = BTreeMap::new();
+    one.family().filter(|&fragment| augment(locations, fragment, &mut matched, &mut BTreeSet::new())).count()
+}
+
+fn augment(
+    locations: &[(NodeId, Fragment)],
+    fragment: Fragment,
+    matched: &mut BTreeMap<NodeId, Fragment>,
+    visited: &mut BTreeSet<NodeId>,
+) -> bool {
+    let mut holders = locations.iter().filter(|(_, it)| *it == fragment).map(|(holder, _)| *holder);
+    let free = holders.find(|holder| {
+        visited.insert(*holder)
+            && matched.get(holder).copied().is_none_or(|other| augment(locations, other, matched, visited))
+    });
+    free.map(|holder| matched.insert(holder, fragment)).is_some()
 }

@@ -56,13 +56,13 @@ pub struct Locations(pub SmallVec<[(NodeId, Fragment); 4]>);
 #[derive(Debug, Clone)]
 struct Asked {
     node: NodeId,
-    standing: Standing,
+    state: State,
     silent_ticks: u32,
     pulse: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Standing {
+enum State {
     Due,
     Awaited,
     Answered,
@@ -73,7 +73,7 @@ enum Standing {
 impl Search {
     /// For this many chunks, among a stripe's [`super::members`]. `layout` is the usual one.
     pub fn new(goal: Goal, layout: Layout, members: impl IntoIterator<Item = NodeId>, chunks: usize) -> Self {
-        let asked = |node| Asked { node, standing: Standing::Due, silent_ticks: 0, pulse: 0 };
+        let asked = |node| Asked { node, state: State::Due, silent_ticks: 0, pulse: 0 };
         let members: Vec<_> = members.into_iter().map(asked).collect();
         let reach = layout.fragments().len().min(members.len());
         Self { goal, layout, members, reach, found: vec![Locations::default(); chunks], ticks: 0 }
@@ -84,8 +84,8 @@ impl Search {
         if (self.ticks >= LATE_TICKS || !self.is_waiting()) && !self.has_reached_goal() {
             self.reach = self.members.len();
         }
-        let member = self.members[..self.reach].iter_mut().find(|it| it.standing == Standing::Due)?;
-        member.standing = Standing::Awaited;
+        let member = self.members[..self.reach].iter_mut().find(|it| it.state == State::Due)?;
+        member.state = State::Awaited;
         Some(member.node)
     }
 
@@ -94,7 +94,7 @@ impl Search {
         let Some(member) = self.members.iter_mut().find(|member| member.node == node) else { return };
         member.silent_ticks = 0;
         if !holdings.may_grow {
-            member.standing = Standing::Answered;
+            member.state = State::Answered;
         }
         for (index, fragment) in holdings.fragments {
             if let Some(Locations(known)) = self.found.get_mut(index as usize)
@@ -107,23 +107,23 @@ impl Search {
 
     /// The process of `node` no longer exists.
     pub fn gone(&mut self, node: NodeId) {
-        let unanswered = self.members.iter_mut().filter(|it| it.standing != Standing::Answered);
-        unanswered.filter(|it| it.node == node).for_each(|it| it.standing = Standing::GivenUp);
+        let unanswered = self.members.iter_mut().filter(|it| it.state != State::Answered);
+        unanswered.filter(|it| it.node == node).for_each(|it| it.state = State::GivenUp);
     }
 
     /// Call it every [`super::TICK`]. `pulse` changes whenever anything comes from a node.
     pub fn tick(&mut self, pulse: impl Fn(NodeId) -> u32, is_deposed: impl Fn(NodeId) -> bool) {
         self.ticks += 1;
-        for member in self.members.iter_mut().filter(|member| member.standing == Standing::Awaited) {
+        for member in self.members.iter_mut().filter(|member| member.state == State::Awaited) {
             let before = std::mem::replace(&mut member.pulse, pulse(member.node));
             member.silent_ticks = if before == member.pulse { member.silent_ticks + 1 } else { 0 };
             if self.ticks >= MAX_TICKS
                 || member.silent_ticks >= SILENT_TICKS
                 || (member.silent_ticks > DEPOSED_TICKS && is_deposed(member.node))
             {
-                member.standing = Standing::GivenUp;
+                member.state = State::GivenUp;
             } else if self.ticks.is_multiple_of(REPEAT_TICKS) {
-                member.standing = Standing::Due;
+                member.state = State::Due;
             }
         }
     }
@@ -135,7 +135,7 @@ impl Search {
 
     /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment.
     pub fn is_all_lost(&self) -> bool {
-        let unheard = self.members.iter().filter(|member| member.standing != Standing::Answered).count();
+        let unheard = self.members.iter().filter(|member| member.state != State::Answered).count();
         let usual = self.layout.on_hosts(self.members.len()).fragments().next();
         self.found.iter().all(|Locations(found)| {
             let fragments =
@@ -147,7 +147,7 @@ impl Search {
     /// The members that have not answered, unless the others had enough.
     pub fn missing_members(&self) -> impl Iterator<Item = NodeId> {
         let members = if self.has_reached_goal() { &[] } else { &self.members[..] };
-        members.iter().filter(|member| member.standing != Standing::Answered).map(|member| member.node)
+        members.iter().filter(|member| member.state != State::Answered).map(|member| member.node)
     }
 
     /// What has been found of each chunk.
@@ -156,7 +156,7 @@ impl Search {
     }
 
     fn is_waiting(&self) -> bool {
-        self.members[..self.reach].iter().any(|it| matches!(it.standing, Standing::Due | Standing::Awaited))
+        self.members[..self.reach].iter().any(|it| matches!(it.state, State::Due | State::Awaited))
     }
 
     fn has_reached_goal(&self) -> bool {

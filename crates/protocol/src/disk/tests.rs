@@ -28,16 +28,7 @@ fn ring(places: &[(&str, Option<&str>)]) -> Topology {
 
 fn member(id: NodeId, host: &str, rack: Option<&str>) -> Member {
     let (host, rack) = (Name::new(host).unwrap(), rack.map(|rack| Name::new(rack).unwrap()));
-    Member {
-        id,
-        name: host.clone(),
-        host,
-        address: String::new(),
-        draining: false,
-        stopping: false,
-        rack,
-        protocols: None,
-    }
+    Member { id, rack, ..Member::new(host, id.incarnation, String::new()) }
 }
 
 fn chunk(number: u32, bytes: u32) -> ChunkRef {
@@ -157,6 +148,19 @@ mod stripes {
         let rebuilds = |me, left: &[u64]| to_rebuild(node(me), &on(left)).map(|(lost, _)| lost);
         assert_eq!([1, 2, 3].map(|me| rebuilds(me, &[1, 2, 3])), [Some(fragment(0)), None, None]);
         assert_eq!([rebuilds(0, &[0, 1, 2, 3]), rebuilds(0, &[0, 1])], [None, None]);
+    }
+
+    #[test]
+    fn a_fragment_that_is_handed_over_goes_where_one_host_s_absence_still_costs_nothing() {
+        let heirs = |left: &[(u64, usize)], leaving| {
+            let left = Vec::from_iter(left.iter().map(|&(holder, index)| (node(holder), fragment(index))));
+            Vec::from_iter((1..5).filter(|&heir| adds_a_holder(&left, (node(heir), fragment(leaving)))))
+        };
+
+        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3)], 0), [4]);
+        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (4, 3)], 0), [3, 4], "these two have the same one");
+        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (3, 0)], 0), [4], "its other copy has no host of its own");
+        assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (4, 0)], 0), [0; 0]);
     }
 }
 

@@ -152,7 +152,7 @@ impl BroadcastChain {
                     self.unseat(|node, _| node == parent);
                 }
             }
-            News::Intake { bytes_per_s, turns_percent, backlogged } => {
+            News::Throughput { bytes_per_s, turns_percent, backlogged } => {
                 member.turns.update(turns_percent);
                 self.best_bytes_per_s = self.best_bytes_per_s.max(bytes_per_s);
                 let least = SLOW * self.best_bytes_per_s as f64 * self.spare(from);

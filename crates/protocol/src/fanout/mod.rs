@@ -108,7 +108,7 @@ pub enum News {
     /// Nothing.
     None,
     /// The replica's rate over a recent stretch with one plan.
-    Intake {
+    Throughput {
         /// Verified bytes a second, from all senders.
         bytes_per_s: u64,
         /// How much of its link turns took meanwhile, both ways added up. Weights cannot expect that part.

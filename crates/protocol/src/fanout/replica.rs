@@ -16,7 +16,7 @@ use crate::Time;
 
 /// A rate is measured for at least this long, and until a chunk has arrived, so that even the slowest
 /// link makes progress between two changes of plan.
-const INTAKE_WINDOW: Duration = Duration::from_millis(450);
+const THROUGHPUT_WINDOW: Duration = Duration::from_millis(450);
 /// A feed is judged by the best of this many windows in a row, so that a burst of turns is not taken for slowness.
 const BACKLOG_WINDOWS: usize = 3;
 /// After this many failures, a parent that the tracker still names is passed over.
@@ -181,7 +181,7 @@ impl Replica {
     }
 
     /// Counts verified bytes. `starved` says that the sender had to wait for a chunk of its own.
-    pub fn handle_intake(&mut self, feed: FeedId, bytes: u64, starved: bool) {
+    pub fn handle_received(&mut self, feed: FeedId, bytes: u64, starved: bool) {
         if let Some(open) = self.feeds.get_mut(&feed) {
             open.bytes += bytes;
             open.starved |= starved;
@@ -281,7 +281,7 @@ impl Replica {
 
     fn measure(&mut self, now: Time) -> News {
         let bytes: u64 = self.feeds.values().map(|open| open.bytes).sum();
-        if now < self.measuring_since + INTAKE_WINDOW || bytes + self.turn_bytes == 0 {
+        if now < self.measuring_since + THROUGHPUT_WINDOW || bytes + self.turn_bytes == 0 {
             return News::None;
         }
         let seconds = now.since(std::mem::replace(&mut self.measuring_since, now)).as_secs_f64();
@@ -297,7 +297,7 @@ impl Replica {
         let turn_bytes_per_s = std::mem::take(&mut self.turn_bytes) as f64 / seconds;
         let turns_percent =
             self.setup.link_bytes_per_s.map_or(0.0, |link| 100.0 * turn_bytes_per_s / link as f64) as u8;
-        News::Intake { bytes_per_s: (bytes as f64 / seconds) as u64, turns_percent, backlogged }
+        News::Throughput { bytes_per_s: (bytes as f64 / seconds) as u64, turns_percent, backlogged }
     }
 
     /// Opens and closes feeds until they match [`Self::planned_feeds`].

@@ -8,6 +8,10 @@
 //! others do not grow. In the order of arrival, all would take turns at pushing each other out of memory.
 //!
 //! Turns that have much to fetch hold memory for long. They come after all others, and share only half of it.
+//!
+//! A large put needs memory that no ticket has foreseen, and ends a turn. So it goes before all turns. Puts share a
+//! quarter of memory, since the requests of one conversation all put the same blocks, and then wait for each other.
+//!
 //! A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
 
 use std::cmp::Reverse;
@@ -18,14 +22,19 @@ use crate::Time;
 
 /// Turns that fetch share this fraction of the memory, unless one is alone.
 const FETCHING_DIVISOR: u64 = 2;
+/// Large puts share this fraction, unless one is alone.
+const PUTTING_DIVISOR: u64 = 4;
 /// This fraction is left for appends. A turn is also let in while the others take no more than that.
 const HEADROOM_DIVISOR: u64 = 8;
-/// A turn that lacks less than this fraction does not count as fetching.
+/// A turn that lacks less than this fraction does not count as fetching. A put of less is not large.
 const BRIEF_DIVISOR: u64 = 32;
 /// A ticket lapses this long after its fetch, and as long after a reservation was last held up,
 const LAPSE: Duration = Duration::from_secs(1);
 /// but no later than this after its fetch.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
+
+/// Puts rank above every session, and so in the order of their arrival.
+const PUT_RANK: Reverse<u64> = Reverse(u64::MAX);
 
 /// A node's turns in flight, and those that wait to be.
 pub struct Admission {
@@ -93,6 +102,18 @@ impl Admission {
         id
     }
 
+    /// A put of `bytes` has come. A small one needs no ticket.
+    pub fn enter_put(&mut self, now: Time, bytes: u64) -> Option<TicketId> {
+        if bytes <= self.capacity_bytes / BRIEF_DIVISOR || bytes > self.capacity_bytes {
+            return None;
+        }
+        (self.last_id, self.polled) = (self.last_id + 1, None);
+        let id = TicketId(PUT_RANK, self.last_id);
+        self.waiting.insert(id, (now, Demand { bytes, absent_bytes: 0 }));
+        self.poll(now);
+        Some(id)
+    }
+
     /// Whether it has yet to be let in.
     pub fn is_waiting(&self, id: TicketId) -> bool {
         self.waiting.contains_key(&id)
@@ -143,6 +164,12 @@ impl Admission {
         self.admitted.entry(id).and_modify(|it| it.fetched = Some(now));
     }
 
+    /// A call has taken its memory back from the engine, so it no longer lapses.
+    pub fn resume(&mut self, id: TicketId) {
+        self.polled = None;
+        self.admitted.entry(id).and_modify(|it| it.fetched = None);
+    }
+
     /// It pins nothing any more, or has gone without being let in.
     pub fn leave(&mut self, now: Time, id: TicketId) {
         self.polled = None;
@@ -167,13 +194,34 @@ impl Admission {
         let lapsed = self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now));
         self.admitted_bytes -= lapsed.map(|(_, it)| it.demand.bytes).sum::<u64>();
 
-        self.admit_waiters();
+        if self.admit_puts() {
+            self.admit_turns();
+        }
         *self.polled.insert(self.admitted.values().filter_map(lapse).min())
     }
 
-    fn admit_waiters(&mut self) {
+    /// Returns whether turns may follow. They may not while a put waits for their memory.
+    fn admit_puts(&mut self) -> bool {
+        while let Some((&id, &(_, Demand { bytes, .. }))) = self.waiting.first_key_value()
+            && id.is_put()
+        {
+            let puts = self.admitted.iter().take_while(|(id, _)| id.is_put());
+            let putting_bytes: u64 = puts.map(|(_, it)| it.demand.bytes).sum();
+            if putting_bytes > 0 && putting_bytes + bytes > self.capacity_bytes / PUTTING_DIVISOR {
+                return true;
+            }
+            if self.admitted_bytes + bytes > self.capacity_bytes {
+                return false;
+            }
+            self.promote(id);
+        }
+        true
+    }
+
+    fn admit_turns(&mut self) {
         let mut fetching_bytes = self.fetching_bytes();
-        let waiting = self.waiting.iter().map(|(id, (_, demand))| (*id, *demand));
+        let waiting =
+            self.waiting.iter().filter(|(id, _)| !id.is_put()).map(|(id, (_, demand))| (*id, *demand));
         let (fetches, others): (Vec<_>, Vec<_>) = waiting.partition(|(_, demand)| self.is_fetching(demand));
         let mut all_fit = true;
         for (id, Demand { bytes, .. }) in others {
@@ -216,6 +264,12 @@ impl Admission {
 
     fn is_fetching(&self, demand: &Demand) -> bool {
         demand.absent_bytes > self.capacity_bytes / BRIEF_DIVISOR
+    }
+}
+
+impl TicketId {
+    fn is_put(self) -> bool {
+        self.0 == PUT_RANK
     }
 }
 
@@ -304,6 +358,35 @@ mod tests {
         admission.time_out(second);
 
         assert_eq!([first, second].map(|id| admission.is_waiting(id)), [false, true]);
+    }
+
+    #[test]
+    fn a_large_put_goes_before_all_turns_and_may_use_the_headroom() {
+        let mut admission = Admission::new(80);
+        let [_, second] = [50, 20].map(|bytes| enter(&mut admission, local(bytes)));
+        assert_eq!(admission.enter_put(START, 2), None);
+        let put = admission.enter_put(START, 30).unwrap();
+        admission.leave(START, second);
+        let next = enter(&mut admission, local(5));
+
+        assert_eq!([put, next].map(|id| admission.is_waiting(id)), [false, true]);
+    }
+
+    #[test]
+    fn puts_wait_for_each_other_in_order_and_turns_pass_them() {
+        let mut admission = Admission::new(80);
+        let puts = [15, 10, 15].map(|bytes| admission.enter_put(START, bytes).unwrap());
+        let turn = enter(&mut admission, local(20));
+        assert!(!admission.is_waiting(turn));
+        admission.fetched(START, puts[0]);
+        admission.resume(puts[0]);
+        admission.poll(START + LONGEST_HOLD);
+        assert_eq!(puts.map(|id| admission.is_waiting(id)), [false, true, true]);
+
+        admission.leave(START + LONGEST_HOLD, puts[0]);
+        admission.poll(START + LONGEST_HOLD);
+
+        assert_eq!(puts.map(|id| admission.is_waiting(id)), [false, false, true]);
     }
 
     #[test]

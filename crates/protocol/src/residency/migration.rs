@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeId, SessionId};
 
-use super::Action;
 use super::table::{Cursor, Payload, Table};
+use super::{Action, MIGRATION_WAIT};
 use crate::Time;
 
 /// A node keeps this fraction of its memory available, so that turns seldom wait for a move.
@@ -36,7 +36,7 @@ const SETTLING: Duration = Duration::from_secs(1);
 /// Meanwhile the peers are asked this often.
 const RETRY: Duration = Duration::from_millis(50);
 const MAX_MOVES: usize = 8;
-/// The search for sessions to move ends at this many, once they take this fraction of the memory.
+/// The search for sessions to move ends at this many, once those that may move take this fraction of the memory.
 const MAX_CANDIDATES: usize = 256;
 const CANDIDATES_DIVISOR: u64 = 4;
 const MAX_SCANNED_ENTRIES: usize = 16_384;
@@ -116,10 +116,10 @@ impl Migration {
         }
     }
 
-    /// For a reservation that came at `since` while sessions were moving: when its last retry was due, and its next.
+    /// For a reservation that came at `since`, for as long as sessions move: when its last retry was due, and its next.
     pub(super) fn retries(&self, now: Time, since: Time) -> Option<(Time, Time)> {
-        let is_settling = self.last_move.is_some_and(|ended| since < ended + SETTLING);
-        (self.is_enabled && is_settling && now < since + SETTLING).then(|| {
+        let ended = self.last_move.filter(|ended| self.is_enabled && since < *ended + SETTLING)?;
+        (now < (ended.max(since) + SETTLING).min(since + MIGRATION_WAIT)).then(|| {
             let last = since + RETRY * (now.since(since).as_nanos() / RETRY.as_nanos()) as u32;
             (last, last + RETRY)
         })
@@ -149,13 +149,15 @@ impl Migration {
         })
     }
 
-    /// Plans the moves that clear `wanted_bytes`, given what each of `peers` could take.
+    /// Plans the moves that clear `wanted_bytes`, of which turns wait for `awaited_bytes`, given what each of `peers`
+    /// could take. If `only_chains` would be lost, a session is no more worth moving than they are.
     pub(super) fn surveyed<P: Payload, T>(
         &mut self,
         table: &mut Table<P, T>,
         mut peers: Vec<(NodeId, u64)>,
         mut wanted_bytes: u64,
-        is_awaited: bool,
+        awaited_bytes: u64,
+        only_chains: bool,
         is_growing: impl Fn(&SessionId) -> bool,
     ) -> Vec<Action> {
         let Some(began) = self.began.filter(|_| std::mem::take(&mut self.is_surveying)) else {
@@ -163,33 +165,37 @@ impl Migration {
         };
         peers.retain(|(peer, _)| self.moving.iter().all(|(_, to, _)| to != peer));
         self.rounds += 1;
+        let is_awaited = awaited_bytes > 0;
         let margin = self.capacity_bytes / if is_awaited { URGENT_DIVISOR } else { WATERMARK_DIVISOR };
         let most = peers.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0);
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
         self.peers_take_chains = most >= self.capacity_bytes / CHAINS_DIVISOR;
         let is_needed = wanted_bytes > 0 && self.moving.is_empty();
+        let may_move = |it: &Candidate| {
+            // One that has been used here since it was tried has come back.
+            let was_tried =
+                || self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
+            let is_new =
+                || self.arrived.iter().any(|(id, when)| *id == *it.session && began.since(*when) < REST);
+            (!(it.is_chain || only_chains) || self.peers_take_chains)
+                && !(it.is_pinned || was_tried() || is_growing(&it.session) || is_new())
+        };
         let (mut idle, mut busy) = if most > margin {
-            candidates(table, self.capacity_bytes / CANDIDATES_DIVISOR)
+            candidates(table, self.capacity_bytes / CANDIDATES_DIVISOR, may_move)
         } else {
             Default::default()
         };
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
-        busy.retain(|_| is_awaited && self.moving.is_empty() && self.peers_have_capacity);
-        // One that has been used here since it was tried has come back.
-        let was_tried =
-            |it: &Candidate| self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
-        for group in [&mut idle, &mut busy] {
-            group.retain(|it| !it.is_chain || self.peers_take_chains);
-            group.retain(|it| !it.is_pinned && !was_tried(it) && !is_growing(&it.session));
-            group.retain(|it| {
-                self.arrived.iter().all(|(id, when)| *id != *it.session || began.since(*when) >= REST)
-            });
+        busy.retain(|it| is_awaited && self.moving.is_empty() && self.peers_have_capacity && may_move(it));
+        idle.retain(may_move);
+        // Rounds of idle sessions that cannot free what is awaited would only use up the turns' time.
+        let mut sizes = Vec::from_iter(idle.iter().map(|it| it.bytes));
+        sizes.sort_unstable();
+        if sizes.iter().rev().take(MAX_MOVES).sum::<u64>() < awaited_bytes {
+            idle.append(&mut busy);
         }
-        // Idle sessions that all together fall short of one move's share would only use up the turn's time.
-        let idle_bytes: u64 = idle.iter().map(|it| it.bytes).sum();
-        let groups = if idle_bytes < wanted_bytes / MAX_MOVES as u64 { [busy, idle] } else { [idle, busy] };
         let mut moves = Vec::new();
-        for mut group in groups {
+        for mut group in [idle, busy] {
             if !moves.is_empty() {
                 break;
             }
@@ -238,9 +244,14 @@ impl Migration {
 }
 
 /// The sessions whose only copies would be evicted next, and apart from them those of the busiest quarter.
-fn candidates<P: Payload, T>(table: &mut Table<P, T>, enough_bytes: u64) -> (Vec<Candidate>, Vec<Candidate>) {
+fn candidates<P: Payload, T>(
+    table: &mut Table<P, T>,
+    enough_bytes: u64,
+    may_move: impl Fn(&Candidate) -> bool,
+) -> (Vec<Candidate>, Vec<Candidate>) {
     let (mut cursor, mut sessions) = (Cursor::default(), Vec::<Candidate>::new());
-    let (mut places, mut seen_bytes) = (BTreeMap::new(), 0);
+    // Whether each session counts towards `enough_bytes`, which its first entry decides.
+    let (mut places, mut counts, mut seen_bytes) = (BTreeMap::new(), Vec::new(), 0);
     for _ in 0..MAX_SCANNED_ENTRIES {
         let Some(id) = table.next(&mut cursor) else {
             // Blocks that were put and never read come first however new they are, so the order does not show this.
@@ -252,8 +263,8 @@ fn candidates<P: Payload, T>(table: &mut Table<P, T>, enough_bytes: u64) -> (Vec
         let entry = table.get(id);
         let Some(session) = entry.session().filter(|_| entry.is_only_copy()) else { continue };
         let (bytes, last_use, is_pinned) = (entry.bytes(), entry.last_use(), entry.is_pinned());
-        seen_bytes += bytes;
-        match *places.entry(session.clone()).or_insert(sessions.len()) {
+        let place = *places.entry(session.clone()).or_insert(sessions.len());
+        match place {
             known if known < sessions.len() => {
                 let known = &mut sessions[known];
                 known.bytes += bytes;
@@ -261,14 +272,18 @@ fn candidates<P: Payload, T>(table: &mut Table<P, T>, enough_bytes: u64) -> (Vec
                 known.is_pinned |= is_pinned;
             }
             MAX_CANDIDATES.. if seen_bytes >= enough_bytes => break,
-            _ => sessions.push(Candidate {
-                session: session.clone(),
-                bytes,
-                last_use,
-                is_pinned,
-                is_chain: entry.was_put(),
-            }),
+            _ => {
+                let (session, is_chain) = (session.clone(), entry.was_put());
+                counts.push(may_move(sessions.push_mut(Candidate {
+                    session,
+                    bytes,
+                    last_use,
+                    is_pinned,
+                    is_chain,
+                })));
+            }
         }
+        seen_bytes += if counts[place] && !is_pinned { bytes } else { 0 };
     }
     (sessions, Vec::new())
 }

@@ -218,14 +218,18 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// An [`Action::Survey`] has ended, with what each peer that answered could take.
     pub fn surveyed(&mut self, now: Time, peers: Vec<(NodeId, u64)>) {
-        let (wanted_bytes, is_awaited) = (self.shortfall_bytes(now), self.waits_for(Wait::Migration));
+        let (wanted_bytes, awaited_bytes) = (self.shortfall_bytes(now), self.awaited_bytes());
+        let mut claims = Vec::from_iter(self.waiters.iter().map(|waiter| waiter.claim.clone()));
+        claims.push(Claim { bytes: wanted_bytes, is_urgent: true, ..Claim::default() });
+        let only_chains = claims.iter().all(|claim| self.costs_only_chains(claim));
         let is_growing =
             |id: &SessionId| self.waiters.iter().any(|waiter| waiter.claim.session.as_ref() == Some(id));
         self.actions.extend(self.migration.surveyed(
             &mut self.table,
             peers,
             wanted_bytes,
-            is_awaited,
+            awaited_bytes,
+            only_chains,
             is_growing,
         ));
         self.poll(now);
@@ -295,7 +299,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
-    /// A later reservation that can be met does not wait for an earlier one that cannot. What is evicted for it may
+    /// A later reservation that can be met seldom waits for an earlier one that cannot. What is evicted for it may
     /// be enough for the earlier one too, and nothing else would wake that.
     fn serve_waiters(&mut self, now: Time) {
         let mut evicted_bytes = None;
@@ -322,6 +326,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     fn attempt(&mut self, now: Time, waiter: &Waiter<A::Request>) -> Attempt<A::Grant> {
         let Waiter { request, claim, since, .. } = waiter;
+        if let Some(until) = self.yields_until(now, waiter) {
+            return Attempt::Waits(Wait::Compaction, until);
+        }
         if let Some(grant) = self.allocator.allocate(request) {
             return Attempt::Granted(grant);
         }
@@ -336,7 +343,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
                 *since + if will_come { self.release_wait } else { BRIEF_WAIT },
             );
         }
-        let (mut cursor, mut may_lose) = (claim.cursor(), false);
+        let (mut cursor, mut may_lose, mut may_lose_sessions) = (claim.cursor(), false, false);
         loop {
             let victim = self.next_victim(&mut cursor, claim);
             let is_loss = victim.is_none_or(|id| self.table.get(id).is_only_copy());
@@ -349,11 +356,14 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             {
                 return Attempt::Waits(Wait::Release, until);
             }
-            if is_loss
-                && !std::mem::replace(&mut may_lose, true)
-                && let Some((reason, until)) = self.reason_to_wait(now, claim, *since)
-            {
-                return Attempt::Waits(reason, until);
+            // The chains that it has counted on may have left no hole that is large enough.
+            let is_session = victim.is_some_and(|id| !self.table.get(id).was_put());
+            if is_loss && !(may_lose_sessions || may_lose && !is_session) {
+                let only_chains = !is_session && self.costs_only_chains(claim);
+                if let Some((reason, until)) = self.reason_to_wait(now, claim, *since, only_chains) {
+                    return Attempt::Waits(reason, until);
+                }
+                (may_lose, may_lose_sessions) = (true, !only_chains);
             }
             let Some(victim) = victim else { return self.wait_or_refuse(now, claim, *since + BRIEF_WAIT) };
             let bytes = self.evict(victim);
@@ -368,8 +378,25 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
+    /// A reservation leaves alone the free memory that is being compacted for an earlier one, once that has waited long.
+    /// Small ones would otherwise take all that moves free, and a large one would never be met.
+    fn yields_until(&self, now: Time, Waiter { claim, since, .. }: &Waiter<A::Request>) -> Option<Time> {
+        let mut overdue = self.waiters.iter().take_while(|earlier| earlier.since + BRIEF_WAIT <= now);
+        let earlier = overdue.find(|earlier| earlier.compacts && earlier.claim.is_urgent)?;
+        let until = *since + if claim.is_urgent { MIGRATION_WAIT } else { BRIEF_WAIT };
+        let until = claim.refuse_by.map_or(until, |limit| limit.min(until));
+        let is_enough = self.allocator.free_bytes() >= earlier.claim.bytes.saturating_add(claim.bytes);
+        (now < until && !is_enough).then_some(until)
+    }
+
     /// What may yet spare the only copies that `claim` would evict next.
-    fn reason_to_wait(&mut self, now: Time, claim: &Claim, since: Time) -> Option<(Wait, Time)> {
+    fn reason_to_wait(
+        &mut self,
+        now: Time,
+        claim: &Claim,
+        since: Time,
+        only_chains: bool,
+    ) -> Option<(Wait, Time)> {
         let (overflows, could_compact) = (self.overflows(now), self.could_compact(now, claim, since));
         let lacking = claim.bytes.saturating_sub(self.allocator.free_bytes());
         let within = |reason, limit| (now < since + limit).then_some((reason, since + limit));
@@ -379,7 +406,6 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if !claim.is_urgent {
             return None;
         }
-        let only_chains = self.table.only_chains_are_at_stake();
         // Engines that are behind with their releases are short of processors, and moves would only add to that.
         if let Some(wait) = within(Wait::Release, self.release_wait).filter(|_| !only_chains)
             && self.all_leaving_bytes(now) >= lacking.max(self.migration.watermark_bytes())
@@ -451,6 +477,24 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         false
     }
 
+    /// Whether evicting for `claim` would spare every session. Chains that are being read cannot take their place.
+    fn costs_only_chains(&mut self, claim: &Claim) -> bool {
+        if !self.table.only_chains_are_at_stake(claim.bytes) {
+            return false;
+        }
+        let (mut cursor, mut bytes) = (claim.cursor(), 0);
+        while bytes < claim.bytes
+            && let Some(id) = self.next_victim(&mut cursor, claim)
+        {
+            let entry = self.table.get(id);
+            if entry.is_only_copy() && !entry.was_put() {
+                return false;
+            }
+            bytes += entry.bytes();
+        }
+        true
+    }
+
     /// All that views of sessions which have left or were freed still hold.
     fn all_leaving_bytes(&mut self, now: Time) -> u64 {
         self.unreachable_bytes(&Claim { bytes: u64::MAX, ..Claim::default() }).1 + self.leaving_bytes(now)
@@ -480,7 +524,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     fn could_compact(&self, now: Time, claim: &Claim, since: Time) -> bool {
-        !self.overflows(now) && self.compaction.may_help(since, claim.bytes, self.allocator.free_bytes())
+        // A node that overflows would soon evict in any case, unless far more is free than is asked for.
+        let margin = if self.overflows(now) { self.migration.watermark_bytes() } else { 0 };
+        self.compaction.may_help(since, claim.bytes.saturating_add(margin), self.allocator.free_bytes())
     }
 
     /// Starts to move sessions away if memory is short and only copies would be the next to go.
@@ -494,11 +540,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// How much has to move away to satisfy those who wait for that, and to restore the watermark.
     fn shortfall_bytes(&mut self, now: Time) -> u64 {
-        let waiting = self.waiters.iter().filter(|waiter| waiter.wait.0 == Wait::Migration);
-        let awaited: u64 = waiting.map(|waiter| waiter.claim.bytes).sum();
         let below = self.migration.watermark_bytes().saturating_sub(self.available_bytes());
         let is_at_stake = below > 0 && self.table.only_copy_is_next();
-        awaited + if is_at_stake { below.saturating_sub(self.leaving_bytes(now)) } else { 0 }
+        self.awaited_bytes() + if is_at_stake { below.saturating_sub(self.leaving_bytes(now)) } else { 0 }
+    }
+
+    /// What those who wait for a migration have asked for.
+    fn awaited_bytes(&self) -> u64 {
+        let waiting = self.waiters.iter().filter(|waiter| waiter.wait.0 == Wait::Migration);
+        waiting.map(|waiter| waiter.claim.bytes.max(1)).sum()
     }
 
     fn waits_for(&self, reason: Wait) -> bool {

@@ -234,9 +234,11 @@ impl<P: Payload, T> Table<P, T> {
             }
             match usage {
                 Use::Session => entry.uses = entry.uses.max(1),
-                Use::Read if entry.origin == Origin::Reused && entry.uses > POPULAR_READS => {}
+                Use::Read if entry.origin != Origin::Unread && entry.uses > POPULAR_READS => {}
                 Use::Read => self.edit(id, |entry| {
-                    (entry.origin, entry.uses) = (Origin::Reused, entry.uses.saturating_add(1));
+                    // A session's chunk stays one, although it is found by its keys.
+                    let origin = if entry.origin == Origin::Named { Origin::Named } else { Origin::Reused };
+                    (entry.origin, entry.uses) = (origin, entry.uses.saturating_add(1));
                 }),
             }
         }
@@ -319,19 +321,27 @@ impl<P: Payload, T> Table<P, T> {
         only_copy.is_some_and(|only_copy| oldest(Queue::Backed).is_none_or(|backed| only_copy < backed))
     }
 
-    /// Whether there are only copies, and none of a named session.
-    pub(super) fn only_chains_are_at_stake(&self) -> bool {
+    /// Whether there are only copies, and evicting `bytes` would reach none of a named session.
+    ///
+    /// Unread blocks go before sessions. They must be ample, since some are pinned and some leave only small holes.
+    pub(super) fn only_chains_are_at_stake(&self, bytes: u64) -> bool {
         let has = |queue: Queue| self.queued_bytes[queue as usize] > 0;
-        (has(Queue::Unread) || has(Queue::Reused)) && !has(Queue::Named) && !has(Queue::Unwritten)
+        let is_all =
+            (has(Queue::Unread) || has(Queue::Reused)) && !has(Queue::Named) && !has(Queue::Unwritten);
+        is_all || self.unread_go_first(bytes.saturating_add(self.capacity_bytes / UNREAD_DIVISOR))
+    }
+
+    /// Whether that is so, and still would be with `bytes` fewer of them.
+    fn unread_go_first(&self, bytes: u64) -> bool {
+        self.queued_bytes[Queue::Unread as usize].saturating_sub(bytes) > self.capacity_bytes / UNREAD_DIVISOR
+            && self.queued_bytes[Queue::Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR
     }
 
     /// The next entry in the order of eviction, pinned or not.
     pub(super) fn next(&mut self, cursor: &mut Cursor) -> Option<EntryId> {
         use Queue::{Backed, Named, Reused, Unread, Unwritten};
-        let much = self.capacity_bytes / UNREAD_DIVISOR;
-        let unread_go_first = self.queued_bytes[Unread as usize] > much
-            && self.queued_bytes[Reused as usize] <= self.capacity_bytes / REUSED_DIVISOR;
-        let ranks: &[&[Queue]] = match (unread_go_first, self.scanned_bytes > much) {
+        let is_scan = self.scanned_bytes > self.capacity_bytes / UNREAD_DIVISOR;
+        let ranks: &[&[Queue]] = match (self.unread_go_first(0), is_scan) {
             _ if cursor.skips_only_copies => &[&[Backed]],
             (true, true) => &[&[Backed, Unread], &[Reused, Named], &[Unwritten]],
             (true, false) => &[&[Backed, Unread, Reused], &[Named], &[Unwritten]],

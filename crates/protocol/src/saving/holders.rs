@@ -124,13 +124,8 @@ mod tests {
     fn members(hosts: &str) -> Vec<Member> {
         let member = |(key, host): (u64, char)| Member {
             id: NodeId { key: NodeKey(key), incarnation: Incarnation(1) },
-            name: Name::new(&format!("node-{key}")).unwrap(),
             host: Name::new(&host.to_string()).unwrap(),
-            address: String::new(),
-            draining: false,
-            stopping: false,
-            rack: None,
-            protocols: None,
+            ..Member::new(Name::new(&format!("node-{key}")).unwrap(), Incarnation(1), String::new())
         };
         (0..).zip(hosts.chars()).map(member).collect()
     }

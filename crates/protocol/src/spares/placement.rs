@@ -173,16 +173,11 @@ mod tests {
             let mut topology = Topology::default();
             for (key, &(host, rack)) in (0..).zip(places) {
                 let (host, rack) = (Name::new(host).unwrap(), rack.map(|rack| Name::new(rack).unwrap()));
-                let (id, name, address) = (node(key), host.clone(), String::new());
+                let id = node(key);
                 topology.learn_member(Member {
                     id,
-                    name,
-                    host,
-                    address,
-                    draining: false,
-                    stopping: false,
                     rack,
-                    protocols: None,
+                    ..Member::new(host, id.incarnation, String::new())
                 });
             }
             Vec::from_iter(candidates(&topology, node(0)).iter().map(|it| it.key.0))

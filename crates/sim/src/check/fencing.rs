@@ -22,7 +22,7 @@ impl Fencing {
     }
 
     pub(super) fn exposed(&mut self, replica: ReplicaId, index: u64) -> Result<(), Violation> {
-        self.exposed.insert(replica, index);
+        self.exposed.entry(replica).and_modify(|most| *most = index.max(*most)).or_insert(index);
         self.check(replica)
     }
 

@@ -123,7 +123,9 @@ impl Checks {
         let verdict =
             Promise::Generation.require(goes_on || is_lost, || format!("{old:?} could have been sealed"));
         self.keep(verdict);
-        self.puts.excuse(|_| !goes_on);
+        if !goes_on {
+            self.puts.lost(old);
+        }
         let result = self.fencing.issued(old, &swap.new[0]);
         self.keep(result);
     }

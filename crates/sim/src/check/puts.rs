@@ -2,10 +2,11 @@
 //!
 //! A put is excused once a host that answered for its chunk has evicted it, died or been silent, or once a shard has
 //! begun again empty. Only what happens after the put has begun counts, so a second put of the same bytes starts afresh.
+//! But if that only brings back a chunk which is still listed, it makes no link, and the first put's may have been lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tensorkeel_core::{ChunkId, ChunkRef, KeyId, SessionId, Slot};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyId, SessionId, ShardConfig, Slot};
 use tensorkeel_protocol::state::ShardState;
 
 use crate::host::{Host, Ticket};
@@ -23,6 +24,8 @@ struct Put {
     chunk: ChunkId,
     standing: Standing,
     is_excused: bool,
+    /// Whether the shard of its key has begun again empty since.
+    has_lost_its_link: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -37,19 +40,29 @@ enum Standing {
 impl Puts {
     pub(super) fn begun(&mut self, ticket: Ticket, chunks: &[ChunkRef]) {
         let (key, chunk) = (chunks[0].first_key.within(&namespace()), chunks[0].id);
-        self.0.insert(ticket, Put { key, chunk, standing: Standing::Unknown, is_excused: false });
+        let standing = Standing::Unknown;
+        self.0.insert(ticket, Put { key, chunk, standing, is_excused: false, has_lost_its_link: false });
     }
 
     pub(super) fn excuse(&mut self, is_meant: impl Fn(ChunkId) -> bool) {
         self.0.values_mut().for_each(|put| put.is_excused = put.is_excused || is_meant(put.chunk));
     }
 
+    pub(super) fn lost(&mut self, shard: &ShardConfig) {
+        self.excuse(|_| true);
+        self.0.values_mut().for_each(|put| put.has_lost_its_link |= shard.covers(put.key.slot()));
+    }
+
     pub(super) fn finished(&mut self, ticket: Ticket, outcome: &Outcome) -> Result<(), Violation> {
-        let Some(put) = self.0.get_mut(&ticket) else { return Ok(()) };
+        let Some(chunk) = self.0.get(&ticket).map(|put| put.chunk) else { return Ok(()) };
+        let same = || self.0.values().filter(|put| put.chunk == chunk);
+        let is_unlinked = same().any(|put| put.has_lost_its_link)
+            && !same().any(|put| put.standing == Standing::Stored && !put.has_lost_its_link);
+        let put = self.0.get_mut(&ticket).expect("it was just found");
         let key = put.key;
         match *outcome {
             Outcome::Done(_) => put.standing = Standing::Stored,
-            Outcome::Restored => put.standing = Standing::Won,
+            Outcome::Restored if !is_unlinked => put.standing = Standing::Won,
             Outcome::Lost(winner) if winner != put.chunk => {
                 put.standing = Standing::Lost;
                 // Any put of those bytes may have stored them, so all must be without an excuse.

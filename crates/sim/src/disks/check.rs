@@ -1,10 +1,11 @@
-//! What the disk tier promises, judged by the drives and by the owners' states.
+//! What the disk tier promises, judged by the drives and by the shards' states.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tensorkeel_core::{ChunkId, ChunkRef, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId, ShardConfig};
 use tensorkeel_protocol::disk::{Fragment, members};
+use tensorkeel_protocol::state::ShardState;
 
 use super::tasks::stripe;
 use super::{Disks, Tier};
@@ -62,8 +63,14 @@ impl Sim {
             }
             // What only one request has brought, and is listed now, has been listed ever since.
             Report::Erased(session, chunk) => {
+                let config = self.config_of(session);
+                let Some(state) = self.committed(&config) else { return };
                 let is_listed =
-                    self.listed(session).is_some_and(|it| it.chunks.iter().any(|it| it.id == *chunk));
+                    state.session(session).is_some_and(|it| it.chunks.iter().any(|it| it.id == *chunk));
+                // If the erasure rests on entries that only a backup has applied, the next cut must have them.
+                if self.applied(index_of(config.owner), session) < Some(state.index()) {
+                    self.checks.reported(config.owner, &Report::Exposed((&config).into(), state.index()));
+                }
                 Promise::OnDisk.require(!is_listed || self.listings[&(session.clone(), *chunk)] > 1, || {
                     format!("a fragment of {chunk:?} was erased, which {session} lists")
                 })
@@ -73,6 +80,15 @@ impl Sim {
             _ => return,
         };
         self.checks.keep(result);
+    }
+
+    /// The longest state in the group of `config`, while the owner runs.
+    ///
+    /// An entry commits when a backup accepts it. The owner applies it only once it hears of that.
+    fn committed(&self, config: &ShardConfig) -> Option<&ShardState> {
+        let state_on = |node| self.hosts().find(|host| host.id == node)?.directory.state_of(config);
+        let backups = config.backups.iter().copied().filter_map(state_on);
+        backups.chain([state_on(config.owner)?]).max_by_key(|state| state.index())
     }
 
     /// Requires that no holder offers what it has found after a restart, unless that has been named since.

@@ -14,7 +14,7 @@ use std::time::Duration;
 pub(crate) use drive::Drive;
 use holder::Holder;
 use tasks::Tasks;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, NodeId, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self, Topology};
 use tensorkeel_protocol::disk::{Fragment, FragmentId, Holdings, Layout, PullId, Reference, Stored};
@@ -176,18 +176,4 @@ impl<'a> Context<'a> {
     fn reach(&mut self, has_occurred: bool, interleaving: Interleaving) {
         self.out.reports.extend(has_occurred.then_some(Report::Reached(interleaving)));
     }
-}
-
-/// Each of `chunks` with its reference. The first is at position `at`.
-fn referred(
-    session: &SessionId,
-    stamp: Stamp,
-    mut at: u32,
-    chunks: &[ChunkRef],
-) -> Vec<(ChunkRef, Reference)> {
-    let refer = |chunk: &ChunkRef| {
-        at += chunk.blocks;
-        (*chunk, Reference { session: session.clone(), stamp, position: at - chunk.blocks })
-    };
-    chunks.iter().map(refer).collect()
 }

@@ -12,7 +12,7 @@ use tensorkeel_protocol::disk::{
 };
 use tensorkeel_protocol::state::SessionOp;
 
-use super::{Context, Message, Put, Reader, referred};
+use super::{Context, Message, Put, Reader};
 use crate::Interleaving;
 use crate::host::Report;
 
@@ -103,7 +103,7 @@ impl Tasks {
             SessionOp::Create(chunks) => {
                 let own = session.as_chain().map(|head| first_own(&session.namespace, head, chunks.iter()));
                 let (inherited, own) = chunks.split_at(own.unwrap_or(chunks.len()));
-                let (chunks, references) = referred(session, stamp, 0, inherited).into_iter().unzip();
+                let (chunks, references) = Reference::to_each(session, stamp, 0, inherited).unzip();
                 self.search(Asking { chunks, references, purpose: Purpose::Fork(1) }, context);
                 (inherited.iter().map(|chunk| chunk.blocks).sum(), own)
             }
@@ -111,7 +111,7 @@ impl Tasks {
             _ => return,
         };
         self.cut(session, stamp, at, context);
-        for (chunk, reference) in referred(session, stamp, at, own) {
+        for (chunk, reference) in Reference::to_each(session, stamp, at, own) {
             self.queue.push(context.now, chunk, reference, ());
         }
     }

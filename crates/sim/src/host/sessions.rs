@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 
 use tensorkeel_core::{ChunkId, NodeId, SessionId, Slot};
-use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Appending, MoveStep, Moving, free_again};
 use tensorkeel_protocol::state::{Change, Command, Notice, Reply, RequestId, SessionOp, Verdict, prefix};
+use tensorkeel_protocol::{Safeguard, Time};
 
 use super::chains::Seek;
 use super::engine::{Engine, local_chunks};
@@ -245,10 +245,11 @@ impl Sessions {
 
     fn is_ready(&self, job: &Job) -> bool {
         let is_ahead = |other: &Job| other.session == job.session && other.has_pass;
+        let has_lock =
+            || job.has_pass || !(self.jobs.iter().any(is_ahead) || self.upkeep.has_pass(&job.session));
         match &job.stage {
-            Stage::New | Stage::Submit(_) | Stage::Extend(_) => {
-                job.has_pass || !(self.jobs.iter().any(is_ahead) || self.upkeep.has_pass(&job.session))
-            }
+            Stage::New | Stage::Submit(_) | Stage::Extend(_) => has_lock(),
+            Stage::Seek(Seek::Rival(_), _) if Safeguard::ProbeAfterAppends.is_on() => has_lock(),
             // Only a move makes do with less. The others ask again until their deadline.
             Stage::Fetching(silent) => job.lacking().next().is_none() || (silent.is_empty() && job.is_move()),
             Stage::Seeking(seeking) => seeking.has_ended(),

@@ -30,6 +30,8 @@ const ROUNDS: u32 = 120;
 /// The chance in each round that a clock is set, if clocks go wrong in that run.
 const CLOCK_FAULT_RATE: f64 = 0.08;
 const PROGRESS_EVERY: u64 = 5_000;
+/// The search for an order recurses once for each request, and a busy session has thousands.
+const STACK_BYTES: usize = 256 << 20;
 
 /// What some runs did, and how they ended.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -149,7 +151,12 @@ pub fn campaign(run: fn(u64, bool) -> Summary, seeds: Range<u64>, threads: usize
             }
         }
     };
-    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+            thread.spawn_scoped(scope, work).expect("a thread can be started");
+        }
+    });
     total.into_inner().expect("adding does not panic")
 }
 

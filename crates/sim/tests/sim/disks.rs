@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tensorkeel_protocol::Safeguard;
 use tensorkeel_protocol::disk::Layout;
-use tensorkeel_sim::{Barrier, Call, Crash, Disk, Disks, LEASE, Outcome, Sim, session};
+use tensorkeel_sim::{Barrier, Call, Crash, Disk, Disks, LEASE, Outcome, Sim, run_seed, session};
 
 use crate::story::{LONG, MOMENT, Story};
 
@@ -82,4 +82,38 @@ fn a_free_that_only_a_sealed_owner_has_erases_nothing() {
     };
     assert_eq!(fragments_left(), 1);
     assert_eq!(Safeguard::SealedOwnersDoNotAnswer.turned_off(fragments_left), 0);
+}
+
+#[test]
+fn a_free_that_a_backup_has_accepted_erases_before_the_owner_hears_of_it() {
+    let mut story = written();
+    let (sim, session, heir) = (&mut story.sim, &story.session, story.bystander);
+    let holder = [story.home, story.backups[1]].into_iter().find(|node| sim.fragments(*node) == 1).unwrap();
+    // The holder misses a handover, and goes on asking the former owner, which is now a backup.
+    sim.partition(Barrier::around(&[holder]), MOMENT * 2);
+    sim.partition(Barrier { inbound: false, outbound: false, ..Barrier::around(&[holder]) }, LONG);
+    sim.adopt(heir, session);
+    assert!(sim.run_until(LONG, |sim| sim.group_of(session)[0] == heir));
+    assert!(sim.group_of(session).contains(&story.owner));
+    assert!(matches!(sim.call(heir, session, Call::Open), Outcome::Done(_)));
+    sim.stop_store(LONG);
+    sim.partition(Barrier { outbound: false, ..Barrier::around(&[heir]) }, LONG);
+    sim.begin(heir, session, Call::Free);
+
+    assert!(sim.run_until(LONG / 2, |sim| sim.fragments(holder) == 0));
+    assert!(sim.listed(session).is_some());
+    sim.verdict().unwrap();
+
+    // The free holds even if the owner never hears of it.
+    sim.crash(heir, Crash::PowerLoss);
+    sim.heal();
+    sim.run_for(LONG);
+    assert!(sim.group_of(session)[0] != heir && sim.listed(session).is_none());
+    assert_eq!(story.generation(), 1);
+    story.end();
+}
+
+#[test]
+fn the_seed_in_which_a_backup_answered_a_sweep_keeps_every_promise() {
+    assert_eq!(run_seed(32_006_001, false).failures, []);
 }

@@ -24,6 +24,21 @@ fn a_dead_owner_is_replaced_and_nothing_acknowledged_is_lost() {
 }
 
 #[test]
+fn an_owner_that_reaches_only_the_store_does_not_go_on_alone_so_its_crash_loses_nothing() {
+    let mut story = Story::begin();
+    let others = Vec::from_iter((0..5).filter(|node| *node != story.owner));
+    story.sim.partition(Barrier::around(&others), LONG);
+    story.sim.run_for(LONG / 2);
+
+    story.sim.crash(story.owner, Crash::PowerLoss);
+    story.sim.run_for(LONG);
+    story.sim.restart(story.owner);
+
+    story.expect_all(story.bystander, Call::Read);
+    story.end();
+}
+
+#[test]
 fn an_append_lands_once_wherever_its_owner_is_stopped() {
     for step in Step::OF_WRITE {
         for blow in Blow::TO_A_NODE {

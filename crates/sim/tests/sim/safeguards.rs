@@ -86,6 +86,19 @@ without! {
     erasing_what_a_fork_still_lists: CountFragmentUses breaks OnDisk,
 }
 
+/// About one seed in 100,000 gets there.
+#[test]
+fn bringing_back_a_chunk_that_an_append_is_dropping() {
+    let broken = || Vec::from_iter(run_seed(32_059_791, false).failures.iter().map(|(_, it)| it.promise));
+    assert_eq!(broken(), []);
+    assert_eq!(Safeguard::ProbeAfterAppends.turned_off(broken), [Promise::FirstWins]);
+}
+
+#[test]
+fn bringing_back_a_chunk_whose_link_was_lost_wins_nothing() {
+    assert!(run_seed(33_027_901, false).failures.is_empty());
+}
+
 #[test]
 fn a_restarted_replica_accepting_writes() {
     let deposed_owner_meets_restarted_backup = |flaw| {

@@ -11,9 +11,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use tensorkeel_core::{
-    BlockInfo, ClusterId, Incarnation, Key, Member, Name, Namespace, NodeId, NodeKey, Version,
-};
+use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, Namespace, NodeId, Version};
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_transport::Urgency::Turn;
 use tensorkeel_transport::{Listener, Rdma, Service, Stream, Streams, Transport};
@@ -184,17 +182,7 @@ fn sender(address: String) -> Member {
 
 fn member(name: &str, incarnation: Incarnation, address: String) -> Member {
     let name = Name::new(name).expect("it is short");
-    let id = NodeId { key: NodeKey::of(&name), incarnation };
-    Member {
-        id,
-        host: name.clone(),
-        name,
-        address,
-        draining: false,
-        stopping: false,
-        rack: None,
-        protocols: None,
-    }
+    Member::new(name, incarnation, address)
 }
 
 fn cpu_time() -> Duration {

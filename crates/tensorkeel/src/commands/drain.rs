@@ -8,7 +8,7 @@ use serde::Serialize;
 use tensorkeel_client::{Client, Remains};
 use tokio::time::{Instant, sleep};
 
-use crate::output::Output;
+use crate::output::{Output, counted};
 use crate::target::NodeTarget;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -72,8 +72,12 @@ async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::R
 fn describe(remains: &Remains) -> String {
     let Remains { sessions, shards, backup_seats, saved_shards, fragments, obstacle, .. } = remains;
     format!(
-        "{sessions} sessions and chains, {shards} shards, {backup_seats} backups of shards, \
-         {fragments} fragments on disk and {saved_shards} saved weight shards{}",
+        "{} (or chains of keys), {}, {} of shards, {} on disk and {}{}",
+        counted(*sessions, "session"),
+        counted(*shards, "shard"),
+        counted(*backup_seats, "backup"),
+        counted(*fragments, "fragment"),
+        counted(*saved_shards, "saved weight shard"),
         obstacle.as_ref().map_or(String::new(), |obstacle| format!(" ({obstacle})"))
     )
 }

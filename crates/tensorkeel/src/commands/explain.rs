@@ -9,7 +9,7 @@ use serde::Serialize;
 use tensorkeel_core::Name;
 use tensorkeel_core::inspect::{CopyView, DiskView, Overview, ReplicaView, SavedVersion, SessionStory};
 
-use crate::output::{Output, table};
+use crate::output::{Output, counted, table};
 use crate::target::{NodeTarget, SessionTarget};
 use crate::version_name;
 
@@ -61,15 +61,14 @@ impl fmt::Display for Session {
         writeln!(f, "{session}")?;
         trouble.iter().try_for_each(|trouble| writeln!(f, "  record     {trouble}"))?;
         if let Some(record) = record {
-            let (blocks, size) = (record.blocks, ByteSize(record.bytes));
-            writeln!(f, "  record     {blocks} blocks, {size}, epoch {}", record.epoch)?;
+            let (blocks, size) = (counted(record.blocks, "block"), ByteSize(record.bytes));
+            writeln!(f, "  record     {blocks}, {size}, epoch {}", record.epoch)?;
             for (index, CopyView { node, blocks: held }) in record.copies.iter().enumerate() {
-                let held =
-                    held.map_or("does not answer".into(), |held| format!("has {held} of {blocks} blocks"));
+                let held = held.map_or("does not answer".into(), |held| format!("has {held} of {blocks}"));
                 writeln!(f, "  {}       {node}, which {held}", if index == 0 { "home" } else { "copy" })?;
             }
             if let Some(DiskView { blocks: readable, redundant_blocks, nodes }) = &record.on_disk {
-                writeln!(f, "  on disk    {readable} of {blocks} blocks, on {}", list(nodes))?;
+                writeln!(f, "  on disk    {readable} of {blocks}, on {}", list(nodes))?;
                 writeln!(f, "             {redundant_blocks} would outlast the loss of a host")?;
             }
             record.moving_to.iter().try_for_each(|target| writeln!(f, "  moving to  {target}"))?;
@@ -146,8 +145,8 @@ impl fmt::Display for Model {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for Version { saved, replicas } in &self.versions {
             let aliases: String = saved.aliases.iter().map(|alias| format!(" ({alias})")).collect();
-            let size = ByteSize(saved.bytes);
-            writeln!(f, "{}@{}{aliases}, {size} in {} shards", saved.model, saved.version, saved.shards)?;
+            let (size, shards) = (ByteSize(saved.bytes), counted(saved.shards, "shard"));
+            writeln!(f, "{}@{}{aliases}, {size} in {shards}", saved.model, saved.version)?;
             writeln!(f, "  on disk    {}; {} of 2 copies count", list(&saved.holders), saved.copies)?;
             let (whole, loading): (Vec<_>, Vec<_>) =
                 replicas.iter().partition(|it| it.loaded_bytes == it.total_bytes);

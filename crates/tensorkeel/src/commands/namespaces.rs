@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tensorkeel_client::NamespaceInfo;
 
-use crate::output::{Output, table};
+use crate::output::{Output, counted, table};
 use crate::target::NodeTarget;
 
 #[derive(Debug, clap::Args)]
@@ -66,7 +66,7 @@ impl fmt::Display for Report {
             )),
             Self::QuotaBytes(Some(bytes)) => write!(f, "It may hold {} on each node.", size(*bytes)),
             Self::QuotaBytes(None) => f.write_str("It has no quota."),
-            Self::FreedSessions(sessions) => write!(f, "Dropped it, with {sessions} sessions."),
+            Self::FreedSessions(sessions) => write!(f, "Dropped it, with {}.", counted(*sessions, "session")),
         }
     }
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tensorkeel_client::{Progress, Published, Source};
 use tensorkeel_core::weights::VersionName;
 
-use crate::output::Output;
+use crate::output::{Output, counted};
 use crate::target::NodeTarget;
 use crate::version_name;
 
@@ -77,10 +77,8 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { model, version, shards, seconds, .. } = self;
+        let shards = counted(*shards, "shard");
         let [bytes, sent] = [self.bytes, self.sent_bytes].map(ByteSize);
-        write!(
-            f,
-            "saved {model}@{version} on two hosts: {shards} shards, {bytes}, {sent} sent, in {seconds:.1} s"
-        )
+        write!(f, "saved {model}@{version} on two hosts: {shards}, {bytes}, {sent} sent, in {seconds:.1} s")
     }
 }

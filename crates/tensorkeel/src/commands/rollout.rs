@@ -9,7 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tensorkeel_client::{Client, Error, LoadProgress, Name, Rollout};
 
-use crate::output::{Output, table};
+use crate::output::{Output, counted, table};
 use crate::target::NodeTarget;
 use crate::version_name;
 
@@ -163,7 +163,7 @@ impl fmt::Display for Report {
         let Self { model, version, seconds, .. } = self;
         let (all, done) = (self.replicas.len(), self.replicas.len() - self.unfinished().count());
         let state = if self.withdrawn { "withdrawn from" } else { "in the memory of" };
-        writeln!(f, "{model}@{version} is {state} {done} of {all} nodes, after {seconds:.1} s")?;
+        writeln!(f, "{model}@{version} is {state} {done} of {}, after {seconds:.1} s", counted(all, "node"))?;
         let row = |Replica { node, progress, error, .. }: &Replica| {
             let stuck = || {
                 format!("stuck at {} of {}", ByteSize(progress.loaded_bytes), ByteSize(progress.total_bytes))

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use anyhow::ensure;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tensorkeel_client::{Client, Retention, SessionInfo};
@@ -27,11 +28,11 @@ pub(crate) struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// Keeps a session from being evicted, wherever its home is
+    /// Keeps a session from being evicted, wherever its home is. This ends any lifetime
     Pin(SessionTarget),
     /// Makes a session evictable again, with no lifetime
     Unpin(SessionTarget),
-    /// Frees a session once it has been idle for some time
+    /// Frees a session once it has been idle for some time. This unpins it, so it may be evicted sooner
     Expire {
         #[command(flatten)]
         session: SessionTarget,
@@ -43,41 +44,54 @@ enum Command {
 
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.node.connect().await?;
-    let mut sessions = match (args.command, args.namespace) {
+    let mut report = match (args.command, args.namespace) {
         (Some(Command::Pin(session)), _) => retain(&client, &session, Retention::Pinned).await?,
         (Some(Command::Unpin(session)), _) => retain(&client, &session, Retention::Evictable).await?,
         (Some(Command::Expire { session, after }), _) => {
             retain(&client, &session, Retention::WhileUsed(after)).await?
         }
-        (None, Some(namespace)) => client.cache(&namespace)?.sessions().await?,
-        (None, None) => client.sessions().await?,
+        (None, Some(namespace)) => {
+            Report { sessions: client.cache(&namespace)?.sessions().await?, caveat: None }
+        }
+        (None, None) => Report { sessions: client.sessions().await?, caveat: None },
     };
     if let Some(wanted) = args.home {
-        sessions.retain(|info| info.home.as_ref().is_some_and(|home| home.as_str() == wanted));
+        let is_member = client.map().await?.members.iter().any(|member| member.name.as_str() == wanted);
+        ensure!(is_member, "there is no node called {wanted}; see `tensorkeel status`");
+        report.sessions.retain(|info| info.home.as_ref().is_some_and(|home| home.as_str() == wanted));
     }
-    output.print(&Report { sessions });
+    output.print(&report);
     Ok(())
 }
 
-/// Returns the session as it is afterwards.
-async fn retain(
-    client: &Client,
-    target: &SessionTarget,
-    retention: Retention,
-) -> anyhow::Result<Vec<SessionInfo>> {
+/// Reports the session as it is afterwards, and what it has lost by that.
+async fn retain(client: &Client, target: &SessionTarget, retention: Retention) -> anyhow::Result<Report> {
     let cache = target.cache(client).await?;
+    let find = async || {
+        let mut sessions = cache.sessions().await?;
+        sessions.retain(|info| info.session.name.as_str() == target.session);
+        anyhow::Ok(sessions)
+    };
+    // A listing needs every shard, and the change only one.
+    let before = find().await.ok().and_then(|mut sessions| sessions.pop());
     cache.retain(&target.session, retention).await?;
-    Ok(cache
-        .sessions()
-        .await?
-        .into_iter()
-        .filter(|info| info.session.name.as_str() == target.session)
-        .collect())
+    let caveat = match (before.map(|info| info.retention), retention) {
+        (Some(Retention::Pinned), Retention::WhileUsed(_)) => {
+            Some("It is no longer pinned, and may be evicted before that.")
+        }
+        (Some(Retention::WhileUsed(_)), Retention::Pinned | Retention::Evictable) => {
+            Some("It no longer expires.")
+        }
+        _ => None,
+    };
+    Ok(Report { sessions: find().await?, caveat })
 }
 
 #[derive(Serialize)]
 struct Report {
     sessions: Vec<SessionInfo>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    caveat: Option<&'static str>,
 }
 
 impl fmt::Display for Report {
@@ -94,12 +108,13 @@ impl fmt::Display for Report {
                     Retention::Evictable => "evictable".into(),
                     Retention::Pinned => "pinned".into(),
                     Retention::WhileUsed(idle) => {
-                        format!("until idle for {}", humantime::format_duration(idle))
+                        format!("evictable, freed once idle for {}", humantime::format_duration(idle))
                     }
                 },
             ]
         };
         let header = ["NAMESPACE", "SESSION", "HOME", "BLOCKS", "SIZE", "OWNER", "KEPT"];
-        f.write_str(&table(header, self.sessions.iter().map(row)))
+        writeln!(f, "{}", table(header, self.sessions.iter().map(row)))?;
+        self.caveat.map_or(Ok(()), |caveat| writeln!(f, "\n{caveat}"))
     }
 }

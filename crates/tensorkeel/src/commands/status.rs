@@ -9,7 +9,7 @@ use tensorkeel_client::{ClusterMap, Name, NodeStatus};
 use tensorkeel_core::NodeId;
 use tensorkeel_core::engine::RdmaStatus;
 
-use crate::output::{Output, table};
+use crate::output::{Output, counted, table};
 use crate::target::NodeTarget;
 
 const MAX_TCP_PEERS_SHOWN: usize = 3;
@@ -105,7 +105,11 @@ impl fmt::Display for Report {
         };
         writeln!(f, "{} is {state}", self.node)?;
         s.url.iter().try_for_each(|url| writeln!(f, "  page       {url}"))?;
-        writeln!(f, "  memory     {used} of {capacity} in {} blocks, {evicted} evicted", s.blocks)?;
+        writeln!(
+            f,
+            "  memory     {used} of {capacity} in {}, {evicted} evicted",
+            counted(s.blocks, "block")
+        )?;
         if s.disk.capacity_bytes > 0 {
             let [used, capacity, written, restored] =
                 [s.disk.used_bytes, s.disk.capacity_bytes, s.disk_written_bytes, s.disk.restored_bytes]
@@ -115,13 +119,28 @@ impl fmt::Display for Report {
                 "  disk       {used} of {capacity}, {written} written, {restored} read back for this node"
             )?;
         }
-        writeln!(f, "  sessions   {} at home, {} spare, {} pins", s.home_sessions, s.spare_sessions, s.pins)?;
         writeln!(
             f,
-            "  directory  {} of {} shards, {} entries, {} requests, {} takeovers",
-            s.owned_shards, self.shards, s.directory_entries, s.directory_requests, s.takeovers
+            "  sessions   {} at home, {} spare, {}",
+            s.home_sessions,
+            s.spare_sessions,
+            counted(s.pins, "view")
         )?;
-        writeln!(f, "  traffic    {sent} sent, {fetched} fetched, {} requests to etcd", s.metadata_requests)?;
+        writeln!(
+            f,
+            "  directory  {} of {}, {} {}, {}, {}",
+            s.owned_shards,
+            counted(self.shards, "shard"),
+            s.directory_entries,
+            if s.directory_entries == 1 { "entry" } else { "entries" },
+            counted(s.directory_requests, "request"),
+            counted(s.takeovers, "takeover")
+        )?;
+        writeln!(
+            f,
+            "  traffic    {sent} sent, {fetched} fetched, {} to etcd",
+            counted(s.metadata_requests, "request")
+        )?;
         s.rdma.iter().try_for_each(|rdma| write_rdma(f, rdma))?;
         writeln!(f)?;
 

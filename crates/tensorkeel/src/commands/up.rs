@@ -11,9 +11,9 @@ use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 use tensorkeel_core::engine::{SOCKET_VARIABLE, default_socket};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::doctor::settings_beside;
 use super::status::caveat;
 use crate::output::{Output, table};
+use crate::up_settings;
 
 /// More rows than this would push the instructions off the screen.
 const MAX_ROWS: usize = 16;
@@ -72,7 +72,7 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let serve = async {
         let cluster = LocalCluster::start(options.clone()).await?;
-        leave_settings(&cluster, &options)?;
+        up_settings::leave(&cluster, &options)?;
         output.print(&Report::of(&cluster).await?);
         std::future::pending().await
     };
@@ -82,26 +82,6 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }
-}
-
-/// Tells `tensorkeel doctor` how each node was started.
-fn leave_settings(cluster: &LocalCluster, options: &ClusterOptions) -> anyhow::Result<()> {
-    for host in 0..cluster.hosts() {
-        let settings = serde_json::json!({
-            "listen": "127.0.0.1:0",
-            "data_dir": cluster.data_dir(host)?,
-            "memory": options.memory_bytes,
-            "cache_disk": options.disk_bytes,
-            "initial_hosts": options.hosts,
-            "etcd_endpoints": cluster.metadata().endpoints(),
-            "certs": cluster.metadata().certificates_dir().map(|dir| dir.join("nodes").join(cluster.name(host))),
-        });
-        // Strings, numbers and lists are the same in TOML.
-        let given = settings.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null());
-        let lines: String = given.map(|(name, value)| format!("{name} = {value}\n")).collect();
-        std::fs::write(settings_beside(&cluster.socket(host)?), lines)?;
-    }
-    Ok(())
 }
 
 #[derive(Serialize)]

@@ -41,6 +41,18 @@ async fn a_session_s_place_on_disk_is_told_and_so_is_what_a_dead_host_took() -> 
 }
 
 #[tokio::test]
+async fn a_stripe_with_two_fragments_on_one_host_is_not_said_to_outlast_it() -> Result<()> {
+    let cluster = Fixture::with(ClusterOptions { disk_bytes: 64 << 20, ..options(4) }).await?;
+    let args = ["session", "agent", "-n", NAMESPACE];
+    cluster.caches[0].open("agent").await?.append(blocks(0..2, 1 << 20)).await?;
+    until_told(&cluster, 1, &args, &["on host-0, host-1, host-2, host-3\n", " 2 would outlast"]).await?;
+
+    cluster.command(1, &["drain", "host-3"]).await?;
+
+    until_told(&cluster, 1, &args, &["2 of 2 blocks, on host-0, host-1, host-2\n", " 0 would outlast"]).await
+}
+
+#[tokio::test]
 async fn a_session_is_traced_through_an_open_a_move_and_a_loss() -> Result<()> {
     let cluster = Fixture::without_spares(options(4)).await?;
     let (caches, args) = (&cluster.caches, ["session", "agent", "-n", NAMESPACE]);

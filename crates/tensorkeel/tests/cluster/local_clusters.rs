@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tensorkeel_client::Source;
+use tensorkeel_client::{Client, Key, Source};
 use tensorkeel_cluster::{ClusterOptions, Disk, LocalCluster, Members};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
@@ -60,6 +60,8 @@ async fn beside_up_the_doctor_finds_no_failure_and_what_is_printed_can_be_typed(
     let (dir, model) = (tempfile::tempdir()?, tempfile::NamedTempFile::new()?);
     let (mut up, _, socket) = up(dir.path(), "3").await?;
     std::fs::write(&model, [7; 3072])?;
+    let session = Client::connect(&socket).await?.cache("m")?.open("agent").await?;
+    session.append(vec![(Key::new(b"key")?, vec![7; 100].into())]).await?;
     let run = async |line: &str| {
         let mut command = tokio::process::Command::new(crate::command::BINARY);
         let output = command.args(line.split(' ')).env("TENSORKEEL_SOCKET", &socket).output().await?;
@@ -69,9 +71,17 @@ async fn beside_up_the_doctor_finds_no_failure_and_what_is_printed_can_be_typed(
 
     for (line, expected) in [
         ("doctor", "3 of 3 accept a connection"),
-        (&format!("publish org/m@1 {}", model.path().display()), "org/m@1 on two hosts: 1 shards, 3.0 KiB"),
+        (&format!("publish org/m@1 {}", model.path().display()), "org/m@1 on two hosts: 1 shard, 3.0 KiB"),
         ("models alias org/m@1 stable", "3.0 KiB"),
         ("models list org/m@stable", "3.0 KiB"),
+        (&format!("metadata backup {}", model.path().display()), "the records of 1 version to"),
+        ("forget host-1", "FAILED error: host-1 still listens"),
+        ("sessions --home host-9", "FAILED error: there is no node called host-9"),
+        ("sessions pin agent", "pinned"),
+        ("sessions expire agent --after 1h", "no longer pinned"),
+        ("sessions unpin agent", "no longer expires"),
+        ("explain session agent", "has 1 of 1 block\n"),
+        ("status", " in 1 block,"),
         ("rollout org/m@1", "org/m@1 is in the memory of 3 of 3"),
         ("explain model org/m@stable", "org/m@1 (stable), 3.0 KiB"),
         ("explain model org/n@1", "FAILED error: no model called org/n"),

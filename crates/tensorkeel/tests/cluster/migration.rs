@@ -1,8 +1,11 @@
 //! A nearly full host among hosts that have room.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use tensorkeel_client::{Error, Source};
-use tensorkeel_cluster::ClusterOptions;
+use tensorkeel_cluster::{ClusterOptions, Members};
+use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 
@@ -105,6 +108,28 @@ async fn a_handle_still_resolves_after_its_session_was_moved_away_and_its_copy_e
     move_and_evict(&cluster, "first").await?;
 
     assert_eq!(numbers(&first.resolve().await?), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_whose_copy_was_evicted_waits_for_a_shard_that_is_slow_to_say_where_it_went() -> Result<()> {
+    let cluster = crowded(0).await?;
+    let name = cluster.name_owned_by(2, "agent").await?;
+    let session = cluster.caches[0].open(&name).await?;
+    session.append(blocks(0..4, MIB)).await?;
+    move_and_evict(&cluster, &name).await?;
+    cluster.metadata().pause(Members::All)?;
+    cluster.pause(2)?;
+
+    let resume = async {
+        sleep(Duration::from_millis(250)).await;
+        cluster.resume(2).await?;
+        cluster.metadata().resume(Members::All)
+    };
+    let (view, resumed) = tokio::join!(session.resolve(), resume);
+
+    resumed?;
+    assert_eq!(numbers(&view?), [0, 1, 2, 3]);
     Ok(())
 }
 

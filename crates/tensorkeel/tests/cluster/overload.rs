@@ -127,3 +127,25 @@ async fn turns_that_need_more_than_the_memory_together_all_finish() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn resolves_by_keys_wait_for_each_other_with_nothing_pinned_and_miss_nothing() -> Result<()> {
+    // The second has to wait for 9 s, which is longer than a session's turn would.
+    let shape = ClusterOptions { memory_bytes: 32 << 20, link_bytes_per_s: Some(2 << 20), ..options(3) };
+    let cluster = Fixture::without_spares(shape).await?;
+    let cache = cluster.caches[0].with_timeout(Duration::from_secs(120));
+    let mut conversations = Vec::new();
+    for (host, first) in [(1, 0), (2, 30)] {
+        let blocks = blocks(first..first + 26, MIB);
+        let keys = Vec::from_iter(blocks.iter().map(|(key, _)| key.clone()));
+        cluster.caches[host].put(blocks).await?;
+        // This leaves no room for all of the other conversation.
+        cache.resolve(&keys[..8]).await?;
+        conversations.push(keys);
+    }
+
+    let found = async |keys: &Vec<Key>| cache.resolve(keys).await.map(|view| view.len());
+
+    assert_eq!(try_join_all(conversations.iter().map(found)).await?, [26; 2]);
+    Ok(())
+}

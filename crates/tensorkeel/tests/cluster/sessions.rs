@@ -18,7 +18,9 @@ async fn one_host(memory_bytes: u64) -> Result<Fixture> {
 
 #[tokio::test]
 async fn a_resolve_shows_an_unconfirmed_append_once_it_has_landed_and_the_handle_s_end_stays() -> Result<()> {
-    let cluster = Fixture::without_spares(options(3)).await?;
+    // Pausing can take seconds on a busy disk. The owner must still have its lease then, and not have gone on alone.
+    let options = ClusterOptions { node_args: vec!["--lease=10s".into()], ..options(3) };
+    let cluster = Fixture::without_spares(options).await?;
     let session = cluster.caches[0].open(&cluster.name_owned_by(0, "agent").await?).await?;
     session.append(blocks(0..2, 64)).await?;
     (1..3).try_for_each(|backup| cluster.pause(backup))?;

@@ -76,7 +76,7 @@ type DownListener = Rc<dyn Fn(NodeId, Down)>;
 pub enum Channel {
     /// Shards' logs, leases and handovers, and requests to their owners.
     Directory,
-    /// Who has which runs.
+    /// Who has which chunks.
     Fetch,
     /// Who takes which weights from whom.
     Weights,

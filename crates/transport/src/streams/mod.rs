@@ -10,7 +10,6 @@ mod packed;
 mod sealed;
 mod server;
 mod stream;
-mod workers;
 
 use std::collections::VecDeque;
 use std::io;
@@ -31,12 +30,11 @@ use self::sealed::Sealed;
 use self::server::{Handler, MAX_SERVING_THREADS, MAX_THREADS_PER_PEER, Served};
 use self::stream::Layers;
 pub use self::stream::{Canceller, Stream};
-use self::workers::Workers;
-use crate::Urgency;
 use crate::endpoint::{Endpoint, Whereabouts};
 use crate::relay::{self, STALL};
 use crate::socket::{self, CONNECT_TIMEOUT};
 use crate::tls::{Handshakes, Tls};
+use crate::{Urgency, Workers};
 
 const MAX_POOLED_STREAMS: usize = 512;
 /// Well under the time after which the callee closes an idle stream, so that the two never race.
@@ -84,7 +82,7 @@ impl Streams {
             endpoint,
             pool: Mutex::default(),
             handlers: RwLock::default(),
-            workers: Workers::new(),
+            workers: Workers::new("serve"),
             threads,
             shares: Mutex::default(),
         }))

@@ -10,8 +10,8 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::stream::Layers;
-use super::workers::Workers;
 use super::{Service, Stream};
+use crate::Workers;
 use crate::endpoint::Endpoint;
 use crate::tls::{Admission, withdrawn};
 

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
+use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId};
 use tensorkeel_transport::{Channel, Down, Links, Listener, Payloads, Rdma, Security, Streams};
 use tensorkeel_trust::{Authority, Credentials, Role};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -123,17 +123,7 @@ impl Node {
 
 fn member(name: &str, address: impl ToString) -> Member {
     let name = Name::new(name).unwrap();
-    let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
-    Member {
-        id,
-        host: name.clone(),
-        name,
-        address: address.to_string(),
-        draining: false,
-        stopping: false,
-        rack: None,
-        protocols: None,
-    }
+    Member::new(name, Incarnation(1), address.to_string())
 }
 
 fn issue(authority: &Path, role: Role) -> Credentials {

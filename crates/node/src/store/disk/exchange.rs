@@ -1,4 +1,6 @@
-//! Both ends of reading and writing fragments. Everything here blocks, and a holder may be this node itself.
+//! Both ends of reading and writing fragments. A holder may be this node itself.
+//!
+//! Each call runs on a blocking thread. Dropping its future ends its stream, though not a drive's work.
 
 use std::io;
 use std::sync::Arc;
@@ -11,7 +13,8 @@ use tensorkeel_transport::{Service, Stream, Streams, Urgency};
 use super::encoding::Bytes;
 use super::holder::Holder;
 use super::wire::{MAX_EXCHANGE_BYTES, MAX_ITEMS, Put, Receipt, Request};
-use crate::store::remote::Remote;
+use crate::store::blocking::spawn_blocking;
+use crate::store::transfer_handle::TransferHandle;
 
 /// The way to every holder.
 #[derive(Clone)]
@@ -21,6 +24,15 @@ pub(super) struct Exchange {
     streams: Streams,
 }
 
+/// Fragments to write to one holder.
+pub(super) trait Payload: Send + Sync + 'static {
+    /// Each with its bytes, in parts.
+    fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>);
+}
+
+/// The bytes of each fragment that was asked for, if its holder has it.
+type Fragments = Vec<Option<Bytes>>;
+
 impl Exchange {
     /// Starts to serve `holder` to peers.
     pub(super) fn start(me: NodeId, holder: Arc<Holder>, streams: Streams) -> Self {
@@ -29,72 +41,98 @@ impl Exchange {
         Self { me, holder, streams }
     }
 
-    /// The bytes of each fragment that `from` has.
+    /// Whole fragments, which the holder has checked.
     pub(super) fn read(
         &self,
         from: NodeId,
         fragments: Vec<FragmentId>,
         urgency: Urgency,
-        remote: &Remote,
-    ) -> io::Result<Vec<Option<Bytes>>> {
-        if from == self.me {
-            return Ok(fragments.into_iter().map(|id| self.holder.read(id, urgency).map(boxed)).collect());
-        }
-        self.ask(from, fragments.len(), &Request::Read(fragments, urgency), urgency, remote)
+    ) -> impl Future<Output = io::Result<Fragments>> + use<> {
+        self.spawn(move |this, handle| {
+            if from == this.me {
+                return Ok(fragments
+                    .into_iter()
+                    .map(|id| this.holder.read(id, urgency).map(boxed))
+                    .collect());
+            }
+            this.ask(from, fragments.len(), &Request::Read(fragments, urgency), urgency, handle)
+        })
     }
 
     /// No more than the first `len` bytes of each, unchecked, for an engine that waits.
-    pub(super) fn read_starts(
+    pub(super) async fn read_starts(
         &self,
         from: NodeId,
         fragments: Vec<FragmentId>,
         len: u32,
-        remote: &Remote,
-    ) -> io::Result<Vec<Option<Bytes>>> {
-        if from == self.me {
-            return Ok(fragments.into_iter().map(|id| self.holder.read_start(id, len).map(boxed)).collect());
-        }
-        self.ask(from, fragments.len(), &Request::ReadStarts(fragments, len), Urgency::Turn, remote)
+    ) -> io::Result<Fragments> {
+        let read = move |this: &Self, handle: &TransferHandle| {
+            if from == this.me {
+                return Ok(fragments
+                    .into_iter()
+                    .map(|id| this.holder.read_start(id, len).map(boxed))
+                    .collect());
+            }
+            this.ask(from, fragments.len(), &Request::ReadStarts(fragments, len), Urgency::Turn, handle)
+        };
+        self.spawn(read).await
     }
 
+    /// Has `to` keep fragments.
+    pub(super) async fn write(
+        &self,
+        to: NodeId,
+        payload: Arc<dyn Payload>,
+        urgency: Urgency,
+    ) -> io::Result<Receipt> {
+        let write = move |this: &Self, handle: &TransferHandle| {
+            let (puts, parts) = payload.fragments();
+            if to == this.me {
+                return Ok(this.holder.write(&puts, &parts, urgency));
+            }
+            let mut stream = handle.attach(this.streams.connect(to, Service::Fragments)?)?;
+            stream.send(&Request::Write(puts, urgency), urgency)?;
+            stream.write_all_vectored(parts.iter().flatten().copied(), urgency)?;
+            let receipt = stream.receive(urgency)?;
+            this.streams.release(stream);
+            Ok(receipt)
+        };
+        self.spawn(write).await
+    }
+
+    fn spawn<T, F>(&self, transfer: F) -> impl Future<Output = io::Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self, &TransferHandle) -> io::Result<T> + Send + 'static,
+    {
+        let (this, handle) = (self.clone(), Arc::new(TransferHandle::default()));
+        let guard = handle.cancel_on_drop();
+        let thread = spawn_blocking(move || transfer(&this, &handle));
+        async move {
+            let _guard = guard;
+            thread.await?
+        }
+    }
+
+    /// It blocks.
     fn ask(
         &self,
         from: NodeId,
         count: usize,
         request: &Request,
         urgency: Urgency,
-        remote: &Remote,
-    ) -> io::Result<Vec<Option<Bytes>>> {
-        let mut stream = remote.attach(self.streams.connect(from, Service::Fragments)?)?;
+        handle: &TransferHandle,
+    ) -> io::Result<Fragments> {
+        let mut stream = handle.attach(self.streams.connect(from, Service::Fragments)?)?;
         stream.send(request, Urgency::Turn)?;
         let receive = |_| {
             let len = stream.receive::<u32>(urgency)?;
-            let bytes = take(&mut stream, len.into(), urgency)?;
+            let bytes = receive_bytes(&mut stream, len.into(), urgency)?;
             Ok((len > 0).then(|| boxed(bytes)))
         };
         let all = (0..count).map(receive).collect::<io::Result<_>>()?;
         self.streams.release(stream);
         Ok(all)
-    }
-
-    /// Has `to` keep fragments, each given in parts.
-    pub(super) fn write(
-        &self,
-        to: NodeId,
-        puts: &[Put],
-        parts: &[Vec<&[u8]>],
-        urgency: Urgency,
-        remote: &Remote,
-    ) -> io::Result<Receipt> {
-        if to == self.me {
-            return Ok(self.holder.write(puts, parts, urgency));
-        }
-        let mut stream = remote.attach(self.streams.connect(to, Service::Fragments)?)?;
-        stream.send(&Request::Write(puts.into(), urgency), urgency)?;
-        stream.write_all_vectored(parts.iter().flatten().copied(), urgency)?;
-        let receipt = stream.receive(urgency)?;
-        self.streams.release(stream);
-        Ok(receipt)
     }
 }
 
@@ -102,13 +140,14 @@ impl Exchange {
 fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
     match stream.receive(Urgency::Turn)? {
         Request::Read(fragments, urgency) if fragments.len() <= MAX_ITEMS => {
-            fragments.into_iter().try_for_each(|id| give(stream, holder.read(id, urgency), urgency))
+            fragments.into_iter().try_for_each(|id| send_fragment(stream, holder.read(id, urgency), urgency))
         }
-        Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => {
-            fragments.into_iter().try_for_each(|id| give(stream, holder.read_start(id, len), Urgency::Turn))
-        }
+        Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => fragments
+            .into_iter()
+            .try_for_each(|id| send_fragment(stream, holder.read_start(id, len), Urgency::Turn)),
         Request::Write(puts, urgency) if puts.len() <= MAX_ITEMS => {
-            let bytes = take(stream, puts.iter().map(|it| u64::from(it.stored.bytes)).sum(), urgency)?;
+            let bytes =
+                receive_bytes(stream, puts.iter().map(|it| u64::from(it.stored.bytes)).sum(), urgency)?;
             let mut rest = &bytes[..];
             let part = |put: &Put| Vec::from_iter(rest.split_off(..put.stored.bytes as usize));
             let parts: Vec<_> = puts.iter().map(part).collect();
@@ -118,7 +157,7 @@ fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
     }
 }
 
-fn give(stream: &mut Stream, contents: Option<Contents>, urgency: Urgency) -> io::Result<()> {
+fn send_fragment(stream: &mut Stream, contents: Option<Contents>, urgency: Urgency) -> io::Result<()> {
     let (bytes, mut len) = (contents.as_deref().unwrap_or_default(), Vec::new());
     frame::encode(&(bytes.len() as u32), &mut len);
     stream.write_all_vectored([&len[..], bytes], urgency)
@@ -128,7 +167,7 @@ fn boxed(bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {
     Box::new(bytes)
 }
 
-fn take(stream: &mut Stream, len: u64, urgency: Urgency) -> io::Result<Vec<u8>> {
+fn receive_bytes(stream: &mut Stream, len: u64, urgency: Urgency) -> io::Result<Vec<u8>> {
     if len > MAX_EXCHANGE_BYTES {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "too many bytes of fragments were announced"));
     }

@@ -21,13 +21,22 @@ const PAUSES: [Duration; 3] =
 
 /// The forks that were made here, and whose holders have yet to know.
 pub(super) struct Forks {
-    pub(super) locator: Rc<Locator>,
-    pub(super) sweep: Rc<Sweep>,
-    pub(super) writer: Rc<Writer>,
-    pub(super) open: Cell<usize>,
+    locator: Rc<Locator>,
+    sweep: Rc<Sweep>,
+    writer: Rc<Writer>,
+    open: Cell<usize>,
 }
 
 impl Forks {
+    pub(super) fn new(locator: Rc<Locator>, sweep: Rc<Sweep>, writer: Rc<Writer>) -> Rc<Self> {
+        Rc::new(Self { locator, sweep, writer, open: Cell::new(0) })
+    }
+
+    /// Whether nothing is left to do for any fork.
+    pub(super) fn is_idle(&self) -> bool {
+        self.open.get() == 0
+    }
+
     /// `chunks` have stripes, and their references are all of one session.
     pub(super) fn refer(
         self: &Rc<Self>,

@@ -14,7 +14,8 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, Namespace, SessionId, Stamp, Stripe, frame};
-use tensorkeel_disk::{Contents, Drives, Found, Options, Priority, Record, RecordId, Usage, WriteError};
+use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, References, Stored};
 use tensorkeel_transport::Urgency;
 use tracing::{error, info, warn};
@@ -129,9 +130,7 @@ impl Holder {
         let mut state = self.state.lock();
         for (&chunk, reference) in chunks.iter().zip(references) {
             for stored in Vec::from_iter(state.references.stored(chunk)) {
-                if state.references.add(self.clock.now(), stored, reference) {
-                    state.note_later(stored.id, reference);
-                }
+                state.refer(self.clock.now(), stored, reference);
             }
         }
         state.references.holdings(chunks)
@@ -139,14 +138,12 @@ impl Holder {
 
     /// It blocks.
     pub(super) fn read(&self, id: FragmentId, urgency: Urgency) -> Option<Contents> {
-        let priority = if urgency == Urgency::Turn { Priority::Turn } else { Priority::Background };
         let drives = self.drives()?;
-        let read = drives.read(record_id(id), priority);
+        let read = drives.read(record_id(id), urgency);
         let contents = read.inspect_err(|error| warn!(%error, "cannot read a fragment")).ok()?;
         if contents.is_none() {
             self.change(|references| {
-                let is_listed = references.stored(id.chunk).any(|stored| stored.id == id);
-                if is_listed && drives.len_of(record_id(id)).is_none() {
+                if references.has(id) && drives.len_of(record_id(id)).is_none() {
                     warn!(?id, "a fragment was rotten");
                     references.remove(&BTreeSet::from([id]));
                 }
@@ -167,19 +164,27 @@ impl Holder {
         let (labels, ids) =
             (Vec::from_iter(puts.iter().map(label)), puts.iter().map(|it| record_id(it.stored.id)));
         let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
-        let is_fresh = |put: &Put| drives.len_of(record_id(put.stored.id)).is_none();
-        let fresh: Vec<_> = puts.iter().map(is_fresh).collect();
+        let is_present = |put: &Put| drives.len_of(record_id(put.stored.id)).is_some();
+        // The drives skip what they have. It gains its reference first, or a sweep of its last session could erase it meanwhile.
+        let mut state = self.state.lock();
+        let were_present: Vec<_> = puts.iter().map(is_present).collect();
+        for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
+            state.refer(self.clock.now(), put.stored, &put.reference);
+        }
+        drop(state);
+
         let _precedence = (urgency == Urgency::Turn).then(|| drives.precedence());
         let written = self.write_records(drives, &records.collect::<Vec<_>>());
 
         let mut state = self.state.lock();
-        for (put @ Put { stored, reference }, was_fresh) in
-            puts.iter().zip(fresh).filter(|(it, _)| !is_fresh(it))
+        for (Put { stored, reference }, was_present) in
+            puts.iter().zip(were_present).filter(|(put, _)| is_present(put))
         {
-            let is_labelled =
-                was_fresh && state.references.stored(stored.id.chunk).all(|it| it.id != stored.id);
-            if state.references.add(self.clock.now(), put.stored, reference) && !is_labelled {
-                state.note_later(stored.id, reference);
+            if was_present || state.references.has(stored.id) {
+                state.refer(self.clock.now(), *stored, reference);
+            } else {
+                // Its label has this reference.
+                state.references.add(self.clock.now(), *stored, reference);
             }
         }
         written
@@ -220,7 +225,7 @@ impl Holder {
     }
 
     /// Evicts what each namespace has beyond its quota.
-    pub(super) fn enforce(&self, quota_bytes: impl Fn(&Namespace) -> Option<u64>) {
+    pub(super) fn enforce_quotas(&self, quota_bytes: impl Fn(&Namespace) -> Option<u64>) {
         self.change(|references| {
             let excess = |(name, bytes): (&Namespace, u64)| {
                 Some((name.clone(), bytes.checked_sub(quota_bytes(name)?)?))
@@ -246,17 +251,17 @@ impl Holder {
         if bytes + headroom > usage.capacity_bytes {
             return Err(Refusal::Unable);
         }
-        let mut lack = (usage.used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
+        let mut shortfall = (usage.used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
         for attempt in 0..MAX_ATTEMPTS {
-            if lack > 0
-                && self.change(|references| references.evict(lack + headroom / 2, None)) == 0
+            if shortfall > 0
+                && self.change(|references| references.evict(shortfall + headroom / 2, None)) == 0
                 && attempt > 0
             {
                 break;
             }
             match drives.write(records) {
                 Ok(()) => return Ok(()),
-                Err(WriteError::Full) => lack = bytes,
+                Err(WriteError::Full) => shortfall = bytes,
                 Err(WriteError::Io(error)) => {
                     warn!(%error, "cannot write fragments");
                     break;
@@ -300,8 +305,12 @@ impl State {
         is_of_use
     }
 
-    fn note_later(&mut self, id: FragmentId, Reference { session, stamp, position }: &Reference) {
-        self.unnoted.entry(session.clone()).or_default().push((id, *stamp, *position));
+    /// Adds a reference that the fragment's label lacks, and so needs a note.
+    fn refer(&mut self, now: Time, stored: Stored, reference: &Reference) {
+        if self.references.add(now, stored, reference) {
+            let Reference { session, stamp, position } = reference;
+            self.unnoted.entry(session.clone()).or_default().push((stored.id, *stamp, *position));
+        }
     }
 }
 
@@ -319,4 +328,49 @@ impl Label {
 
 fn record_id(FragmentId { chunk, fragment }: FragmentId) -> RecordId {
     RecordId { chunk, fragment: fragment.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Name, NodeKey};
+    use tensorkeel_protocol::disk::{Layout, stripe_of};
+
+    use super::*;
+
+    static BYTES: [u8; 128 << 10] = [7; _];
+
+    fn put(session: &str, position: u32) -> Put {
+        let session =
+            SessionId { name: Name::new(session).unwrap(), namespace: Namespace::new("model").unwrap() };
+        let chunk = ChunkId(Digest::from(u128::from(position)));
+        let id = FragmentId { chunk, fragment: Layout::default().fragments().next().unwrap() };
+        Put {
+            stored: Stored { id, stripe: stripe_of(NodeKey(1)), bytes: BYTES.len() as u32 },
+            reference: Reference { session, stamp: Stamp::default(), position },
+        }
+    }
+
+    #[test]
+    fn a_write_keeps_a_fragment_that_was_there_for_a_session_which_is_swept_meanwhile() {
+        // Not in /tmp, which may be in memory.
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let (dirs, bytes_per_s, clock) = (vec![dir.path().into()], Some(500_000), Clock::start());
+        let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s, owner: [0; _] };
+        let holder = Holder::start(clock, Some(options)).unwrap();
+        let write = |puts: &[Put]| holder.write(puts, &vec![vec![&BYTES[..]]; puts.len()], Urgency::Turn);
+        let (old, new) = (put("old", 0), [put("new", 0), put("new", 1)]);
+        write(std::slice::from_ref(&old)).unwrap();
+        let written_bytes = holder.usage().written_bytes;
+
+        thread::scope(|scope| {
+            let writing = scope.spawn(|| write(&new));
+            while holder.usage().written_bytes == written_bytes && !writing.is_finished() {
+                thread::yield_now();
+            }
+            holder.change(|it| it.judge(clock.now(), &old.reference.session, Stamp::default(), None));
+            assert_eq!(writing.join().unwrap(), Ok(()));
+        });
+
+        assert!(new.iter().all(|put| holder.read(put.stored.id, Urgency::Turn).is_some()));
+    }
 }

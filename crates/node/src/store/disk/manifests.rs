@@ -10,13 +10,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tensorkeel_core::{BlockInfo, ChunkRef, NodeId};
 use tensorkeel_protocol::disk::{Fragment, FragmentId, Locations};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::encoding::{Bytes, Decoder, MAX_HEADER_BYTES, blocks_in, slice};
 use super::exchange::Exchange;
 use crate::store::incoming::describes;
-use crate::store::remote::Remote;
 
 /// It fits in one page with the record's own header, and has room for a full chunk with keys of 32 bytes.
 const USUAL_HEADER_BYTES: u32 = 3600;
@@ -61,10 +59,7 @@ async fn read_starts(
         .flat_map(|(holder, all)| all.chunks(FRAGMENTS_IN_A_REQUEST).map(|it| (*holder, it.to_vec())));
     let answers =
         stream::iter(Vec::from_iter(requests)).map(async |(holder, asked): (_, Vec<(usize, FragmentId)>)| {
-            let (exchange, remote) = (exchange.clone(), Arc::new(Remote::default()));
-            let (_guard, ids) = (remote.cancel_on_drop(), asked.iter().map(|(_, id)| *id).collect());
-            let read =
-                spawn_blocking(move || exchange.read_starts(holder, ids, len, &remote).unwrap_or_default());
+            let read = exchange.read_starts(holder, asked.iter().map(|(_, id)| *id).collect(), len);
             asked.into_iter().zip(timeout(TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default())
         });
     let mut starts = BTreeMap::<_, Vec<_>>::new();

@@ -7,8 +7,8 @@
 //! | a holder | `holder`, `sweep`, `repair` | keep fragments while they are listed, and make up for lost ones |
 //! | a reader | `reader`, `manifests` | bring chunks back, or say what they hold. Neither needs drives of its own |
 //!
-//! They share `encoding`, the `locator` that finds fragments, the `placer` that finds room for them, and the `exchange`
-//! that moves them. Only the last touches a drive or a stream, and never on the control thread.
+//! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
+//! that moves them. Drives and streams are used only on blocking threads.
 
 mod encoding;
 mod exchange;
@@ -35,7 +35,7 @@ use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stam
 use tensorkeel_disk::Options;
 use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::exchange::Exchange;
@@ -48,6 +48,7 @@ use self::repair::Repair;
 use self::sweep::Sweep;
 use self::writer::Writer;
 use super::Memory;
+use super::blocking::spawn_blocking;
 use super::promises::Promises;
 use crate::Config;
 use crate::clock::Clock;
@@ -100,37 +101,31 @@ impl Disks {
         let exchange = Exchange::start(me, holder.clone(), streams);
         let locator = Locator::start(clock, layout, links.clone(), directory.clone(), holder.clone());
         let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
-        let sweep = Sweep::new(clock, directory.clone(), holder.clone());
-        let placer = Rc::new(Placer {
-            exchange: exchange.clone(),
-            links,
-            directory,
-            locator: locator.clone(),
-            passed_over: RefCell::default(),
-        });
+        let sweep = Sweep::start(clock, directory.clone(), holder.clone());
+        let placer = Placer::new(exchange.clone(), links, directory.clone(), locator.clone());
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
         let writer = Writer::start(clock, layout, budget, memory, placer.clone());
-        let forks =
-            Forks { locator: locator.clone(), sweep: sweep.clone(), writer: writer.clone(), open: 0.into() };
+        let forks = Forks::new(locator.clone(), sweep.clone(), writer.clone());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             quotas: RefCell::default(),
             is_closing: Cell::new(false),
             holder: holder.clone(),
-            exchange,
-            locator,
+            exchange: exchange.clone(),
+            locator: locator.clone(),
             writer,
-            forks: Rc::new(forks),
+            forks,
             reader,
         });
         if own.is_some() {
             spawn_local(sweep.clone().confirm());
             spawn_local(sweep.clone().run());
-            spawn_local(
-                Repair { me, clock, layout, grace: config.upkeep.repair_after, holder, placer, sweep }.run(),
-            );
-            spawn_local(this.clone().keep_up());
+            let grace = config.upkeep.repair_after;
+            let repair =
+                Repair { me, clock, layout, grace, directory, holder, exchange, locator, placer, sweep };
+            spawn_local(repair.run());
+            spawn_local(this.clone().run_upkeep());
         }
         Ok(this)
     }
@@ -222,10 +217,10 @@ impl Disks {
     pub(crate) async fn close_after(&self, leave: impl Future<Output = ()>) {
         let (holder, deadline) = (self.holder.clone(), Instant::now() + FLUSH_TIME);
         // Holders that stop at the same time are still there at first.
-        self.writer.hurry();
+        self.writer.flush();
         leave.await;
         self.is_closing.set(true);
-        drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.written()).await);
+        drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.flushed()).await);
         drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
     }
 
@@ -234,20 +229,20 @@ impl Disks {
         self.is_closing.get()
     }
 
-    async fn written(&self) {
-        self.writer.hurry();
-        while self.writer.queued_bytes() > 0 || self.forks.open.get() > 0 {
+    async fn flushed(&self) {
+        self.writer.flush();
+        while self.writer.queued_bytes() > 0 || !self.forks.is_idle() {
             sleep(FLUSH_POLL).await;
         }
     }
 
-    async fn keep_up(self: Rc<Self>) {
+    async fn run_upkeep(self: Rc<Self>) {
         loop {
             sleep(UPKEEP_INTERVAL).await;
             let quota = |namespace: &_| {
                 Some((*self.quotas.borrow().get(namespace)? as f64 * self.quota_factor) as u64)
             };
-            self.holder.enforce(quota);
+            self.holder.enforce_quotas(quota);
             if self.holder.has_unnoted() {
                 let holder = self.holder.clone();
                 drop(spawn_blocking(move || holder.write_notes()).await);
@@ -257,17 +252,6 @@ impl Disks {
 }
 
 /// Those of `chunks` that have a stripe, each with its reference. The first of all is at position `at`.
-fn striped(
-    session: &SessionId,
-    stamp: Stamp,
-    mut at: u32,
-    chunks: &[ChunkRef],
-) -> Vec<(ChunkRef, Reference)> {
-    let refer = |chunk: &ChunkRef| {
-        at += chunk.blocks;
-        chunk
-            .stripe
-            .map(|_| (*chunk, Reference { session: session.clone(), stamp, position: at - chunk.blocks }))
-    };
-    chunks.iter().filter_map(refer).collect()
+fn striped(session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) -> Vec<(ChunkRef, Reference)> {
+    Reference::to_each(session, stamp, at, chunks).filter(|(chunk, _)| chunk.stripe.is_some()).collect()
 }

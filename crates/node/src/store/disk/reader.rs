@@ -6,13 +6,12 @@
 use std::cell::{Cell, RefCell};
 use std::io::{self, Read};
 use std::rc::Rc;
-use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId};
 use tensorkeel_protocol::disk::{Fragment, FragmentId, Goal, PullId, ReadAction, ReadLimits, ReadPlan, TICK};
 use tensorkeel_transport::{Links, Urgency};
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
@@ -20,9 +19,9 @@ use super::encoding::{Bytes, Decoder};
 use super::exchange::Exchange;
 use super::locator::Locator;
 use crate::store::FetchError;
+use crate::store::blocking::spawn_blocking;
 use crate::store::incoming::{Buffer, Outcome, describes};
 use crate::store::promises::Promises;
-use crate::store::remote::Remote;
 
 /// This node's reads.
 pub(super) struct Reader {
@@ -30,7 +29,7 @@ pub(super) struct Reader {
     locator: Rc<Locator>,
     exchange: Exchange,
     plan: RefCell<ReadPlan<Bytes>>,
-    pulls: RefCell<HashMap<PullId, Arc<Remote>>>,
+    pulls: RefCell<HashMap<PullId, AbortHandle>>,
     /// The chunks in the plan that have failed once already.
     retried: RefCell<HashSet<ChunkId>>,
     ticking: Cell<bool>,
@@ -98,21 +97,19 @@ impl Reader {
         while let Some(action) = { self.plan.borrow_mut().poll_action() } {
             match action {
                 ReadAction::Pull { id, holder, is_urgent, fragments } => {
-                    self.pull(
-                        id,
-                        holder,
-                        fragments,
-                        if is_urgent { Urgency::Turn } else { Urgency::Background },
-                    );
+                    let urgency = if is_urgent { Urgency::Turn } else { Urgency::Background };
+                    self.pull(id, holder, fragments, urgency);
                 }
-                ReadAction::Cancel(id) => self.pulls.borrow().get(&id).into_iter().for_each(|it| it.cancel()),
+                ReadAction::Cancel(id) => {
+                    self.pulls.borrow_mut().remove(&id).iter().for_each(AbortHandle::abort)
+                }
                 ReadAction::Restore(chunk, fragments) => {
                     drop(spawn_local(self.clone().restore(chunk, fragments)))
                 }
                 ReadAction::Miss(chunk) if self.retried.borrow_mut().remove(&chunk) => {
                     self.promises.disks_lack(chunk)
                 }
-                // The search may have stopped short of a stand-in, or a drain may have passed a fragment on since.
+                // The search may have stopped short of a substitute holder, or a drain may have passed a fragment on since.
                 ReadAction::Miss(chunk) => again.extend(self.promises.chunk(chunk)),
             }
         }
@@ -125,13 +122,9 @@ impl Reader {
     }
 
     fn pull(self: &Rc<Self>, id: PullId, holder: NodeId, fragments: Vec<FragmentId>, urgency: Urgency) {
-        let (this, exchange, remote) = (self.clone(), self.exchange.clone(), Arc::new(Remote::default()));
-        self.pulls.borrow_mut().insert(id, remote.clone());
-        let guard = remote.cancel_on_drop();
-        let pull = spawn_blocking(move || exchange.read(holder, fragments, urgency, &remote));
-        spawn_local(async move {
-            let pulled = pull.await.map_err(io::Error::other).flatten();
-            drop(guard);
+        let (this, read) = (self.clone(), self.exchange.read(holder, fragments, urgency));
+        let task = spawn_local(async move {
+            let pulled = read.await;
             this.pulls.borrow_mut().remove(&id);
             match pulled {
                 Ok(bytes) => this.plan.borrow_mut().pulled(id, bytes),
@@ -142,6 +135,7 @@ impl Reader {
             }
             this.act();
         });
+        self.pulls.borrow_mut().insert(id, task.abort_handle());
     }
 
     async fn restore(self: Rc<Self>, id: ChunkId, fragments: Vec<(Fragment, Bytes)>) {

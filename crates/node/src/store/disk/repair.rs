@@ -13,21 +13,25 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stripe};
-use tensorkeel_protocol::disk::{FragmentId, Goal, Layout, Locations, Siblings, Stored, to_rebuild};
+use tensorkeel_protocol::disk::{
+    FragmentId, Goal, Layout, Locations, Siblings, Stored, adds_a_holder, to_rebuild,
+};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::encoding::{Bytes, rebuild, slice};
+use super::exchange::{Exchange, Payload};
 use super::holder::Holder;
-use super::placer::{Load, Placer};
+use super::locator::Locator;
+use super::placer::Placer;
 use super::sweep::Sweep;
 use super::wire::Put;
 use crate::clock::Clock;
-use crate::directory::News;
-use crate::store::remote::Remote;
+use crate::directory::{Directory, News};
+use crate::store::blocking::spawn_blocking;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A member that has just restarted is given this long to find its files.
@@ -37,26 +41,28 @@ const SESSIONS_AT_ONCE: usize = 4;
 const FRAGMENTS_AT_ONCE: usize = 4;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// This holder's care for its stripes.
+/// This holder's repairs and handovers.
 pub(super) struct Repair {
     pub(super) me: NodeId,
     pub(super) clock: Clock,
     pub(super) layout: Layout,
     /// How long a member may be away before its fragments are made again.
     pub(super) grace: Duration,
+    pub(super) directory: Rc<Directory>,
     pub(super) holder: Arc<Holder>,
+    pub(super) exchange: Exchange,
+    pub(super) locator: Rc<Locator>,
     pub(super) placer: Rc<Placer>,
     pub(super) sweep: Rc<Sweep>,
 }
 
-/// One fragment.
-struct Single(Put, Vec<u8>);
+struct OneFragment(Put, Vec<u8>);
 
 impl Repair {
     pub(super) async fn run(self) {
         let (mut siblings, changed) = (Siblings::default(), Rc::new(Notify::new()));
         let wake = changed.clone();
-        self.placer.directory.listen(move |news| {
+        self.directory.listen(move |news| {
             if matches!(news, News::Members) {
                 wake.notify_one();
             }
@@ -65,7 +71,7 @@ impl Repair {
             let stripes = self.holder.look(|references| Vec::from_iter(references.stripes()));
             let hit = siblings.review(
                 self.clock.now(),
-                self.placer.directory.machine().topology(),
+                self.directory.machine().topology(),
                 stripes,
                 self.layout,
                 self.grace,
@@ -88,7 +94,7 @@ impl Repair {
 
     /// A node that only stops keeps its disk.
     fn is_leaving(&self) -> bool {
-        let directory = self.placer.directory.machine();
+        let directory = self.directory.machine();
         directory.topology().member(self.me.key).is_some_and(|me| me.draining && !me.stopping)
     }
 
@@ -124,7 +130,7 @@ impl Repair {
         };
         let (chunks, references): (Vec<_>, Vec<_>) =
             puts.iter().map(|it| (chunk(it.stored), it.reference.clone())).unzip();
-        let found = self.placer.locator.find(&chunks, &references, Goal::Whole).await;
+        let found = self.locator.find(&chunks, &references, Goal::Whole).await;
         puts.into_iter().zip(found.locations).collect()
     }
 
@@ -148,7 +154,7 @@ impl Repair {
         let bytes = spawn_blocking(move || rebuild(&others)).await.ok()?;
         let bytes = bytes.filter(|bytes| bytes.len() == put.stored.bytes as usize)?;
         put.stored.id.fragment = lost;
-        Some(self.placer.place(Single(put, bytes), candidates.into_iter(), Urgency::Background).await)
+        Some(self.placer.place(OneFragment(put, bytes), candidates.into_iter(), Urgency::Background).await)
     }
 
     async fn hand_over(&self, session: &SessionId) {
@@ -163,20 +169,24 @@ impl Repair {
     }
 
     /// Returns whether the fragment is no longer needed here.
-    async fn pass_on(&self, put: Put, Locations(locations): Locations) -> bool {
+    async fn pass_on(&self, put: Put, Locations(mut locations): Locations) -> bool {
         let Stored { id, stripe, .. } = put.stored;
-        let have: Vec<_> = locations.iter().map(|(holder, _)| *holder).filter(|it| *it != self.me).collect();
+        locations.retain(|(holder, _)| *holder != self.me);
+        let have: Vec<_> = locations.iter().map(|(holder, _)| *holder).collect();
         let staying = self.placer.candidates(stripe, &[]);
-        if !self.placer.has_other_disks(stripe)
-            || staying.iter().any(|it| locations.contains(&(*it, id.fragment)))
-        {
+        let is_kept = staying.iter().any(|it| locations.contains(&(*it, id.fragment)));
+        let candidates = self.placer.candidates(stripe, &have).into_iter().chain(staying);
+        let (mut heirs, others): (Vec<_>, Vec<_>) =
+            candidates.partition(|it| adds_a_holder(&locations, (*it, id.fragment)));
+        if !self.placer.has_other_disks(stripe) || is_kept && heirs.is_empty() {
             return true;
         }
         // Two fragments on one host are better than one fewer.
-        let candidates = self.placer.candidates(stripe, &have).into_iter().chain(staying);
+        heirs.extend(others.into_iter().filter(|_| !is_kept));
         match self.read(self.me, id).await {
             Some(bytes) => {
-                self.placer.place(Single(put, slice(&bytes).into()), candidates, Urgency::Background).await
+                let fragment = OneFragment(put, slice(&bytes).into());
+                self.placer.place(fragment, heirs.into_iter(), Urgency::Background).await || is_kept
             }
             // A drive that fails must not hold up its own replacement.
             None => true,
@@ -184,14 +194,12 @@ impl Repair {
     }
 
     async fn read(&self, holder: NodeId, id: FragmentId) -> Option<Bytes> {
-        let (exchange, remote) = (self.placer.exchange.clone(), Arc::new(Remote::default()));
-        let _guard = remote.cancel_on_drop();
-        let read = spawn_blocking(move || exchange.read(holder, vec![id], Urgency::Background, &remote));
-        timeout(READ_TIMEOUT, read).await.ok()?.ok()?.ok()?.pop()?
+        let read = self.exchange.read(holder, vec![id], Urgency::Background);
+        timeout(READ_TIMEOUT, read).await.ok()?.ok()?.pop()?
     }
 }
 
-impl Load for Single {
+impl Payload for OneFragment {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
         (vec![self.0.clone()], vec![vec![&self.1]])
     }

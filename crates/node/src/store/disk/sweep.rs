@@ -7,23 +7,19 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkId, SessionId, Stamp};
-use tensorkeel_protocol::disk::Listing;
+use tensorkeel_protocol::disk::{Listing, SweepPace};
 use tensorkeel_protocol::state::ShardState;
 use tensorkeel_transport::Channel;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::holder::Holder;
 use crate::clock::Clock;
 use crate::directory::{Directory, Peek};
 
-/// A round takes this long for each session, within the bounds that follow.
-const TIME_PER_SESSION: Duration = Duration::from_millis(15);
-const MIN_ROUND: Duration = Duration::from_secs(1);
-/// What is freed is noticed within two of these.
-const MAX_ROUND: Duration = Duration::from_secs(50);
 /// Bounds the control thread's work for one step.
 const MAX_STEP_SESSIONS: usize = 256;
 const FIRST_CONFIRMATION_PAUSE: Duration = Duration::from_millis(10);
@@ -37,12 +33,12 @@ pub(super) struct Sweep {
     clock: Clock,
     directory: Rc<Directory>,
     holder: Arc<Holder>,
-    peek: Peek<Vec<Fingerprint>, (Stamp, Option<Standing>)>,
+    peek: Peek<Vec<Fingerprint>, (Stamp, Option<SessionStatus>)>,
 }
 
 /// A session that exists.
 #[derive(Serialize, Deserialize)]
-struct Standing {
+struct SessionStatus {
     /// Those of the question that it does not list.
     unlisted: Vec<Fingerprint>,
     activity: u64,
@@ -51,7 +47,7 @@ struct Standing {
 
 impl Sweep {
     /// Starts to answer for this node's shards.
-    pub(super) fn new(clock: Clock, directory: Rc<Directory>, holder: Arc<Holder>) -> Rc<Self> {
+    pub(super) fn start(clock: Clock, directory: Rc<Directory>, holder: Arc<Holder>) -> Rc<Self> {
         let peek = Peek::start(directory.clone(), Channel::Sweeps, answer);
         Rc::new(Self { clock, directory, holder, peek })
     }
@@ -66,12 +62,20 @@ impl Sweep {
             }
             let steps: Vec<_> = by_owner.values().flat_map(|all| all.chunks(MAX_STEP_SESSIONS)).collect();
             let sessions = steps.iter().map(|step| step.len() as u32).sum::<u32>();
-            let round = (TIME_PER_SESSION * sessions).clamp(MIN_ROUND, MAX_ROUND);
-            let pause = round / steps.len().max(1) as u32;
-            sleep(pause).await;
+            let usage = self.holder.usage();
+            let pace =
+                SweepPace::new(sessions, steps.len() as u32, usage.written_bytes, usage.capacity_bytes);
+            self.pause(pace).await;
             for (index, step) in steps.into_iter().enumerate() {
-                tokio::join!(self.judge(step), sleep(pause * u32::from(index > 0)));
+                tokio::join!(self.judge(step), OptionFuture::from((index > 0).then(|| self.pause(pace))));
             }
+        }
+    }
+
+    async fn pause(&self, pace: SweepPace) {
+        let began = Instant::now();
+        while let Some(wait) = pace.wait(began.elapsed(), self.holder.usage().written_bytes) {
+            sleep(wait).await;
         }
     }
 
@@ -100,8 +104,7 @@ impl Sweep {
     ) -> BTreeSet<ChunkId> {
         let answer =
             self.peek.ask(vec![(session, chunks.iter().copied().map(fingerprint).collect())]).await.pop();
-        let unlisted =
-            answer.flatten().and_then(|(_, standing)| Some(BTreeSet::from_iter(standing?.unlisted)));
+        let unlisted = answer.flatten().and_then(|(_, status)| Some(BTreeSet::from_iter(status?.unlisted)));
         chunks.retain(|&chunk| {
             unlisted.as_ref().is_some_and(|unlisted| !unlisted.contains(&fingerprint(chunk)))
         });
@@ -116,15 +119,14 @@ impl Sweep {
         let questions =
             sessions.iter().map(|it| (it.clone(), chunks_of(it).into_iter().map(fingerprint).collect()));
         let answers = self.peek.ask(questions.collect()).await;
-        for (session, (as_of, standing)) in
-            sessions.iter().zip(answers).filter_map(|(id, it)| Some((id, it?)))
+        for (session, (as_of, status)) in sessions.iter().zip(answers).filter_map(|(id, it)| Some((id, it?)))
         {
-            let unlisted: BTreeSet<_> = standing.iter().flat_map(|standing| &standing.unlisted).collect();
+            let unlisted: BTreeSet<_> = status.iter().flat_map(|status| &status.unlisted).collect();
             self.holder.change(|references| {
                 // What has come since the question was not asked about, and so passes for listed.
                 let chunks = references.of_session(session).map(|(stored, _)| stored.id.chunk);
                 let chunks = &chunks.filter(|&chunk| !unlisted.contains(&fingerprint(chunk))).collect();
-                let listing = standing.as_ref().map(|it| Listing {
+                let listing = status.as_ref().map(|it| Listing {
                     chunks,
                     activity: it.activity,
                     is_pinned: it.is_pinned,
@@ -135,8 +137,8 @@ impl Sweep {
     }
 }
 
-fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (Stamp, Option<Standing>) {
-    let standing = state.session(id).map(|session| {
+fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (Stamp, Option<SessionStatus>) {
+    let status = state.session(id).map(|session| {
         let mut listed: Vec<_> = session.chunks.iter().map(|chunk| fingerprint(chunk.id)).collect();
         let last = listed.last().map_or(0, |last| u32::from_le_bytes(*last));
         listed.sort_unstable();
@@ -144,9 +146,9 @@ fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (S
         // A chain is read without being opened. That shows only in its latest holder.
         let reader = id.as_chain().and(session.holders.last()).map_or(0, |holder| holder.node.key.0);
         let activity = (session.epoch.index << u32::BITS | u64::from(last)) ^ reader;
-        Standing { unlisted: asked, activity, is_pinned: session.retention == Retention::Pinned }
+        SessionStatus { unlisted: asked, activity, is_pinned: session.retention == Retention::Pinned }
     });
-    (state.stamp(), standing)
+    (state.stamp(), status)
 }
 
 fn fingerprint(ChunkId(digest): ChunkId) -> Fingerprint {

@@ -14,14 +14,16 @@ use tensorkeel_protocol::disk::{
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 
 use super::encoding::Encoded;
-use super::placer::{Load, Placer};
+use super::exchange::Payload;
+use super::placer::Placer;
 use super::wire::Put;
 use crate::clock::Clock;
+use crate::store::blocking::spawn_blocking;
 use crate::store::{Cached, Memory};
 
 /// How often a batch is cut anew, for the holders that are left, if too few of its fragments were taken.
@@ -37,7 +39,7 @@ pub(super) struct Writer {
     placer: Rc<Placer>,
     budget: Option<RefCell<WriteBudget>>,
     queue: RefCell<WriteQueue<Cached>>,
-    is_hurried: Cell<bool>,
+    is_flushing: Cell<bool>,
     /// The next batch may be due sooner than it was.
     changed: Notify,
     has_progressed: Notify,
@@ -45,7 +47,7 @@ pub(super) struct Writer {
 }
 
 /// One fragment of each chunk of a batch.
-struct Share {
+struct BatchPart {
     batch: Arc<Vec<(Encoded, ChunkRef, Reference)>>,
     stripe: Stripe,
     fragment: Fragment,
@@ -61,7 +63,7 @@ impl Writer {
     ) -> Rc<Self> {
         let budget = budget_bytes_per_s.map(|rate| RefCell::new(WriteBudget::new(clock.now(), rate)));
         let queue = RefCell::new(WriteQueue::new(memory.arena().usage().capacity_bytes));
-        let (is_hurried, changed, has_progressed, unwritten_bytes) = Default::default();
+        let (is_flushing, changed, has_progressed, unwritten_bytes) = Default::default();
         let this = Rc::new(Self {
             clock,
             layout,
@@ -69,7 +71,7 @@ impl Writer {
             placer,
             budget,
             queue,
-            is_hurried,
+            is_flushing,
             changed,
             has_progressed,
             unwritten_bytes,
@@ -81,11 +83,11 @@ impl Writer {
     /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
     pub(super) fn admit(&self, bytes: u64, follows_disk: Option<bool>) -> bool {
         let (now, cost) = (self.clock.now(), self.layout.cost(bytes));
-        let has_room = self.queue.borrow_mut().admit(now, bytes, follows_disk);
-        if !has_room {
+        let is_accepted = self.queue.borrow_mut().admit(now, bytes, follows_disk);
+        if !is_accepted {
             self.memory.pause_migration();
         }
-        let is_admitted = has_room
+        let is_admitted = is_accepted
             && self.budget.as_ref().is_none_or(|budget| budget.borrow_mut().admit(now, cost, follows_disk));
         self.unwritten_bytes.update(|total| total + if is_admitted { 0 } else { bytes });
         is_admitted
@@ -126,9 +128,9 @@ impl Writer {
         {}
     }
 
-    /// From now on nothing waits for company.
-    pub(super) fn hurry(&self) {
-        self.is_hurried.set(true);
+    /// From now on no chunk waits for its batch to fill.
+    pub(super) fn flush(&self) {
+        self.is_flushing.set(true);
         self.changed.notify_one();
     }
 
@@ -143,7 +145,7 @@ impl Writer {
 
     async fn run(self: Rc<Self>) {
         loop {
-            while let Some(batch) = { self.queue.borrow_mut().take(self.clock.now(), self.is_hurried.get()) }
+            while let Some(batch) = { self.queue.borrow_mut().take(self.clock.now(), self.is_flushing.get()) }
             {
                 spawn_local(self.clone().write(batch));
             }
@@ -185,27 +187,27 @@ impl Writer {
         if holders.is_empty() {
             return false;
         }
-        let layout = self.layout.among(self.placer.directory.machine().topology(), &holders);
+        let layout = self.placer.fit(self.layout, &holders);
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
         else {
             return false;
         };
         let urgency = if self.queue.borrow().is_urgent() { Urgency::Turn } else { Urgency::Background };
-        let stand_ins = holders.split_off(layout.fragments().len()).len();
+        let substitutes = holders.split_off(layout.fragments().len()).len();
         let chosen = &RefCell::new(holders.clone());
         let writes = layout.fragments().zip(holders).map(|(fragment, holder)| {
             // Whoever has failed is no candidate for a while, and leaves its rack free.
             let others = std::iter::from_fn(move || {
                 let mut siblings = chosen.borrow().clone();
                 siblings.remove(fragment.index());
-                let stand_in = *self.placer.candidates(stripe, &siblings).first()?;
-                chosen.borrow_mut()[fragment.index()] = stand_in;
-                Some(stand_in)
+                let substitute = *self.placer.candidates(stripe, &siblings).first()?;
+                chosen.borrow_mut()[fragment.index()] = substitute;
+                Some(substitute)
             });
             self.placer.place(
-                Share { batch: batch.clone(), stripe, fragment },
-                [holder].into_iter().chain(others.take(stand_ins)),
+                BatchPart { batch: batch.clone(), stripe, fragment },
+                [holder].into_iter().chain(others.take(substitutes)),
                 urgency,
             )
         });
@@ -222,7 +224,7 @@ impl Writer {
     }
 }
 
-impl Load for Share {
+impl Payload for BatchPart {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
         let Self { batch, stripe, fragment } = self;
         let fragments = batch.iter().map(|(encoded, chunk, reference)| {

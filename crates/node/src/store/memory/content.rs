@@ -78,7 +78,7 @@ impl Payload for Content {
     fn bytes(&self) -> u64 {
         match self {
             Self::Weights(shard) => shard.1,
-            _ => self.chunk().map_or(0, |chunk| chunk.bytes().into()),
+            _ => self.chunk().map_or(0, Chunk::footprint),
         }
     }
 

@@ -306,6 +306,20 @@ mod tests {
         assert!(memory.reserve(&[16], Need::default()).await.is_ok());
     }
 
+    #[tokio::test]
+    async fn the_whole_arena_can_be_reserved_although_what_is_evicted_for_it_has_padding() {
+        let memory = Memory::new(Arena::unbacked(4096).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let session = Arc::new(SessionId { name: Name::new("idle").unwrap(), namespace });
+        let block = BlockInfo { key: Key::new(b"key").unwrap(), len: 100, version: Version(1.into()) };
+        let chunk = memory.arena.reserve(&[100]).unwrap().seal(&session.namespace, &[block]).unwrap();
+        let _spare = memory.refer(&session, chunk.whole(), Class::Spare);
+        memory.admit(&chunk);
+        drop(chunk);
+
+        assert!(memory.reserve(&[4096], Need::default()).await.is_ok());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn other_tasks_run_between_the_steps_of_compaction() {
         const LEN: u32 = 4 << 20;

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use tensorkeel_core::{Error, Result};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{Admission, Demand, TicketId};
 use tokio::time::{Instant, timeout_at};
@@ -21,6 +22,17 @@ impl Memory {
             memory: self.clone(),
             id: self.change_admission(|it, now| it.enter(now, session_bytes, demand)),
         }
+    }
+
+    /// Waits until a put of `bytes` may reserve them, but for no more than half of its time.
+    ///
+    /// See [`Admission::enter_put`].
+    pub(crate) async fn admit_put(self: &Rc<Self>, bytes: u64, deadline: Instant) -> Result<Option<Ticket>> {
+        let Some(id) = self.change_admission(|it, now| it.enter_put(now, bytes)) else { return Ok(None) };
+        let (ticket, now) = (Ticket { memory: self.clone(), id }, Instant::now());
+        ticket.wait(now + deadline.saturating_duration_since(now) / 2).await;
+        ticket.time_out()?;
+        Ok(Some(ticket))
     }
 
     fn change_admission<T>(&self, change: impl FnOnce(&mut Admission, Time) -> T) -> T {
@@ -70,9 +82,18 @@ impl Ticket {
         self.memory.change_admission(|it, _| it.pass_fetches(self.id));
     }
 
-    /// See [`Admission::time_out`].
-    pub(crate) fn time_out(&self) {
+    /// Ends its wait, with `Full` unless it is let in. See [`Admission::time_out`].
+    pub(crate) fn time_out(&self) -> Result<()> {
         self.memory.change_admission(|it, _| it.time_out(self.id));
+        match self.is_waiting() {
+            true => Err(Error::Full("other turns are using all of this node's memory".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// See [`Admission::resume`].
+    pub(crate) fn resume(&self) {
+        self.memory.change_admission(|it, _| it.resume(self.id));
     }
 
     /// See [`Admission::fetched`].

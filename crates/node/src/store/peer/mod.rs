@@ -34,11 +34,11 @@ use std::time::Instant;
 use foldhash::HashMap;
 use futures::FutureExt;
 use smallvec::SmallVec;
-use tensorkeel_core::{ChunkId, ChunkRef, Namespace, NodeId};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Namespace, NodeId};
 use tensorkeel_memory::Chunk;
-use tensorkeel_transport::{Channel, Links, Service, Streams, Transport};
+use tensorkeel_transport::{Channel, Links, Service, Streams, Transport, Urgency};
 use tokio::sync::oneshot;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -49,9 +49,10 @@ use self::preconnect::Preconnector;
 use self::referrals::Referrals;
 use self::wire::{Description, Message, Question};
 use self::worker_pool::WorkerPool;
+use super::blocking::spawn_blocking;
 use super::incoming::{IncomingChunk, Outcome};
 use super::promises::Promises;
-use super::remote::Remote;
+use super::transfer_handle::TransferHandle;
 use super::{Arrival, FetchError, Memory, Purpose};
 
 /// A node's fetches.
@@ -66,7 +67,7 @@ pub struct Fetcher {
     referrals: RefCell<Referrals>,
     forwarding: Forwarding,
     promises: Rc<Promises>,
-    transfers: RefCell<HashMap<TransferId, Arc<Remote>>>,
+    transfers: RefCell<HashMap<TransferId, Arc<TransferHandle>>>,
     is_deposed: OnceCell<Box<dyn Fn(NodeId) -> bool>>,
     ticking: Cell<bool>,
     fetched_bytes: Cell<u64>,
@@ -222,16 +223,20 @@ impl Fetcher {
         let Some((namespace, urgency)) = self.plan.borrow_mut().check(from, chunk, &blocks) else { return };
         let this = self.rc();
         self.drive(async move {
-            let incoming = IncomingChunk::reserve(
-                &this.memory,
-                chunk,
-                namespace,
-                blocks.into(),
-                this.promises.need(chunk, urgency),
-            )
-            .await;
+            let incoming = this.reserve(chunk, namespace, blocks.into(), urgency).await;
             this.conclude(from, chunk, incoming.map_or(Outcome::Full, |incoming| incoming.fill_from(&bytes)));
         });
+    }
+
+    async fn reserve(
+        &self,
+        chunk: ChunkId,
+        namespace: Namespace,
+        blocks: Arc<[BlockInfo]>,
+        urgency: Urgency,
+    ) -> Option<IncomingChunk> {
+        let need = self.promises.need(chunk, urgency);
+        IncomingChunk::reserve(&self.memory, chunk, namespace, blocks, need).await
     }
 
     /// Runs `step` at once. Only if it has to wait for memory does it become a task.
@@ -289,33 +294,25 @@ impl Fetcher {
 
     /// Reserves only now, so that the first bytes wait for no more eviction than they need. It keeps its lane if it waits.
     async fn start(self: Rc<Self>, Order { id, source, urgency, is_wide, chunks }: Order) {
-        let (remote, mut batch) = (Arc::new(Remote::default()), Vec::with_capacity(chunks.len()));
-        self.transfers.borrow_mut().insert(id, remote.clone());
+        let (handle, mut batch) = (Arc::new(TransferHandle::default()), Vec::with_capacity(chunks.len()));
+        self.transfers.borrow_mut().insert(id, handle.clone());
         for (chunk, namespace, blocks) in chunks {
-            match IncomingChunk::reserve(
-                &self.memory,
-                chunk,
-                namespace,
-                blocks,
-                self.promises.need(chunk, urgency),
-            )
-            .await
-            {
+            match self.reserve(chunk, namespace, blocks, urgency).await {
                 // The chunk is another transfer's by now.
-                _ if remote.is_cancelled() => break,
+                _ if handle.is_cancelled() => break,
                 Some(incoming) => batch.push(incoming),
                 None => self.settle(chunk, Err(FetchError::Full)),
             }
         }
-        if batch.is_empty() || remote.is_cancelled() {
+        if batch.is_empty() || handle.is_cancelled() {
             self.transfers.borrow_mut().remove(&id);
             return self.plan.borrow_mut().ended(Instant::now(), id, None);
         }
         self.forwarding.begun(&batch);
         let (streams, this) = (self.streams.clone(), self.clone());
-        let guard = remote.cancel_on_drop();
+        let guard = handle.cancel_on_drop();
         let (done, moving) = oneshot::channel();
-        let job = move || drop(done.send(transfer::run(&streams, source, batch, urgency, &remote)));
+        let job = move || drop(done.send(transfer::run(&streams, source, batch, urgency, &handle)));
         if is_wide {
             self.workers.run(job)
         } else {
@@ -350,7 +347,7 @@ impl Fetcher {
             plan.forget(chunk);
             self.forwarding.ended(chunk);
         }
-        for (&id, _) in self.transfers.borrow().iter().filter(|(_, remote)| remote.has_moved()) {
+        for (&id, _) in self.transfers.borrow().iter().filter(|(_, handle)| handle.has_moved()) {
             plan.progressed(id);
         }
         plan.tick(Instant::now(), |source| self.links.pulse(source));

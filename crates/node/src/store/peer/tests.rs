@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tensorkeel_core::engine::Partition;
-use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, NodeKey, SessionId, Version};
+use tensorkeel_core::{BlockInfo, ClusterId, Incarnation, Key, Member, Name, SessionId, Version};
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_transport::{Listener, Rdma, Urgency};
@@ -35,17 +35,7 @@ impl Node {
         rdma.iter().for_each(|rdma| unsafe { rdma.register(store.addresses(), store.clone()) }.unwrap());
         let listener = Listener::bind("127.0.0.1:0").unwrap().rdma(rdma);
         let (name, address) = (Name::new(name).unwrap(), listener.local_addr().unwrap().to_string());
-        let id = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
-        let member = Member {
-            id,
-            host: name.clone(),
-            name,
-            address,
-            draining: false,
-            stopping: false,
-            rack: None,
-            protocols: None,
-        };
+        let member = Member::new(name, Incarnation(1), address);
         let transport = listener.start(&member, ClusterId(1), link_bytes_per_s).unwrap();
         Self { member, transport, store, held: Vec::new() }
     }

@@ -9,7 +9,7 @@ use tracing::debug;
 use super::plan::Failure;
 use super::wire::{Length, Lengths, Pull, Receipt};
 use crate::store::incoming::{Buffer, IncomingChunk, Outcome};
-use crate::store::remote::Remote;
+use crate::store::transfer_handle::TransferHandle;
 
 /// Pulls `batch` from `source`. Chunks that a failure cut off have no outcome.
 pub(super) fn run(
@@ -17,11 +17,11 @@ pub(super) fn run(
     source: NodeId,
     batch: Vec<IncomingChunk>,
     urgency: Urgency,
-    remote: &Remote,
+    handle: &TransferHandle,
 ) -> (Vec<(ChunkId, Outcome)>, Option<Failure>) {
     let mut outcomes = Vec::with_capacity(batch.len());
     let pull = || {
-        let mut stream = remote.attach(streams.connect(source, Service::Chunks)?)?;
+        let mut stream = handle.attach(streams.connect(source, Service::Chunks)?)?;
         stream.send(
             &Pull { chunks: batch.iter().map(|incoming| incoming.id).collect(), urgency },
             Urgency::Turn,
@@ -37,11 +37,11 @@ pub(super) fn run(
         let mut read = |mut gap: &mut [u8], is_packed| {
             if is_packed {
                 const { assert!(size_of::<Buffer>().is_multiple_of(PACKED_PIECE_BYTES)) };
-                return stream.read_packed(gap, urgency, |_| remote.note_progress());
+                return stream.read_packed(gap, urgency, |_| handle.note_progress());
             }
             while !gap.is_empty() {
                 let count = stream.read(gap, urgency)?;
-                remote.note_progress();
+                handle.note_progress();
                 gap = &mut gap[count..];
             }
             Ok(())

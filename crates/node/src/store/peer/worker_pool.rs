@@ -11,7 +11,8 @@ use std::thread;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use tokio::task::spawn_blocking;
+
+use crate::store::blocking::spawn_blocking;
 
 type Job = Box<dyn FnOnce() + Send>;
 

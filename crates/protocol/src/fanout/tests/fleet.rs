@@ -263,7 +263,7 @@ impl Node {
             self.has[feed.lacking.pop().unwrap() as usize] = true;
         }
         let done = feed.lacking.is_empty();
-        self.replica().handle_intake(id, bytes, starved);
+        self.replica().handle_received(id, bytes, starved);
         done.then_some(Ok(()))
     }
 

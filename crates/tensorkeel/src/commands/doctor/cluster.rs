@@ -1,5 +1,6 @@
 //! Checks of etcd, of the other members, and of this machine's node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -11,6 +12,7 @@ use tensorkeel_node::Config;
 
 use super::Finding;
 use super::machine::numbers;
+use crate::output::counted;
 use crate::target::listening;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,7 +47,11 @@ pub(super) async fn node(config: &Config) -> Node {
             .fail_if(status.refusal.is_some(), REFUSED),
         Finding::new(
             "weights",
-            format!("{} saved shards, {} short of a copy", status.saved_shards, status.unsettled_shards),
+            format!(
+                "{}, {} short of a copy",
+                counted(status.saved_shards, "saved shard"),
+                status.unsettled_shards
+            ),
         )
         .warn_if(
             status.unsettled_shards > 0,
@@ -80,13 +86,8 @@ pub(super) async fn metadata(config: &Config) -> Vec<Finding> {
         }
     };
     let credentials = credentials.as_ref();
-    let ask = async |endpoint: &String| match async {
+    let ask = async |endpoint: &String| {
         Quorum::connect(std::slice::from_ref(endpoint), credentials)?.health().await
-    }
-    .await
-    {
-        Ok(health) => etcd_member(endpoint, &health),
-        Err(error) => Finding::new("etcd", error).warn_if(true, UNREACHABLE),
     };
     let whole = async {
         let voters = Quorum::connect(&config.etcd_endpoints, credentials)?.voters().await?;
@@ -94,12 +95,13 @@ pub(super) async fn metadata(config: &Config) -> Vec<Finding> {
             Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials)?.census().await?;
         Ok::<_, CatalogError>((voters, census))
     };
-    let (mut findings, whole) = tokio::join!(join_all(config.etcd_endpoints.iter().map(ask)), whole);
+    let (answers, whole) = tokio::join!(join_all(config.etcd_endpoints.iter().map(ask)), whole);
+    let mut findings = etcd_members(&config.etcd_endpoints, answers);
     match whole {
         Err(error) => findings.push(Finding::new("quorum", error).fail_if(true, UNREACHABLE)),
         Ok((voters, census)) => {
             findings.push(
-                Finding::new("quorum", format!("etcd answers, and {voters} of its members have a vote"))
+                Finding::new("quorum", format!("etcd answers, and has {}", counted(voters, "voting member")))
                     .warn_if(voters < 3, "run three, or one failure stops takeovers and publishing"),
             );
             findings.push(lineage(config, census.as_ref()));
@@ -109,12 +111,24 @@ pub(super) async fn metadata(config: &Config) -> Vec<Finding> {
     findings
 }
 
-fn etcd_member(endpoint: &str, MemberHealth { version, db_bytes, alarms }: &MemberHealth) -> Finding {
+/// A finding for each member, and then one for each release that they run.
+fn etcd_members(endpoints: &[String], answers: Vec<Result<MemberHealth, CatalogError>>) -> Vec<Finding> {
+    let releases: BTreeSet<_> = answers.iter().flatten().map(|health| health.version.clone()).collect();
+    let members = endpoints.iter().zip(answers).map(|(endpoint, answer)| match answer {
+        Ok(MemberHealth { version, db_bytes, alarms }) => {
+            Finding::new("etcd", format!("{endpoint} runs {version} and holds {}", ByteSize(db_bytes as u64)))
+                .fail_if(!alarms.is_empty(), format!("{}: see `etcdctl alarm list`", alarms.join(", ")))
+        }
+        Err(error) => Finding::new("etcd", error).warn_if(true, UNREACHABLE),
+    });
+    members.chain(releases.iter().map(|version| etcd_release(version))).collect()
+}
+
+fn etcd_release(version: &str) -> Finding {
     let upgrade = |why| format!("{why}: upgrade to a current release of etcd");
     let release = numbers(version);
     let is_in = |from: [u32; 3], until: [u32; 3]| (from.to_vec()..until.to_vec()).contains(&release);
-    Finding::new("etcd", format!("{endpoint} runs {version} and holds {}", ByteSize(*db_bytes as u64)))
-        .fail_if(!alarms.is_empty(), format!("{}: see `etcdctl alarm list`", alarms.join(", ")))
+    Finding::new("etcd release", version)
         .fail_if(
             is_in([0, 0, 0], [3, 4, 0]),
             upgrade("it has no learners, without which no member can rejoin safely"),
@@ -175,13 +189,20 @@ mod tests {
 
     #[test]
     fn releases_of_etcd_are_judged_by_their_known_faults() {
-        let verdict = |version: &str| {
-            etcd_member("etcd-0", &MemberHealth { version: version.into(), ..Default::default() }).verdict
-        };
-
         assert_eq!(
-            ["3.3.25", "3.4.23", "3.5.1", "3.5.21", "3.6.0"].map(verdict),
+            ["3.3.25", "3.4.23", "3.5.1", "3.5.21", "3.6.0"].map(|version| etcd_release(version).verdict),
             [Failure, Warning, Failure, Ok, Ok]
         );
+    }
+
+    #[test]
+    fn an_old_release_is_one_warning_however_many_members_run_it() {
+        let answers = ["3.4.23", "3.5.21", "3.4.23"]
+            .map(|version| Result::Ok(MemberHealth { version: version.into(), ..Default::default() }));
+
+        let findings = etcd_members(&["a", "b", "c"].map(String::from), answers.into());
+
+        let warnings = findings.iter().filter(|it| it.verdict != Ok);
+        assert_eq!(warnings.map(|it| &*it.found).collect::<Vec<_>>(), ["3.4.23"]);
     }
 }

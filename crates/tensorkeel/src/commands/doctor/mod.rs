@@ -8,7 +8,6 @@ mod machine;
 mod rdma;
 
 use std::fmt;
-use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use serde::Serialize;
@@ -16,10 +15,11 @@ use tensorkeel_core::engine::default_socket;
 pub(crate) use tensorkeel_node::Settings as Args;
 
 use crate::output::Output;
+use crate::up_settings;
 
 pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
-    let socket = args.socket.clone().unwrap_or_else(default_socket).canonicalize().ok();
-    args.config = args.config.or(socket.map(|it| settings_beside(&it)).filter(|it| it.is_file()));
+    let socket = args.socket.clone().unwrap_or_else(default_socket);
+    args.config = args.config.or_else(|| up_settings::find(&socket));
     let config = args.resolve()?;
     let (node, metadata) = tokio::join!(cluster::node(&config), cluster::metadata(&config));
     let mut findings = machine::examine(&config, node.is_running);
@@ -30,11 +30,6 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     output.print(&Report { healthy: failures == 0, findings });
     ensure!(failures == 0, "{failures} of the checks failed");
     Ok(())
-}
-
-/// Where `tensorkeel up` leaves the settings of the node at `socket`.
-pub(crate) fn settings_beside(socket: &Path) -> PathBuf {
-    socket.with_extension("sock.toml")
 }
 
 #[derive(Serialize)]

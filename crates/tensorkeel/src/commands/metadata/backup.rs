@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use tensorkeel_catalog::Backup;
 
-use crate::output::Output;
+use crate::output::{Output, counted};
 use crate::target::{CatalogTarget, listening};
 
 #[derive(Debug, clap::Args)]
@@ -99,7 +99,7 @@ struct Saved {
 
 impl fmt::Display for Saved {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Wrote the records of {} versions to {}.", self.versions, self.file.display())
+        write!(f, "Wrote the records of {} to {}.", counted(self.versions, "version"), self.file.display())
     }
 }
 
@@ -112,7 +112,7 @@ struct Restored {
 
 impl fmt::Display for Restored {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Restored {} versions as generation {}.", self.versions, self.generation)?;
+        writeln!(f, "Restored {} as generation {}.", counted(self.versions, "version"), self.generation)?;
         writeln!(f, "Start the nodes with their disks. They serve once {} have joined.", self.initial_hosts)
     }
 }

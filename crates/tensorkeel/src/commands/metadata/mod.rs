@@ -67,7 +67,8 @@ async fn rejoin(args: Rejoin, output: Output) -> anyhow::Result<()> {
     let address = peer_url.split_once("://").map_or(&*peer_url, |(_, address)| address);
     ensure!(!is_listening(address).await, "{name} still listens at {peer_url}: stop it first");
 
-    let quorum = Quorum::connect(&etcd.etcd_endpoints, etcd.credentials()?.as_ref())?;
+    let (endpoints, credentials) = etcd.find()?;
+    let quorum = Quorum::connect(&endpoints, credentials.as_ref())?;
     eprintln!("Replacing {name} with a learner. This needs a quorum of the other members.");
     let initial_cluster = quorum.readmit(&name, &peer_url, timeout).await;
     let initial_cluster = initial_cluster.context("keep the member stopped, and try again")?;

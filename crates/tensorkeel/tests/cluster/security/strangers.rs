@@ -9,7 +9,7 @@ use std::{fs, io};
 use anyhow::{Context, Result};
 use tensorkeel_catalog::{Applicant, Catalog, DEFAULT_PREFIX};
 use tensorkeel_core::weights::{Blob, PlacementGroupId, UploadId};
-use tensorkeel_core::{ChunkId, ClusterId, Incarnation, Member, Name, NodeId, NodeKey};
+use tensorkeel_core::{ChunkId, ClusterId, Incarnation, Member, Name, NodeId};
 use tensorkeel_protocol::directory::Message;
 use tensorkeel_transport::Urgency::Turn;
 use tensorkeel_transport::{Channel, Listener, Payloads, Security, Service, Stream, Transport};
@@ -56,18 +56,8 @@ async fn only_a_member_can(cluster: &Fixture, attack: impl AsyncFn(Transport) ->
         let security =
             credentials.map(|credentials| Security::new(&credentials, Payloads::Clear)).transpose()?;
         let (listener, name) = (Listener::bind("127.0.0.1:0")?.secured(security), Name::new("stranger")?);
-        let me = NodeId { key: NodeKey::of(&name), incarnation: Incarnation(1) };
         let address = listener.local_addr()?.to_string();
-        let me = Member {
-            id: me,
-            host: name.clone(),
-            name,
-            address,
-            draining: false,
-            stopping: false,
-            rack: None,
-            protocols: None,
-        };
+        let me = Member::new(name, Incarnation(1), address);
         let attempt = async {
             let transport = listener.start(&me, id, None)?;
             cluster.clients[0]

@@ -8,13 +8,13 @@ use tensorkeel_transport::{Canceller, Stream};
 
 /// The control thread's hold on a transfer.
 #[derive(Default)]
-pub(super) struct Remote {
+pub(super) struct TransferHandle {
     moved: AtomicBool,
     /// Set by whoever comes first: the transfer, to its stream, or a cancel, to nothing.
     stream: OnceLock<Option<Canceller>>,
 }
 
-impl Remote {
+impl TransferHandle {
     /// From now on a cancel ends the transfer's stream. Fails if one has come already.
     pub(super) fn attach(&self, stream: Stream) -> io::Result<Stream> {
         let attached = self.stream.set(Some(stream.canceller()));
@@ -41,7 +41,7 @@ impl Remote {
 
     /// A guard that keeps a blocked transfer from holding up the node's exit.
     pub(super) fn cancel_on_drop(self: &Arc<Self>) -> impl Drop + use<> {
-        struct Guard(Arc<Remote>);
+        struct Guard(Arc<TransferHandle>);
         impl Drop for Guard {
             fn drop(&mut self) {
                 self.0.cancel();
