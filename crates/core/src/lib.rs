@@ -29,6 +29,6 @@ pub use negotiation::{Protocol, Protocols, Since};
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.
-pub const PROTOCOL_VERSION: u16 = 8;
+pub const PROTOCOL_VERSION: u16 = 9;
 /// The previous release's version, which this one also speaks. No earlier release could negotiate.
 pub const OLDEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION;
