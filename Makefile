@@ -9,7 +9,7 @@ IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
 AT_HAND := $(if $(wildcard target/release/tensorkeel),build,quick)
 
 .PHONY: engines test-engines demo-llm bench-llm
-.PHONY: dist docs test-upgrade test-page test-deploy test-rdma fuzz
+.PHONY: dist docs test-upgrade test-page test-deploy test-rdma test-known-issues fuzz
 .PHONY: build quick wheel test demo bench lint test-rust test-python etcd clean
 .NOTPARALLEL:
 
@@ -92,6 +92,11 @@ test-deploy: .venv/installed
 test-rdma: etcd .venv/dev-installed
 	@guests/install
 	.venv/bin/pytest --timeout=0 guests $(RDMA)
+
+# Shows the bugs that README.md lists, in under four minutes, and fails on none. For some: KNOWN="-k drain"
+test-known-issues: build .venv/dev-installed
+	@tools/install-network-tools || echo "The tests that need nft are left out."
+	.venv/bin/pytest --quiet --timeout=0 known_issues $(KNOWN)
 
 # Ten minutes on nine cores. It needs a C++ compiler, `ip` and user namespaces. For less: make fuzz FUZZ="60 links"
 fuzz: etcd

@@ -1,0 +1,124 @@
+"""What the scripts in this folder share. `test_known_issues.py` says how they are run."""
+
+import hashlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import tensorkeel as tk
+
+BINARY = os.path.abspath(os.environ.get("TENSORKEEL_BINARY") or "target/release/tensorkeel")
+NAMESPACE = "model@1/bf16/tp0"
+MIB = 1 << 20
+
+
+class NoScene(Exception):
+    """The steps before the one under test did not go as they should."""
+
+
+def exit_with(main):
+    """Exits with what `main` returns, or with 2 if it did not get as far as the step under test."""
+    try:
+        sys.exit(main())
+    except (NoScene, tk.Error, subprocess.SubprocessError, OSError) as problem:
+        print(f"could not set the scene: {problem!r}")
+        sys.exit(2)
+
+
+def block(name, index, size=MIB):
+    return hashlib.shake_128(f"{name}/{index}".encode()).digest(size)
+
+
+def append(session, name, indices, size=MIB):
+    session.append([f"{name}/{i}".encode() for i in indices], [block(name, i, size) for i in indices])
+
+
+def until(what, condition, seconds=20):
+    end = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > end:
+            raise NoScene(f"waited {seconds} s in vain until {what}")
+        time.sleep(0.02)
+
+
+def disk(cluster, host):
+    return cluster.connect(host).status()["disk"]
+
+
+def written(cluster, host):
+    until(f"host-{host} has written its chunks", lambda: disk(cluster, host)["queued_bytes"] == 0)
+
+
+def readable(cluster, host, name):
+    """How many blocks of the session a read on this host gives."""
+    try:
+        with cluster.connect(host).cache(NAMESPACE).read(name) as blocks:
+            assert all(b.data == block(name, i, len(b.data)) for i, b in enumerate(blocks)), "wrong bytes"
+            return len(blocks)
+    except tk.Miss:
+        return 0
+
+
+def push_out(cluster, host, memory_mib):
+    """Fills a host's memory with one session and frees that, so that all which was idle there is evicted."""
+    cache, name = cluster.connect(host).cache(NAMESPACE), f"filler-{time.monotonic_ns()}"
+    session = cache.open(name)
+    try:
+        for index in range(memory_mib * 4):
+            append(session, name, [index], MIB // 4)
+    except tk.Full:
+        pass
+    cache.free(name)
+
+
+def drain(cluster, host, via, *more):
+    """Runs `tensorkeel drain`, and says whether it succeeded."""
+    command = [
+        BINARY,
+        "drain",
+        f"host-{host}",
+        "--socket",
+        str(cluster.socket(via)),
+        "--stall-timeout=10s",
+        *more,
+    ]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=100)
+    print(f"  drain host-{host} {' '.join(more)}:", (done.stdout or done.stderr).strip().splitlines()[-1])
+    return done.returncode == 0
+
+
+def terminate(cluster, host):
+    """Sends SIGTERM, and waits until the node has exited."""
+    pid = cluster.pid(host)
+    os.kill(pid, signal.SIGTERM)
+
+    def has_exited():
+        try:
+            with open(f"/proc/{pid}/stat") as stat:
+                return stat.read().rsplit(")", 1)[1].split()[0] == "Z"
+        except OSError:
+            return True
+
+    until(f"host-{host} has exited", has_exited, 40)
+
+
+def fragments(cluster, hosts):
+    return [disk(cluster, host)["fragments"] for host in hosts]
+
+
+def within(condition, seconds):
+    end = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > end:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
