@@ -48,7 +48,7 @@ free first learns the incarnation (from the local copy, or with one more round t
 **A backup seals itself last.** If only one backup is deaf to the owner, it asks the other, which still grants the lease and refuses. Nothing has been damaged. The other order would leave
 a healthy shard with one backup and force a handover.
 
-**An owner that hears nobody does not go on alone while two others may be running.** See [below](#a-node-that-hears-nobody).
+**An owner that hears nobody does not go on alone in a cluster of more than two hosts.** See [below](#a-node-that-hears-nobody).
 
 **A move has no "ready" entry and its abort raises no epoch.** The target itself freezes, commits and acknowledges, under its own incarnation, so there is no window in which one process holds the bytes and
 another vouches for them. Receipts already stop a refused append from landing later, so an aborted move need not cost the engine its handle.
@@ -80,12 +80,7 @@ On [separate machines](runs-on-separate-machines.md#an-owner-alone-and-then-with
 
 The rule holds for every handover, so also for a takeover or a recovery: a node that is cut off keeps its cut and stages nothing. With one silent peer an owner still waits ten terms.
 
-A second reader found these limits, by reading alone:
-
-- A refused connection counts as a process that has ended. A firewall that rejects packets therefore still leaves an owner alone, and at once.
-- Silent nodes are counted, not hosts. Two nodes on one silent host make a node wait, although they could never be two backups.
-- A node probes 16 successors at most. If all of those are silent it waits, and if all refuse it goes on alone, whoever else is running.
-- The rule is applied twice, before the seal and before staging. Either is enough for the new test, so a takeover or a recovery by a node that is cut off has no test of its own.
+That rule still took a refused connection for a process that had ended, and counted nodes instead of hosts. [Its successor](bug-lone-owner-loses-lists.md) looks only at the members' records.
 
 ## What went wrong on real processes
 

@@ -194,6 +194,12 @@ pub struct Issue {
     pub epoch: u64,
     /// The owner, then the backups, each with the time at which its process was first seen.
     pub group: Vec<(Host, Micros)>,
+    /// How many hosts were members then, running or not.
+    #[serde(default)]
+    pub members: usize,
+    /// Those of them that were not draining.
+    #[serde(default)]
+    pub staying: Vec<Host>,
 }
 
 /// Something that a probe needed the cluster to do, having arranged that nothing could excuse it.

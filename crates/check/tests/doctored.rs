@@ -78,10 +78,11 @@ impl Story {
         self
     }
 
-    fn token(mut self, generation: u32, epoch: u64, group: [Host; 3]) -> Self {
+    fn token<const N: usize>(mut self, generation: u32, epoch: u64, group: [Host; N]) -> Self {
         self.now += 10;
         let group = group.map(|host| (host, 0)).into();
-        self.record.tokens.push(Issue { seen: self.now, slots: 0..=u32::MAX, generation, epoch, group });
+        let (seen, slots, staying) = (self.now, 0..=u32::MAX, (0..5).collect());
+        self.record.tokens.push(Issue { seen, slots, generation, epoch, group, members: 5, staying });
         self
     }
 
@@ -289,6 +290,37 @@ fn sessions_are_lost_only_with_two_of_their_group() {
     story.clone().fault(FaultKind::Kill, &[1]).token(1, 2, [2, 3, 4]).read(miss()).breaks(&[]);
     story.clone().fault(FaultKind::Kill, &[4]).token(1, 2, [1, 2, 3]).breaks(&[Fenced]);
     story.token(0, 2, [1, 2, 3]).read(miss()).breaks(&[Fenced]);
+}
+
+#[test]
+fn a_shard_whose_owner_lives_is_not_given_up() {
+    let story = Story::begun().token(0, 1, [0, 1, 2]).fault(FaultKind::Kill, &[1, 2]);
+    story.token(1, 2, [0, 3, 4]).read(miss()).breaks(&[Fenced]);
+}
+
+#[test]
+fn a_handle_is_still_owed_its_blocks_if_only_the_backups_died() {
+    let mut story =
+        Story::default().token(0, 1, [1, 2, 3]).fault(FaultKind::Kill, &[2, 3]).token(1, 2, [1, 0, 4]);
+    let (handle, failure) = (Some((S, stamp(1))), Some("no".into()));
+    let owed = Expectation { holders: vec![0], handle, at: 100, failure, ..Expectation::default() };
+    story.record.expectations.push(owed);
+    story.breaks(&[Fenced, NoMiss]);
+}
+
+#[test]
+fn a_group_lacks_a_backup_only_on_two_hosts_or_if_all_the_others_drain() {
+    let alone_among = |members: usize, staying: &[Host]| {
+        let mut story = Story::default().token(0, 1, [0]);
+        (story.record.tokens[0].members, story.record.tokens[0].staying) = (members, staying.into());
+        story
+    };
+
+    alone_among(3, &[0, 1, 2]).breaks(&[Fenced]);
+    alone_among(5, &[0, 4]).breaks(&[Fenced]);
+    alone_among(5, &[0]).breaks(&[]);
+    alone_among(2, &[0, 1]).breaks(&[]);
+    Story::default().token(0, 1, [0, 1]).breaks(&[]);
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub enum Safeguard {
     StageOnce,
     /// A shard starts afresh only if a backup is dead as well as its owner.
     RestartOnlyWhenLost,
+    /// On more than two hosts, no group is staged without a backup.
+    NeverAlone,
     /// A replica is sealed before its checkpoint is taken.
     SealBeforeCheckpoint,
     /// A checkpoint counts only for the configuration that it names.

@@ -108,6 +108,12 @@ impl Sim {
         }
     }
 
+    /// Has `node` find that every other process refuses it, as behind a firewall that rejects packets.
+    pub fn reject(&mut self, node: usize) {
+        let others: Vec<_> = self.hosts().map(|host| host.id).filter(|id| index_of(*id) != node).collect();
+        others.into_iter().for_each(|other| self.input(node, Input::Gone(other)));
+    }
+
     /// Takes the metadata store away for `span`.
     pub fn stop_store(&mut self, span: Duration) {
         if !std::mem::replace(&mut self.store_is_down, true) {

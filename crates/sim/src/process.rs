@@ -134,6 +134,7 @@ impl Sim {
         if let Some((tier, input)) = for_tier {
             tier.handle(input, &mut Context { now, host: &process.host, drive, out: &mut output });
         }
+        self.checks.keep(self.backups.check(&process.host));
         let id = process.host.id;
         process.outbox.extend(output.effects);
         for report in output.reports {

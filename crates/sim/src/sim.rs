@@ -12,7 +12,7 @@ use tensorkeel_protocol::directory::Checkpoint;
 use tensorkeel_protocol::state::Session;
 use twox_hash::XxHash3_64;
 
-use crate::check::{Checks, Survival};
+use crate::check::{Backups, Checks, Survival};
 use crate::clocks::WallClock;
 use crate::coverage::Lookout;
 use crate::disks::Drive;
@@ -41,6 +41,7 @@ pub struct Sim {
     pub(crate) listings: BTreeMap<(SessionId, ChunkId), u32>,
     pub(crate) checks: Checks,
     pub(crate) survival: Survival,
+    pub(crate) backups: Backups,
     pub(crate) lookout: Lookout,
     /// Each with the node that it waits for, if it is not for any.
     pub(crate) traps: Vec<(Trap, Option<usize>)>,
@@ -137,6 +138,7 @@ impl Sim {
             listings: BTreeMap::new(),
             checks: Checks::default(),
             survival: Survival::default(),
+            backups: Backups::default(),
             lookout: Lookout::default(),
             traps: Vec::new(),
             frees_during_rebuild: false,

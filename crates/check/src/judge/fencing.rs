@@ -1,4 +1,4 @@
-//! Tokens only rise, a shard is given up only with cause, and nothing is confirmed without the newest group.
+//! Tokens only rise, groups have backups, a shard is given up only with cause, and nothing is confirmed without the newest group.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -7,7 +7,7 @@ use super::Verdict;
 use crate::Promise;
 use crate::record::{Answer, Call, Fault, FaultKind, Host, Issue, Micros, Op, Record};
 
-/// A shard's sessions were lost, as is allowed once two of its group have lost their memory.
+/// A shard's sessions were lost, as is allowed once its owner and a backup have lost their memory.
 pub(super) struct Loss {
     pub(super) slots: RangeInclusive<u32>,
     /// The second death.
@@ -23,6 +23,12 @@ pub(super) fn check(verdict: &mut Verdict<'_>) -> Vec<Loss> {
     let mut losses = Vec::new();
     let mut latest: BTreeMap<u32, &Issue> = BTreeMap::new();
     for issue in &record.tokens {
+        if let [(owner, _)] = issue.group[..]
+            && issue.members > 2
+            && issue.staying.iter().any(|host| *host != owner)
+        {
+            verdict.add(Promise::Fenced, issue.seen, None, format!("this group has no backup: {issue:?}"));
+        }
         let first = *issue.slots.start();
         let before = latest.range(..=first).next_back().map(|(_, before)| *before);
         latest.insert(first, issue);
@@ -62,17 +68,18 @@ pub(super) fn check(verdict: &mut Verdict<'_>) -> Vec<Loss> {
     losses
 }
 
-/// When two of the group had died, one of them without warning. A host that leaves by plan hands over first.
+/// When the owner and a backup had died, one of them without warning. A host that leaves by plan hands over first.
 fn second_death(record: &Record, issue: &Issue) -> Option<Micros> {
     let death = |&(host, born): &(Host, Micros)| {
         let kills =
             record.faults.iter().filter(|fault| fault.kind.kills_node() && fault.targets.contains(&host));
         kills.filter(|fault| fault.start >= born).min_by_key(|fault| fault.start)
     };
-    let mut deaths: Vec<_> = issue.group.iter().filter_map(death).collect();
-    deaths.sort_by_key(|death| death.start);
-    let crash = deaths.iter().find(|death| !is_planned(record, death))?;
-    Some(deaths.get(1)?.start.max(crash.start))
+    let (owner, backups) = issue.group.split_first()?;
+    let owner = death(owner)?;
+    let with_owner = backups.iter().filter_map(death).chain(backups.is_empty().then_some(owner));
+    let unplanned = with_owner.filter(|other| !is_planned(record, owner) || !is_planned(record, other));
+    unplanned.map(|other| other.start.max(owner.start)).min()
 }
 
 /// The run kills a draining host only once it has said that this costs nothing.

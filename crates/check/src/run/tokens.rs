@@ -1,6 +1,6 @@
 //! Notes each token as etcd announces it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -12,10 +12,13 @@ use crate::record::Issue;
 
 pub(super) async fn watch(stage: Arc<Stage>) {
     let (mut hosts, mut born, mut latest) = (HashMap::new(), HashMap::new(), HashMap::new());
+    let mut is_draining = BTreeMap::new();
     let mut updates = stage.catalog.watch();
     while let Some(update) = updates.next().await {
         let seen = stage.now();
+        update.forgotten.iter().for_each(|key| _ = is_draining.remove(key));
         for member in update.members {
+            is_draining.insert(member.id.key, member.draining);
             hosts.extend(host_of(member.name.as_str()).map(|host| (member.id.key, host)));
             born.entry(member.id).or_insert(seen);
         }
@@ -26,12 +29,15 @@ pub(super) async fn watch(stage: Arc<Stage>) {
             }
             let member =
                 |id: tensorkeel_core::NodeId| Some((*hosts.get(&id.key)?, *born.get(&id).unwrap_or(&0)));
+            let staying = is_draining.iter().filter(|(_, is_draining)| !**is_draining);
             stage.record.lock().tokens.push(Issue {
                 seen,
                 slots: config.shard.0.0..=config.last.0,
                 generation: config.token.generation,
                 epoch: config.token.epoch,
                 group: config.members().filter_map(member).collect(),
+                members: is_draining.len(),
+                staying: staying.filter_map(|(key, _)| hosts.get(key).copied()).collect(),
             });
         }
     }

@@ -13,11 +13,13 @@ use tensorkeel_core::{Member, Name, NodeId};
 
 use super::Topology;
 use super::lease::{Health, Leases};
-use crate::Time;
+use crate::{Safeguard, Time};
 
 const BACKUPS: usize = 2;
 /// A node that is cut off from everybody should not end up probing everybody.
 const MAX_PROBED: usize = 16;
+/// While none of those answers, it tries the rest of the ring as many at a time, each for so many terms.
+const SEARCH_TERMS: u32 = 2;
 /// Other racks are sought only among so many successors, which bounds how many owners a small rack backs up.
 const RACK_HORIZON: usize = 16;
 
@@ -33,8 +35,8 @@ pub(super) struct Group {
     pub(super) steady_for: Duration,
     /// For how long all the candidates that were passed over have been silent.
     pub(super) others_silent_for: Duration,
-    /// How many candidates have not answered, although they may be running.
-    unheard: usize,
+    /// This node has no backup, and may not do without: its crash alone would then lose what others could have kept.
+    pub(super) is_cut_off: bool,
 }
 
 impl Group {
@@ -45,9 +47,11 @@ impl Group {
             decided: true,
             steady_for: Duration::MAX,
             others_silent_for: Duration::MAX,
-            unheard: 0,
+            is_cut_off: false,
         };
-        let Some(myself) = topology.member(me.key) else { return Self { decided: false, ..group } };
+        let Some(myself) = topology.member(me.key) else {
+            return Self { decided: false, is_cut_off: true, ..group };
+        };
         let mut hosts: SmallVec<[&Name; BACKUPS + 1]> = SmallVec::from_slice(&[&myself.host]);
         for candidate in candidates(myself, topology) {
             if hosts.len() > BACKUPS || group.probed.len() == MAX_PROBED {
@@ -65,25 +69,46 @@ impl Group {
                 }
                 Health::Unknown => {
                     group.decided = false;
-                    group.unheard += 1;
                     hosts.push(&candidate.host);
                 }
-                Health::Silent(span) => {
-                    group.others_silent_for = group.others_silent_for.min(span);
-                    group.unheard += 1;
-                }
+                Health::Silent(span) => group.others_silent_for = group.others_silent_for.min(span),
                 Health::Gone => {}
             }
         }
+        if group.backups.is_empty() && group.probed.len() == MAX_PROBED {
+            group.search_further(now, myself, topology, leases);
+        }
+        group.is_cut_off = group.backups.is_empty() && !may_be_alone(myself, topology);
         group
     }
 
-    /// Whether this node hears nobody, while enough others to make a group may be running.
-    ///
-    /// It must not take a shard to itself then, or its crash alone would lose what they could have kept.
-    pub(super) fn is_cut_off(&self) -> bool {
-        self.backups.is_empty() && self.unheard >= BACKUPS
+    /// Takes one backup from beyond the nearest candidates, since any host that runs is better than none.
+    fn search_further(&mut self, now: Time, me: &Member, topology: &Topology, leases: &Leases) {
+        let is_untried = |it: &&Member| !it.draining && it.host != me.host && !self.probed.contains(&it.id);
+        let rest: Vec<_> =
+            topology.successors(me.id.key).filter(is_untried).map(|member| member.id).collect();
+        for &candidate in &rest {
+            if let Health::Alive(span) = leases.health(now, candidate) {
+                self.backups.push(candidate);
+                self.steady_for = span;
+                return self.probed.push(candidate);
+            }
+        }
+        let round = now.0.as_millis() / (leases.term() * SEARCH_TERMS).as_millis().max(1);
+        let batch = round as usize % rest.len().div_ceil(MAX_PROBED).max(1);
+        self.probed.extend(rest.chunks(MAX_PROBED).nth(batch).unwrap_or_default());
     }
+}
+
+/// Whether the cluster is too small to spare a backup, or every other host is leaving it.
+///
+/// Neither silence nor a refused connection counts: the fault may be on this node's side.
+fn may_be_alone(me: &Member, topology: &Topology) -> bool {
+    let others = || topology.members().filter(|member| member.host != me.host);
+    let second_host = others().next().map(|member| &member.host);
+    others().all(|member| Some(&member.host) == second_host)
+        || others().all(|member| member.draining)
+        || !Safeguard::NeverAlone.is_on()
 }
 
 /// The nearest in other racks, and then the whole ring. Probes are left for the latter, in case those racks are dead.

@@ -54,6 +54,10 @@ impl Leases {
         Self { term, excused: Duration::ZERO, owners: BTreeMap::new(), backups: BTreeMap::new() }
     }
 
+    pub(super) fn term(&self) -> Duration {
+        self.term
+    }
+
     /// Does not count the last `lost` of time against any peer.
     pub(super) fn excuse(&mut self, lost: Duration) {
         self.excused += lost;

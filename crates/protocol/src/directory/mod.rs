@@ -295,6 +295,7 @@ impl Directory {
         stays(&self.settings.me)
             && !situation.is_stopping()
             && situation.group.decided
+            && !situation.group.is_cut_off
             && situation.group.backups.len() + 1 >= config.members().filter(stays).count()
     }
 

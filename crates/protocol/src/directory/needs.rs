@@ -19,7 +19,7 @@ use crate::Time;
 const ABANDONED_TERMS: u32 = 2;
 /// Terms for which a returning peer must answer before a whole group is changed to include it.
 const STEADY_TERMS: u32 = 4;
-/// Terms before an owner goes on alone while the only other host that may be running is silent.
+/// Terms before an owner goes on alone while the only other host is silent.
 const SOLITUDE_TERMS: u32 = 10;
 /// Terms after which the founding of a shard passes to the next member.
 const FOUNDING_TERMS: u32 = 50;
@@ -123,7 +123,7 @@ impl Situation<'_> {
     fn may_regroup(&self) -> bool {
         !self.group.backups.is_empty()
             || self.group.decided
-                && !self.group.is_cut_off()
+                && !self.group.is_cut_off
                 && self.group.others_silent_for >= self.terms(SOLITUDE_TERMS)
     }
 

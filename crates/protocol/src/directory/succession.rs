@@ -161,7 +161,7 @@ impl Succession {
         let timeout = situation.settings.lease * RECOVERY_TERMS;
         for handover in self.handovers.values_mut() {
             handover.give_up_if_lost(situation.leases.awake(situation.now), timeout, situation.topology);
-            if handover.needs_members(|node| situation.answers(node)) && !situation.group.is_cut_off() {
+            if handover.needs_members(|node| situation.answers(node)) && !situation.group.is_cut_off {
                 self.last_id = ConfigId(self.last_id.0.wrapping_add(1));
                 handover.stage(situation.now, self.last_id, &situation.group.backups, out);
             }

@@ -1,5 +1,6 @@
 //! One checker for each promise. They see what hosts report and hold, and what the store issues.
 
+mod backups;
 mod fencing;
 mod history;
 mod kept;
@@ -11,6 +12,7 @@ mod survival;
 use std::collections::BTreeSet;
 use std::fmt;
 
+pub(crate) use backups::Backups;
 use fencing::Fencing;
 use history::History;
 use puts::Puts;
@@ -48,6 +50,8 @@ pub enum Promise {
     Linearizable,
     /// A generation changes only when no seal can be had any more.
     Generation,
+    /// On more than two hosts, every group has a backup, unless all the other hosts drain.
+    BackedUp,
     /// A shard that was stopped keeps its contents, if its owner's disk or those of all its backups come back.
     Survives,
     /// The last copy of a listed block is never called a spare.

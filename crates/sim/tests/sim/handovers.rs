@@ -39,6 +39,52 @@ fn an_owner_that_reaches_only_the_store_does_not_go_on_alone_so_its_crash_loses_
 }
 
 #[test]
+fn an_owner_that_its_peers_reject_does_not_go_on_alone() {
+    for nodes in [3, 5] {
+        let (mut sim, session) = (Sim::with_nodes(nodes, 0), session(0));
+        let owner = sim.group_of(&session)[0];
+        assert_eq!(sim.call(owner, &session, Call::Open), Outcome::Done(Vec::new()));
+        sim.partition(Barrier::around(&Vec::from_iter((0..nodes).filter(|node| *node != owner))), LONG);
+        sim.reject(owner);
+        sim.run_for(LONG / 2);
+
+        sim.crash(owner, Crash::Kill);
+        sim.restart(owner);
+        sim.run_for(LONG);
+
+        assert_eq!(sim.call(owner, &session, Call::Read), Outcome::Done(Vec::new()));
+        sim.wind_up(&[session]).unwrap();
+    }
+}
+
+#[test]
+fn the_last_of_three_hosts_goes_on_alone_only_once_the_others_are_forgotten() {
+    let (mut sim, session) = (Sim::with_nodes(3, 0), session(0));
+    let group = sim.group_of(&session);
+    group[1..].iter().for_each(|node| sim.crash(*node, Crash::Kill));
+    sim.run_for(LONG);
+    assert_eq!(sim.group_of(&session), group);
+
+    group[1..].iter().for_each(|node| sim.forget(*node));
+    sim.run_for(LEASE * 2);
+
+    assert_eq!(sim.group_of(&session), group[..1]);
+    sim.wind_up(&[session]).unwrap();
+}
+
+#[test]
+fn an_owner_finds_a_backup_however_many_of_its_successors_are_down() {
+    let (mut sim, session) = (Sim::with_nodes(40, 0), session(0));
+    let owner = sim.group_of(&session)[0];
+
+    (1..39).for_each(|seat| sim.crash((owner + seat) % 40, Crash::PowerLoss));
+    sim.run_for(LONG);
+
+    assert_eq!(sim.group_of(&session), [owner, (owner + 39) % 40]);
+    assert_eq!(sim.call(owner, &session, Call::Open), Outcome::Done(Vec::new()));
+}
+
+#[test]
 fn an_append_lands_once_wherever_its_owner_is_stopped() {
     for step in Step::OF_WRITE {
         for blow in Blow::TO_A_NODE {

@@ -44,6 +44,7 @@ without! {
     staging_by_epoch: StageByConfiguration breaks Linearizable,
     staging_a_duplicate: StageOnce breaks Fenced,
     restarting_a_shard_whose_backups_live: RestartOnlyWhenLost breaks Generation,
+    going_on_without_a_backup: NeverAlone breaks BackedUp,
     saving_a_replica_without_sealing_it: SealBeforeCheckpoint breaks Fenced,
     recovering_from_any_checkpoint: CheckpointNamesToken breaks Fenced,
     taking_a_backups_checkpoint_for_the_owners: CheckpointNamesMember breaks Fenced,
