@@ -87,7 +87,7 @@ impl Holdings {
         let (ahead, mut until) = (ticket.absent_bytes_ahead(), within(FETCH_WAIT));
         if let Purpose::LimitedTurn(limit, latest) = &mut purpose {
             if let Some(bytes) = ahead.filter(|_| !ticket.is_held_by_views()) {
-                let due = (began + limit.worth(call.at_stake)).min(*latest);
+                let due = began + limit.worth(call.at_stake).min(latest.saturating_duration_since(began));
                 *latest = if began + self.store.time_to_fetch(bytes) < due { due } else { began };
             }
             until = until.min(*latest);
