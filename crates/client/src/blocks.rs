@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{PinId, Span, View};
+use tensorkeel_core::engine::{PinId, Request, Span, View};
 use tensorkeel_core::{Error, Namespace, Result, Version};
 use tensorkeel_memory::BlockView;
 
@@ -141,7 +141,7 @@ impl Blocks {
 
     /// Hashes every block again, and blocks until that is done. Large views are spread over a few threads.
     ///
-    /// A block that does not match its version is an [`Error::Miss`].
+    /// A block that does not match its version is an [`Error::Miss`], and the node is told to drop it.
     pub fn verify(&self) -> Result<()> {
         let next = AtomicU32::new(0);
         let first_damaged = || loop {
@@ -161,9 +161,20 @@ impl Blocks {
                 .chain(own)
                 .min()
         });
-        damaged.map_or(Ok(()), |position| {
-            Err(Error::Miss(format!("block {position} does not match its checksum")))
-        })
+        let Some(position) = damaged else { return Ok(()) };
+        drop(self.0.connection.wire.call(self.doubt(position), u64::MAX));
+        Err(Error::Miss(format!("block {position} does not match its checksum")))
+    }
+
+    /// The request that has the node check the block at `position`.
+    pub(crate) fn doubt(&self, position: u32) -> Request {
+        let manifest = self.0.view.spans[self.0.ends.partition_point(|&end| end <= position)].manifest;
+        let has_it = |part: &&Self| part.0.view.spans.iter().any(|span| span.manifest == manifest);
+        let mut pinned = self;
+        while let Some(part) = pinned.0.parts.iter().find(has_it) {
+            pinned = part;
+        }
+        Request::Verify(pinned.0.view.pin, manifest)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::{fmt, ptr};
 
 use tensorkeel_core::engine::Span;
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Version};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, Key, Namespace, Version};
 
 use crate::arena::{Shared, State};
 use crate::manifest::{Entry, Manifest};
@@ -114,6 +114,13 @@ impl Chunk {
             version: self.version(block),
         };
         (0..self.len()).map(info).collect()
+    }
+
+    /// Whether it has this namespace, and exactly these keys and lengths.
+    pub fn is_laid_out_as(&self, namespace: &Namespace, blocks: &[BlockInfo]) -> bool {
+        let own = self.keys_from(0).zip(self.blocks().map(<[u8]>::len));
+        self.0.manifest().namespace() == namespace.digest()
+            && own.eq(blocks.iter().map(|block| (block.key.as_bytes(), block.len as usize)))
     }
 
     /// How an engine finds `blocks` blocks from `first` on. Panics if the chunk has fewer.

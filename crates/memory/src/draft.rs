@@ -76,14 +76,20 @@ impl Draft {
     ///
     /// If that chunk is resident already, this gives the resident one and frees the draft. Panics unless
     /// `blocks` could be one chunk and has the draft's lengths.
-    pub fn seal(mut self, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<Chunk, Full> {
+    pub fn seal(self, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<Chunk, Full> {
+        self.seal_if_new(namespace, blocks).map(|(chunk, _)| chunk)
+    }
+
+    /// As [`Self::seal`], but the draft comes back too if the chunk was resident already.
+    pub fn seal_if_new(mut self, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<(Chunk, Option<Self>), Full> {
         assert!((1..=MAX_CHUNK_BLOCKS).contains(&blocks.len()), "a chunk of {} blocks", blocks.len());
         assert!(self.lens().eq(blocks.iter().map(|block| block.len)), "the blocks do not fit the draft");
         let (whole, size, digest) = (ChunkRef::whole(blocks), Manifest::size_for(blocks), namespace.digest());
 
         let mut state = self.shared.state.lock();
         if let Some(resident) = state.chunks.get(&whole.id).and_then(WeakChunk::upgrade) {
-            return Ok(resident);
+            drop(state);
+            return Ok((resident, Some(self)));
         }
         // The lowest addresses are reused first, which keeps the rest of the index sparse.
         let offset = state.space.index.take(size, Placement::Low).ok_or(Full::Index)?;
@@ -97,7 +103,7 @@ impl Draft {
         let chunk = Chunk::new(self.shared.clone(), whole, offset, padding_bytes);
         state.chunks.insert(whole.id, chunk.downgrade());
         state.census.add(namespace, digest, whole);
-        Ok(chunk)
+        Ok((chunk, None))
     }
 }
 

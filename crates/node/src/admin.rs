@@ -87,7 +87,7 @@ impl Admin {
             disk_written_bytes,
             disk_read_bytes,
             disk: self.store.disks().status(),
-            damaged_chunks: self.damaged_chunks.get(),
+            damaged_chunks: self.damaged_chunks.get() + self.store.memory().damaged_chunks(),
             url: self.url.clone(),
             rdma: self.cards.as_ref().map(|cards| cards.status(name_of)),
             evicted_bytes: memory.evicted_bytes,

@@ -121,6 +121,8 @@ pub enum Request {
     Inspect(InspectRequest),
     /// What the node holds. Answered by [`Response::Changes`].
     Watch(WatchRequest),
+    /// Has the node hash the chunk of this view whose [`Span::manifest`] is given, and drop it if it has rotted.
+    Verify(PinId, u64),
 }
 
 impl Request {
@@ -132,6 +134,7 @@ impl Request {
             Self::Reserve(..)
                 | Self::Discard(_)
                 | Self::Release(_)
+                | Self::Verify(..)
                 | Self::Session(_)
                 | Self::Keys(_)
                 | Self::Inspect(_)

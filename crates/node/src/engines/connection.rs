@@ -125,6 +125,7 @@ impl<S: Service> Connection<S> {
             (Request::Reserve(lens, session), deadline) => {
                 self.engine.reserve(&lens, session.as_ref(), deadline).await
             }
+            (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => self.service.clone().serve(&self.engine, request, deadline).await,
         }
     }

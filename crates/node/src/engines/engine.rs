@@ -45,6 +45,7 @@ pub(super) struct Grants {
 }
 
 struct Pin {
+    chunks: Vec<Chunk>,
     _guard: Box<dyn Any>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
@@ -59,6 +60,10 @@ impl Engine {
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
     pub fn pin(&self, guard: impl Any, bytes: u64) -> Result<PinId> {
+        self.pin_chunks(Vec::new(), guard, bytes)
+    }
+
+    fn pin_chunks(&self, chunks: Vec<Chunk>, guard: impl Any, bytes: u64) -> Result<PinId> {
         if self.grants.borrow().pins.len() >= MAX_PINS {
             return Err(Error::Full(format!("this engine holds {MAX_PINS} views: release some")));
         }
@@ -67,7 +72,7 @@ impl Engine {
         self.grants
             .borrow_mut()
             .pins
-            .insert(id, Pin { _guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None });
+            .insert(id, Pin { chunks, _guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None });
         Ok(id)
     }
 
@@ -83,7 +88,7 @@ impl Engine {
             .unzip();
         let bytes = chunks.iter().map(|chunk| u64::from(chunk.bytes())).sum();
         Ok(View {
-            pin: self.pin((chunks, guard), bytes)?,
+            pin: self.pin_chunks(chunks, guard, bytes)?,
             spans,
             bytes,
             missed: 0,
@@ -122,9 +127,19 @@ impl Engine {
         deadline: Instant,
     ) -> Result<Vec<Chunk>> {
         let mut draft = self.draft_of(namespace, &new, session, deadline).await?;
-        split_into_chunks(&new.blocks)
-            .map(|chunk| Ok(draft.take_front(chunk.len()).seal(namespace, chunk)?))
-            .collect()
+        let mut chunks = Vec::new();
+        for blocks in split_into_chunks(&new.blocks) {
+            chunks.push(self.memory.seal(draft.take_front(blocks.len()), namespace, blocks).await?);
+        }
+        Ok(chunks)
+    }
+
+    /// Hashes the chunk of a view that has this manifest, and quarantines it unless it is sound.
+    pub(super) async fn verify(&self, pin: PinId, manifest: u64) -> Result<Response> {
+        let is_meant = |chunk: &&Chunk| chunk.span(0, 0).manifest == manifest;
+        let chunk = self.grants.borrow().pins.get(&pin).and_then(|pin| pin.chunks.iter().find(is_meant).cloned());
+        let chunk = chunk.ok_or_else(|| Error::Invalid(format!("view {} has no such chunk", pin.0)))?;
+        self.memory.verify(chunk).await.map(|_| Response::Done)
     }
 
     pub(super) fn authorise(&self, request: &Request) -> Result<()> {

@@ -213,7 +213,7 @@ impl Prefixes {
                     .blocks_mut()
                     .zip(part)
                     .for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at - start)));
-                slice.push(draft.seal(piece.namespace, blocks)?);
+                slice.push(self.store.memory().seal(draft, piece.namespace, blocks).await?);
             }
         }
         Ok(slice)

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::net::Shutdown;
 
 use tensorkeel_core::engine::{Answer, DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, Payload, Request};
-use tensorkeel_core::{Error, MAX_BLOCK_BYTES, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Result};
+use tensorkeel_core::{BlockInfo, Error, MAX_BLOCK_BYTES, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Result};
 
 use crate::node::{CAPACITY, Node};
 use crate::raw::{NEVER, RawEngine, append, call, greet, hello, info, read};
@@ -120,4 +120,17 @@ fn an_expired_call_is_not_started_and_still_uses_up_its_draft() {
         assert!(matches!(engine.answer().unwrap().result, Err(Error::Unavailable(_))));
     }
     assert_eq!((engine.pins(), node.used_bytes()), (0, 0));
+}
+
+#[test]
+fn a_false_version_is_not_taken_for_the_chunk_that_has_it() {
+    let node = Node::start();
+    let mut engine = RawEngine::connect(&node.socket);
+    engine.append(b"true").unwrap();
+
+    for bytes in [&b"lies"[..], b"longer lies"] {
+        let block = BlockInfo { version: info(b"true").version, ..info(bytes) };
+        let draft = engine.draft(bytes).unwrap();
+        assert_invalid(engine.call(append(vec![block], Payload::Draft(draft))), "version");
+    }
 }

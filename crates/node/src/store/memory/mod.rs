@@ -5,6 +5,7 @@
 mod cached;
 mod content;
 mod quotas;
+mod sealing;
 mod ticket;
 mod watch;
 
@@ -49,6 +50,8 @@ pub struct Memory {
     acted: Notify,
     unannounced: Notify,
     admission_changed: Notify,
+    verifying: tokio::sync::Mutex<()>,
+    damaged_chunks: Cell<u64>,
 }
 
 /// Who needs memory, and so what may be evicted for it.
@@ -113,6 +116,8 @@ impl Memory {
             released,
             acted,
             unannounced,
+            verifying: tokio::sync::Mutex::default(),
+            damaged_chunks: Cell::new(0),
             admission_changed,
         })
     }

@@ -1,0 +1,62 @@
+//! Seals what engines bring, and checks the chunks that they doubt.
+//!
+//! A chunk is named by versions that its engine has computed. So a resident chunk of the same name may have rotted,
+//! and either engine may have lied. Neither is found out unless the two are compared.
+
+use tensorkeel_core::{BlockInfo, Error, Namespace, Result};
+use tensorkeel_memory::{Chunk, Draft};
+
+use super::Memory;
+use crate::store::blocking::spawn_blocking;
+
+/// Up to this much is read on the control thread.
+const MAX_INLINE_BYTES: u32 = 256 << 10;
+
+impl Memory {
+    /// As [`Draft::seal`], but it gives a resident chunk only if that has the draft's bytes.
+    pub(crate) async fn seal(&self, mut draft: Draft, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<Chunk> {
+        loop {
+            let (chunk, duplicate) = draft.seal_if_new(namespace, blocks)?;
+            let Some(mut duplicate) = duplicate else { return Ok(chunk) };
+            let (is_alike, resident) = (chunk.is_laid_out_as(namespace, blocks), chunk.clone());
+            let compare = move || {
+                (is_alike && duplicate.blocks_mut().map(|block| &*block).eq(resident.blocks()), duplicate)
+            };
+            let is_same;
+            (is_same, draft) = reading(chunk.bytes(), compare).await?;
+            if is_same {
+                return Ok(chunk);
+            }
+            if self.verify(chunk).await? {
+                return Err(Error::Invalid("the blocks that were sent do not have their versions".into()));
+            }
+        }
+    }
+
+    /// As [`Chunk::verify`], for one chunk at a time.
+    pub(crate) async fn verify(&self, chunk: Chunk) -> Result<bool> {
+        let (_alone, id) = (self.verifying.lock().await, chunk.id());
+        if chunk.is_damaged() {
+            return Ok(false);
+        }
+        let is_sound = reading(chunk.bytes(), move || chunk.verify()).await?;
+        if !is_sound {
+            tracing::error!(chunk = ?id, "a chunk does not match its versions and is quarantined");
+            self.damaged_chunks.update(|chunks| chunks + 1);
+        }
+        Ok(is_sound)
+    }
+
+    /// How many chunks [`Self::verify`] has quarantined.
+    pub(crate) fn damaged_chunks(&self) -> u64 {
+        self.damaged_chunks.get()
+    }
+}
+
+/// Runs a job that reads `bytes`.
+async fn reading<T: Send + 'static>(bytes: u32, job: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    if bytes <= MAX_INLINE_BYTES {
+        return Ok(job());
+    }
+    spawn_blocking(job).await.map_err(|error| Error::Unavailable(format!("cannot check a chunk: {error}")))
+}

@@ -1,0 +1,12 @@
+# A false version from an engine ended its node
+
+**How it showed.** An engine that spoke the protocol by hand put blocks under the versions of a resident chunk with other lengths. The node panicked in a copy.
+
+**Cause.** The versions of a draft are not checked, and sealing gave the resident chunk of that id, whatever its keys and lengths.
+A put then worked with a chunk that was not its own. With other keys it could contend until its deadline.
+
+**Fix.** `Memory::seal` gives a resident chunk only if its namespace, keys, lengths and bytes are the draft's. Otherwise the false one is refused as `Invalid`, or quarantined if it came first.
+
+**Test.** `a_false_version_is_not_taken_for_the_chunk_that_has_it` in `crates/node/tests/engines`.
+
+**Cost.** As for [the rotten copy](bug-append-of-sound-bytes-gets-rotten-copy.md).
