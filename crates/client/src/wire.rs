@@ -36,6 +36,9 @@ const LINGER: Duration = Duration::from_micros(100);
 const LONG_LINGER: Duration = Duration::from_millis(100);
 const LONG_LINGER_BYTES: u64 = 4 << 20;
 
+/// How often a full socket is tried when it cannot be watched.
+const WRITE_RETRY: Duration = Duration::from_millis(5);
+
 /// The sending half of a socket, and the calls that wait for an answer on it.
 pub(crate) struct Wire {
     socket: UnixStream,
@@ -69,11 +72,15 @@ struct State {
     retired: bool,
     /// No more answers will come, and why.
     broken: Option<Arc<str>>,
+    /// A call that had left in part was withdrawn, so nothing can follow.
+    is_cut: bool,
 }
 
 struct Waiter {
     reply: oneshot::Sender<Outcome>,
-    /// The value of `sent_total` at which the call has left whole.
+    /// The value of `sent_total` at which the call begins to leave,
+    start: u64,
+    /// and at which it has left whole.
     end: u64,
 }
 
@@ -115,9 +122,10 @@ impl Wire {
         if state.backlog() > MAX_BACKLOG_BYTES {
             return Err(Lost { delivered: false, reason: "it is not reading its socket".into() });
         }
+        let start = state.sent_total + state.backlog() as u64;
         let id = state.enqueue(request, deadline_us);
         let end = state.sent_total + state.backlog() as u64;
-        state.waiting.insert(id, Waiter { reply, end });
+        state.waiting.insert(id, Waiter { reply, start, end });
         state.unanswered += 1;
         let stage = if state.unanswered == 1 { Stage::Sent } else { Stage::Queued };
         let reply = Reply { wire: self, id, end, outcome, stage };
@@ -164,7 +172,7 @@ impl Wire {
 
     fn flush(&self, state: &mut State) {
         (state.flush_at, state.released_bytes) = (None, 0);
-        while state.backlog() > 0 {
+        while state.backlog() > 0 && !state.is_cut {
             match send(&self.socket, &state.outbox[state.sent..], SendFlags::NOSIGNAL) {
                 Ok(len) => {
                     state.sent += len;
@@ -195,7 +203,14 @@ impl Wire {
     /// Waits until the socket takes more. A standing interest in that would wake this process
     /// every time that the node reads.
     async fn writable(&self) -> io::Result<()> {
-        tokio::net::UnixStream::from_std(self.socket.try_clone()?)?.writable().await
+        match self.socket.try_clone().and_then(tokio::net::UnixStream::from_std) {
+            Ok(watcher) => watcher.writable().await,
+            // The process has no descriptor to spare, which is no fault of the connection.
+            Err(_) => {
+                sleep(WRITE_RETRY).await;
+                Ok(())
+            }
+        }
     }
 
     fn deliver(&self, answer: Answer) {
@@ -241,9 +256,19 @@ impl State {
         self.next_id
     }
 
+    /// Ends every call. Those that have not left whole are withdrawn, since their callers are told that nothing was written.
     fn fail(&mut self, reason: Arc<str>) {
         let reason = self.broken.get_or_insert(reason);
-        for (_, waiter) in self.waiting.drain() {
+        let mut waiters = Vec::from_iter(self.waiting.drain().map(|(_, waiter)| waiter));
+        waiters.sort_unstable_by_key(|waiter| waiter.start);
+        for waiter in waiters.into_iter().rev() {
+            match waiter.start.checked_sub(self.sent_total) {
+                Some(ahead) => {
+                    let start = self.sent + ahead as usize;
+                    self.outbox.drain(start..start + (waiter.end - waiter.start) as usize);
+                }
+                None => self.is_cut |= waiter.end > self.sent_total,
+            }
             let lost = Lost { delivered: waiter.end <= self.sent_total, reason: reason.clone() };
             let _ = waiter.reply.send(Err(lost));
         }
