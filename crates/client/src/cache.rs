@@ -66,7 +66,15 @@ impl Cache {
 
     /// Frees the session, if it exists. Views of it stay valid.
     pub async fn free(&self, name: &str) -> Result<()> {
-        self.client.command(Request::Session(SessionRequest::Free(self.session_id(name)?))).await
+        let (session, deadline, mut incarnation) = (self.session_id(name)?, self.client.deadline(), None);
+        let connection = self.client.connection(deadline).await?;
+        loop {
+            let request = Request::Session(SessionRequest::Free(session.clone(), incarnation));
+            match connection.call(request, Effect::Writes, deadline).await? {
+                Response::Session(standing) => incarnation = Some(standing.incarnation),
+                response => return answered!(response, Response::Done => ()),
+            }
+        }
     }
 
     /// The name of the node where the session lives. It is a miss if there is none, or that node has been forgotten.

@@ -69,7 +69,10 @@ impl Turns {
                 sessions.read(engine, &session, purpose(limit), deadline).await.map(Response::View)
             }
             SessionRequest::Fork(fork) => sessions.fork(fork, deadline).await.map(Response::Session),
-            SessionRequest::Free(session) => sessions.free(&session, deadline).await.map(done),
+            SessionRequest::Free(session, incarnation) => {
+                let standing = sessions.free_incarnation(&session, incarnation, deadline).await?;
+                Ok(standing.map_or(Response::Done, Response::Session))
+            }
             SessionRequest::Home(session) => sessions.home(&session, deadline).await.map(Response::Node),
             SessionRequest::Move { session, to } => {
                 self.moves.move_to(session, &to, deadline).await.map(done)

@@ -29,8 +29,11 @@ pub enum SessionRequest {
     Read(SessionId, Option<FetchLimit>),
     /// Creates a session here from another's first blocks. Answers a handle.
     Fork(Fork),
-    /// Frees the session. Freeing one that does not exist succeeds.
-    Free(SessionId),
+    /// Frees the session if it is this incarnation. Answers `Done` once there is none, and otherwise a handle that
+    /// names the incarnation to try next.
+    ///
+    /// The engine takes each step itself, so a call that it has given up cannot reach a later session.
+    Free(SessionId, Option<Stamp>),
     /// Answers the name of the session's home.
     Home(SessionId),
     /// Makes another node the session's home, and answers once that node holds all of it.
@@ -95,7 +98,7 @@ impl SessionRequest {
             | Self::Next(session, _)
             | Self::PrefixLen { session, .. }
             | Self::Read(session, _)
-            | Self::Free(session)
+            | Self::Free(session, _)
             | Self::Home(session)
             | Self::Move { session, .. }
             | Self::Prefetch { session, .. } => is_chain(session).then(|| session.clone()),

@@ -33,7 +33,7 @@ pub(crate) use moves::Moves;
 use prefix::Prefix;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
-use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Version};
+use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Stamp, Version};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
@@ -223,6 +223,21 @@ impl Sessions {
             (Err(Error::Unavailable(_)), Some(len)) => Ok((len, true)),
             (Err(error), _) => Err(error),
         }
+    }
+
+    /// One step of an engine's free. Gives the session that seems to stand there instead of `incarnation`, if any.
+    pub(crate) async fn free_incarnation(
+        &self,
+        session: &SessionId,
+        incarnation: Option<Stamp>,
+        deadline: Instant,
+    ) -> Result<Option<Handle>> {
+        if let (None, Some(local)) = (incarnation, self.holdings.with_copy(session, SessionCopy::handle)) {
+            return Ok(Some(local));
+        }
+        let lock = self.lock(session, deadline).await?;
+        let (reply, _lock) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
+        Ok(free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home)))
     }
 
     pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {

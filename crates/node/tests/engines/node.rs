@@ -95,7 +95,7 @@ impl Service for List {
                 self.chunks.borrow_mut().extend(chunks);
             }
             Request::Session(SessionRequest::Read(..)) => return view().map(Response::View),
-            Request::Session(SessionRequest::Free(_)) => {
+            Request::Session(SessionRequest::Free(..)) => {
                 self.chunks.take();
                 self.freed.notify_waiters();
             }

@@ -78,7 +78,7 @@ impl RawEngine {
     }
 
     pub(crate) fn free(&mut self) {
-        self.call(Request::Session(SessionRequest::Free(session()))).unwrap();
+        self.call(Request::Session(SessionRequest::Free(session(), None))).unwrap();
     }
 
     /// Also proves that the node has seen whatever happened before.
