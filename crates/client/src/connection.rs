@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tensorkeel_core::engine::{Request, Response, Welcome};
+use tensorkeel_core::engine::{Request, Response, Welcome, clock_offset_us};
 use tensorkeel_core::{Error, Result};
 use tensorkeel_memory::{Filler, Mapping};
 use tokio::time::timeout_at;
@@ -20,6 +20,8 @@ pub(crate) struct Connection {
     pub(crate) welcome: Welcome,
     pub(crate) mapping: Mapping,
     pub(crate) filler: Filler,
+    /// Read for each connection, since a process that was restored has another.
+    clock_offset_us: i64,
 }
 
 /// What a request does, which decides what it means to get no answer.
@@ -36,7 +38,7 @@ impl Connection {
         let (socket, welcome, (mapping, filler)) = handshake::greet(path, paging).await?;
         let wire =
             Wire::start(socket, welcome.protocol).map_err(|error| Error::Unavailable(error.to_string()))?;
-        Ok(Arc::new(Self { wire, welcome, mapping, filler }))
+        Ok(Arc::new(Self { wire, welcome, mapping, filler, clock_offset_us: clock_offset_us() }))
     }
 
     /// Sends one request and waits for its answer.
@@ -56,7 +58,8 @@ impl Connection {
         effect: Effect,
         deadline: Deadline,
     ) -> Result<impl Future<Output = Result<Response>>> {
-        let reply = self.wire.call(request, deadline.node_us).map_err(|lost| self.explain(&lost, effect))?;
+        let deadline_us = deadline.node_us.saturating_sub_signed(self.clock_offset_us);
+        let reply = self.wire.call(request, deadline_us).map_err(|lost| self.explain(&lost, effect))?;
         Ok(async move {
             let outcome = timeout_at(deadline.at, reply).await.unwrap_or_else(|_| {
                 Err(Lost {

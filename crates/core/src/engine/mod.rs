@@ -4,6 +4,7 @@
 //! memory attached. Then [`Call`]s and [`Answer`]s flow in [`crate::frame`]s, answered in any order.
 
 mod admin;
+mod clock;
 mod fetch_limit;
 mod inspect;
 mod keys;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, RdmaStatus};
+pub use clock::clock_offset_us;
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
 pub use keys::{KeyRequest, Put, Query};
@@ -72,7 +74,7 @@ pub struct Welcome {
 pub struct Call {
     /// Repeated in the answer.
     pub id: u64,
-    /// When the engine stops waiting, in microseconds of `CLOCK_MONOTONIC`, which both sides share.
+    /// When the engine stops waiting, in microseconds of the machine's `CLOCK_MONOTONIC`: see [`clock_offset_us`].
     /// It is absolute so that a node that was paused does not start what its caller has given up.
     pub deadline_us: u64,
     /// What is asked.

@@ -3,11 +3,12 @@
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
-use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response};
+use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response, clock_offset_us};
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Protocol, Result};
 use tokio::task::{spawn_local, yield_now};
@@ -133,6 +134,8 @@ impl<S: Service> Connection<S> {
 
 /// A call's deadline on the node's clock, unless it has passed.
 fn unexpired(deadline_us: u64) -> Result<Instant> {
+    static OFFSET_US: LazyLock<i64> = LazyLock::new(clock_offset_us);
+    let deadline_us = deadline_us.saturating_add_signed(*OFFSET_US);
     // Read first, so that a pause between the two readings can only make the deadline earlier.
     let now = Instant::now();
     let monotonic = Duration::try_from(clock_gettime(ClockId::Monotonic)).expect("the clock is positive");

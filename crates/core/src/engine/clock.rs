@@ -1,0 +1,26 @@
+//! The clock of an engine's deadlines: the machine's `CLOCK_MONOTONIC`, as it runs outside any time namespace.
+
+use std::fs;
+
+/// By how many microseconds this process's `CLOCK_MONOTONIC` is ahead of the machine's.
+pub fn clock_offset_us() -> i64 {
+    // The file describes the namespace of this process's children.
+    let [own, of_children] =
+        ["time", "time_for_children"].map(|name| fs::read_link(format!("/proc/self/ns/{name}")).ok());
+    let offsets = fs::read_to_string("/proc/self/timens_offsets").ok().filter(|_| own == of_children);
+    offsets.and_then(|text| monotonic_us(&text)).unwrap_or(0)
+}
+
+fn monotonic_us(offsets: &str) -> Option<i64> {
+    let mut fields = offsets.split_whitespace().skip_while(|field| *field != "monotonic").skip(1);
+    let (seconds, nanos): (i64, i64) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+    seconds.checked_mul(1_000_000)?.checked_add(nanos / 1000)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_negative_offset_has_positive_nanoseconds() {
+        assert_eq!(super::monotonic_us("monotonic   -2 250000000\nboottime   7 0\n"), Some(-1_750_000));
+    }
+}
