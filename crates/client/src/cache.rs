@@ -26,6 +26,11 @@ impl Cache {
         Self::new(self.client.with_timeout(timeout), self.namespace.clone())
     }
 
+    /// See [`Client::for_one_call`].
+    pub(crate) fn for_one_call(&self) -> Self {
+        Self::new(self.client.for_one_call(), self.namespace.clone())
+    }
+
     /// The same cache, whose resolves and reads miss what cannot arrive within `limit`. Its sessions inherit it.
     ///
     /// An open starts to fetch only that much. Forks, moves and prefetches are never cut short.

@@ -27,6 +27,8 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Client {
     endpoint: Arc<Endpoint>,
     timeout: Duration,
+    /// The deadline of the public call that this clone is a part of.
+    call: Option<Deadline>,
     pub(crate) fetch_limit: Option<FetchLimit>,
 }
 
@@ -62,13 +64,22 @@ impl Client {
         let connection = Deadline::after(timeout).bound(&what, Connection::open(&path, paging)).await??;
         let endpoint =
             Endpoint { path, paging, current: Mutex::new(connection), reconnecting: Default::default() };
-        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT, fetch_limit: None })
+        Ok(Self { endpoint: Arc::new(endpoint), timeout: DEFAULT_TIMEOUT, call: None, fetch_limit: None })
     }
 
     /// The same client with another timeout for each call. Its caches and sessions inherit it.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { timeout, call: None, ..self.clone() }
+    }
+
+    /// The same client for the steps of one public call, which begins now. They all have its deadline.
+    pub(crate) fn for_one_call(&self) -> Self {
+        Self { call: Some(self.deadline()), ..self.clone() }
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
     }
 
     pub(crate) fn with_fetch_limit(&self, fetch_limit: Option<FetchLimit>) -> Self {
@@ -106,7 +117,7 @@ impl Client {
     }
 
     pub(crate) fn deadline(&self) -> Deadline {
-        Deadline::after(self.timeout)
+        self.call.unwrap_or_else(|| Deadline::after(self.timeout))
     }
 
     /// A whole public call that consists of one request.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tensorkeel_core::engine::{Changes, HeldChunk, Request, Response, Tier, WatchCursor, WatchRequest};
 use tensorkeel_core::{ChunkId, Key, Result};
 use tokio::sync::Mutex;
+use tokio::time::timeout_at;
 
 use crate::Cache;
 use crate::connection::{Effect, answered};
@@ -68,9 +69,16 @@ impl Watch {
     /// It does not wait for a change, and no pause between calls loses one. A node that is down or does not answer
     /// holds nothing until it does again.
     pub async fn changes(&self) -> Vec<(Key, Option<Tier>)> {
-        let mut mirror = self.mirror.lock().await;
+        let deadline = self.cache.client.deadline();
+        // Time that went on other callers or on earlier answers says nothing about the node.
+        let mut is_first = self.mirror.try_lock().is_ok();
+        let Ok(mut mirror) = timeout_at(deadline.at, self.mirror.lock()).await else { return Vec::new() };
         loop {
-            let answer = self.ask(mirror.cursor).await;
+            let answer = match std::mem::take(&mut is_first) {
+                true => Ok(self.ask(&mut mirror).await),
+                false => timeout_at(deadline.at, self.ask(&mut mirror)).await,
+            };
+            let Ok(answer) = answer else { return Vec::new() };
             self.is_down.store(answer.is_err(), Relaxed);
             match answer {
                 Ok(changes) if !changes.is_current => mirror.apply(changes),
@@ -87,7 +95,8 @@ impl Watch {
         }
     }
 
-    async fn ask(&self, after: Option<WatchCursor>) -> Result<Changes> {
+    async fn ask(&self, mirror: &mut Mirror) -> Result<Changes> {
+        let after = mirror.cursor;
         let request = Request::Watch(WatchRequest { namespace: self.cache.namespace().clone(), after });
         answered!(self.cache.client.call(request, Effect::Reads).await?, Response::Changes(it) => *it)
     }

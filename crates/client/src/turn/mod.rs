@@ -86,7 +86,9 @@ impl Cache {
     async fn unless_down<T>(&self, slot: Slot, call: impl Future<Output = Result<T>>) -> Result<Option<T>> {
         let deadline = self.client.deadline().at;
         let is_down = async || {
-            let question = self.client.call(Request::Session(SessionRequest::IsDown(slot)), Effect::Reads);
+            // The node must answer this even when it has just given the call up.
+            let client = self.client.with_timeout(self.client.timeout());
+            let question = client.call(Request::Session(SessionRequest::IsDown(slot)), Effect::Reads);
             matches!(timeout_at(deadline, question).await, Ok(Ok(Response::IsDown(true))))
         };
         let watch = async {
@@ -116,6 +118,11 @@ impl Turn {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { cache: self.cache.with_timeout(timeout), ..self.clone() }
+    }
+
+    /// See [`Client::for_one_call`](crate::Client::for_one_call).
+    fn for_one_call(&self) -> Self {
+        Self { cache: self.cache.for_one_call(), id: self.id.clone(), state: self.state.clone() }
     }
 
     /// The session's name.
@@ -152,13 +159,14 @@ impl Turn {
     ///
     /// To get the rest, call it again with the same prompt.
     pub async fn resolve_early(&self, prompt: &(impl Prompt + ?Sized), at_least: u32) -> Result<Blocks> {
-        let listed = match self.session() {
+        let call = self.for_one_call();
+        let listed = match call.session() {
             Some(session) => session.resolve_early(prompt.blocks(), at_least).await?,
-            None => Box::pin(self.resolve_stale(prompt)).await?,
+            None => Box::pin(call.resolve_stale(prompt)).await?,
         };
         let (blocks, by_keys) = match self.switch_to_keys(&listed, prompt) {
             Some(from) => {
-                let rest = Box::pin(self.resolve_keys(prompt, from)).await?;
+                let rest = Box::pin(call.resolve_keys(prompt, from)).await?;
                 (listed.joined(from, &rest), Some((from, vec![rest])))
             }
             None => (listed, None),
@@ -178,15 +186,16 @@ impl Turn {
     /// If the turn has [fallen back](Self::fell_back) when this returns, the blocks were put and not appended.
     pub async fn append(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         let end = blocks.last().map(|(key, _)| (at.saturating_add(blocks.len() as u32), key.clone()));
-        let appended = match self.session() {
-            Some(session) => self.append_to(&session, at, &blocks).await?,
+        let call = self.for_one_call();
+        let appended = match call.session() {
+            Some(session) => call.append_to(&session, at, &blocks).await?,
             None => None,
         };
         let versions = match appended {
             Some(versions) => versions,
             None => {
                 self.state.lock().session = None;
-                Box::pin(self.put(at, blocks)).await?
+                Box::pin(call.put(at, blocks)).await?
             }
         };
         let mut state = self.state.lock();

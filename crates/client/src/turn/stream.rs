@@ -2,13 +2,15 @@
 
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
 use tensorkeel_core::{Key, Result};
+use tokio::time::Instant;
 
 use super::{State, Turn};
 use crate::{Blocks, Stream};
 
-/// The blocks of [`Turn::resolve`], as a [`Stream`] gives them. The timeout bounds the session's part, and then the rest.
+/// The blocks of [`Turn::resolve`], as a [`Stream`] gives them. The timeout bounds its waits together.
 #[derive(Debug)]
 pub struct TurnStream {
+    /// Its timeout is what the stream has left.
     turn: Turn,
     keys: Vec<Key>,
     /// How many blocks it has given.
@@ -41,17 +43,19 @@ impl Turn {
     /// Each key must stand for its whole prefix. A turn that has fallen back counts its session's blocks only once its
     /// stream has given them.
     pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
-        let listed = match self.session() {
+        let call = self.for_one_call();
+        let listed = match call.session() {
             Some(session) => session.prefix_len(keys).await?,
             None => self.state.lock().end.as_ref().map_or(0, |(end, _)| *end).min(keys.len() as u32),
         };
-        Ok(listed + self.cache.prefix_len(&keys[listed as usize..]).await?)
+        Ok(listed + call.cache.prefix_len(&keys[listed as usize..]).await?)
     }
 }
 
 impl TurnStream {
     /// As [`Stream::next`], except that the last of the session's batches can be empty too.
     pub async fn next(&mut self) -> Result<Option<Blocks>> {
+        let (began, left) = (Instant::now(), self.turn.cache.client.timeout());
         let batch = match std::mem::replace(&mut self.source, Source::Ended) {
             Source::Session(mut stream) => {
                 let Some(listed) = stream.next().await? else { return Ok(None) };
@@ -63,6 +67,7 @@ impl TurnStream {
                 self.agreeing_part(&listed)?
             }
             Source::Keys(mut stream) => {
+                stream.set_timeout(left);
                 let Some(found) = stream.next().await? else { return Ok(None) };
                 self.source = Source::Keys(stream);
                 let mut state = self.turn.state.lock();
@@ -74,6 +79,7 @@ impl TurnStream {
             }
             Source::Ended => return Ok(None),
         };
+        self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
         self.given += batch.len();
         let last = self.given.checked_sub(1).map(|last| self.keys[last as usize].clone());
         self.turn.state.lock().end = last.map(|key| (self.given, key));
