@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{MAX_CALL_BLOCKS, Request, Response, SessionRequest};
 use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout_at};
 
 pub use self::stream::TurnStream;
 use crate::connection::Effect;
@@ -21,8 +21,6 @@ use crate::{Block, Blocks, Cache, Session};
 
 /// How often the node is asked about a shard that keeps a call waiting.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// A put whose first key's shard is down is begun at another key, but not after this long.
-const PUT_RETRY_WINDOW: Duration = Duration::from_millis(500);
 
 /// The keys of a turn's context, in order. A slice of keys is one.
 ///
@@ -272,32 +270,13 @@ impl Turn {
             .collect()
     }
 
-    /// A put needs the shard of its first key, which may be down too. Every later turn would then stop at that key, so
-    /// another key is put first. A key is found wherever it stands in its put.
+    /// Only the shard of the first key knows whether that key has a version, so nothing can be stored while it is down.
     async fn put(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
-        if blocks.is_empty() {
-            return Ok(Vec::new());
-        }
+        let Some((first, _)) = blocks.first() else { return Ok(Vec::new()) };
+        let slot = KeyId::of(&self.id.namespace, first.as_bytes()).slot();
         let after = self.state.lock().end.clone().filter(|(end, _)| *end == at).map(|(_, key)| key);
-        let start = Instant::now();
-        for first in (0..blocks.len()).take_while(|_| start.elapsed() < PUT_RETRY_WINDOW) {
-            let mut reordered = blocks.clone();
-            reordered[..=first].rotate_right(1);
-            let slot = KeyId::of(&self.id.namespace, reordered[0].0.as_bytes()).slot();
-            let put = self.cache.put_after(after.clone(), reordered);
-            let Some(outcome) = self.cache.unless_down(slot, put).await.transpose() else { continue };
-            let outcome = outcome.map(|mut versions| {
-                versions[..=first].rotate_left(1);
-                versions
-            });
-            // The attempts that were given up may still land, so a refusal or a lost race is not the last word.
-            let own = blocks.iter().map(|(key, data)| Version::of(&self.id.namespace, key.as_bytes(), data));
-            if first == 0 || outcome.as_ref().is_ok_and(|versions| versions.iter().copied().eq(own)) {
-                return outcome;
-            }
-            break;
-        }
-        Err(Error::Unconfirmed(format!("the shards of {} and of its new keys are down", self.id)))
+        let versions = self.cache.unless_down(slot, self.cache.put_after(after, blocks)).await?;
+        versions.ok_or_else(|| Error::Unconfirmed(format!("the shards of {} and of its first new key are down", self.id)))
     }
 }
 

@@ -84,30 +84,27 @@ async fn a_turn_that_fell_back_gets_only_its_own_keys_and_shows_them_to_no_other
 }
 
 #[tokio::test]
-async fn blocks_are_put_although_their_first_keys_shard_is_down_too() -> Result<()> {
+async fn a_key_whose_shard_is_down_gets_no_second_version() -> Result<()> {
     let story = Story::begin().await?;
     let new = story.numbers_after(&[3], true)?;
+    let first = story.cluster.caches[story.others[1]].put(blocks(new.start..new.start + 1, 64)).await?;
     story.kill_victims().await?;
     let cache = &story.cluster.caches[story.others[0]];
-    let prompt = Vec::from_iter((0..4).chain(new.clone()));
-
     let turn = cache.turn(&story.name).await?;
-    // Only a put that fails quickly is begun again, and on a busy machine the first may not.
-    let mut versions = Vec::new();
-    eventually("they are put", async || {
-        versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await.unwrap_or_default();
-        Ok(!versions.is_empty())
-    })
-    .await?;
 
-    let found = resolve(&cache.turn(&story.name).await?, &prompt).await?;
-    assert_eq!(numbers(&found), prompt);
-    assert_eq!(Vec::from_iter(found.iter().skip(4).map(|block| block.version())), versions);
+    // The second attempt learns of the outage at once.
+    for _ in 0..2 {
+        let outcome = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await;
+        assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+    }
+
+    let found = cache.resolve(&keys(&[new.start])).await?;
+    assert!(found.iter().all(|block| block.version() == first[0]));
     Ok(())
 }
 
 #[tokio::test]
-async fn a_put_that_was_begun_again_and_lost_is_unconfirmed_since_its_first_attempt_may_win() -> Result<()> {
+async fn a_put_whose_first_keys_shard_is_down_is_unconfirmed_since_it_may_yet_win() -> Result<()> {
     let story = Story::begin().await?;
     let new = story.numbers_after(&[3], true)?;
     story.kill_victims().await?;
