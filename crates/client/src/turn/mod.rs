@@ -192,8 +192,12 @@ impl Turn {
         let versions = match appended {
             Some(versions) => versions,
             None => {
-                self.state.lock().session = None;
-                Box::pin(call.put(at, blocks)).await?
+                let has_given_up = self.state.lock().session.take().is_some();
+                // The append that was given up may still land, so no error can say that nothing was written.
+                Box::pin(call.put(at, blocks)).await.map_err(|error| match error {
+                    error if has_given_up && error.is_retryable() => Error::Unconfirmed(error.to_string()),
+                    error => error,
+                })?
             }
         };
         let mut state = self.state.lock();

@@ -1,6 +1,7 @@
 //! The client against a node that answers late, wrongly or never, exactly when a test wants it to.
 
 mod node;
+mod turns;
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use node::{Host, NAMESPACE, session_of, view_of};
 use tensorkeel_client::{Bytes, Client, Error, Key, Namespace, Version};
 use tensorkeel_core::engine::{DraftId, KeyRequest, Payload, PinId, Request, Response, SessionRequest, View};
 use tensorkeel_core::{MAX_BLOCK_BYTES, frame};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::join;
 
 const BRIEFLY: Duration = Duration::from_millis(10);
@@ -244,4 +245,36 @@ async fn bad_blocks_never_reach_the_node() {
     }
     drop(session);
     assert!(node.frame().await.is_none());
+}
+
+#[tokio::test]
+async fn a_call_that_was_refused_as_undelivered_is_never_sent() {
+    let (client, mut node) = Host::new().connect().await;
+    let cache = client.cache(NAMESPACE).unwrap();
+    let (view, _) = join!(cache.read("agent"), node.serve(Ok(view_of(1, &[]))));
+    let put = |_| {
+        let cache = cache.clone();
+        tokio::spawn(async move { cache.put(blocks(1, 60_000)).await })
+    };
+    let puts: Vec<_> = (0..64).map(put).collect();
+    tokio::time::sleep(BRIEFLY).await;
+    node.socket.write_all(&[0xff; 8]).await.unwrap();
+    let mut delivered = 0;
+    for put in puts {
+        delivered += usize::from(matches!(put.await.unwrap(), Err(Error::Unconfirmed(_))));
+    }
+
+    // The socket has room again when the view ends.
+    let mut received = Vec::new();
+    while node.socket.try_read_buf(&mut received).is_ok() {}
+    drop((view, cache, client));
+    node.socket.read_to_end(&mut received).await.unwrap();
+
+    let (mut rest, mut calls) = (&received[..], 0);
+    while let Some(body) = frame::peek(rest, usize::MAX).unwrap() {
+        calls += usize::from(body.len() > 60_000);
+        rest = &rest[frame::HEADER_BYTES + body.len()..];
+    }
+    assert!(delivered < 64);
+    assert_eq!(calls, delivered);
 }

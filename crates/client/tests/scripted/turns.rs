@@ -1,0 +1,99 @@
+//! Calls that are made of several others.
+
+use std::time::{Duration, Instant};
+
+use tensorkeel_client::{Error, Key};
+use tensorkeel_core::Result;
+use tensorkeel_core::engine::{Call, KeyRequest, Request, Response, SessionRequest, View};
+use tokio::join;
+use tokio::time::sleep;
+
+use crate::blocks;
+use crate::node::{Host, Node, view_of};
+
+const DELAY: Duration = Duration::from_millis(100);
+
+fn keys(texts: &[&str]) -> Vec<Key> {
+    texts.iter().map(|text| Key::new(text.as_bytes()).unwrap()).collect()
+}
+
+/// Answers the next call after a while, and gives its deadline.
+async fn answer_late(node: &mut Node, response: Response) -> Duration {
+    let call = node.next().await;
+    sleep(DELAY).await;
+    node.answer(call.id, Ok(response)).await;
+    Duration::from_micros(call.deadline_us)
+}
+
+/// Leaves an append unanswered and says that its shard is down. Gives the append, and the put that follows.
+async fn fall_back(node: &mut Node, put: Result<Response>) -> (Call, Call) {
+    let (append, mut is_down) = (node.next().await, true);
+    loop {
+        let call = node.next().await;
+        if let Request::Keys(KeyRequest::Put(_)) = call.request {
+            node.answer(call.id, put).await;
+            return (append, call);
+        }
+        node.answer(call.id, Ok(Response::IsDown(std::mem::take(&mut is_down)))).await;
+    }
+}
+
+#[tokio::test]
+async fn all_steps_of_a_turns_call_have_one_deadline() {
+    let (session, mut node) = Host::new().open(0).await;
+    let (turn, keys) = (session.turn(), keys(&["a"]));
+
+    let script = async {
+        assert_eq!(
+            answer_late(&mut node, Response::Count(0)).await,
+            answer_late(&mut node, Response::Count(0)).await
+        );
+        assert_eq!(
+            answer_late(&mut node, view_of(1, &[])).await,
+            answer_late(&mut node, view_of(2, &[])).await
+        );
+        let (append, put) = fall_back(&mut node, Ok(Response::Versions(Vec::new()))).await;
+        assert_eq!(append.deadline_us, put.deadline_us);
+    };
+    let calls = async {
+        turn.prefix_len(&keys).await.unwrap();
+        let _found = turn.resolve(&keys[..]).await.unwrap();
+        turn.append(0, blocks(1, 1)).await.unwrap();
+    };
+    join!(script, calls);
+}
+
+#[tokio::test]
+async fn a_stream_waits_for_no_longer_than_its_timeout_in_all() {
+    let (session, mut node) = Host::new().open(2).await;
+    let chunk = node.chunk(&["a", "b", "c"]);
+    let Response::View(first) = view_of(1, &[(&chunk, 0..1)]) else { unreachable!() };
+    let answers = [
+        Response::View(View { arriving: 1, ..first }),
+        view_of(2, &[(&chunk, 1..2)]),
+        view_of(3, &[(&chunk, 2..3)]),
+    ];
+    let (mut stream, mut batches) = (session.turn().stream(keys(&["a", "b", "c"])), Vec::new());
+
+    let (mut deadlines, began) = (Vec::new(), Instant::now());
+    for answer in answers {
+        let (batch, deadline) = join!(stream.next(), answer_late(&mut node, answer));
+        batches.push(batch.unwrap());
+        deadlines.push(deadline);
+    }
+
+    // Only the time in which nobody waited for the node may be added.
+    assert!(deadlines[2].saturating_sub(deadlines[0]) <= began.elapsed() - 3 * DELAY);
+}
+
+#[tokio::test]
+async fn a_refused_put_does_not_deny_the_append_that_was_given_up() {
+    let (session, mut node) = Host::new().open(0).await;
+    let turn = session.turn();
+
+    let (outcome, (append, _)) =
+        join!(turn.append(0, blocks(1, 1)), fall_back(&mut node, Err(Error::Full("no room".into()))));
+
+    assert!(matches!(append.request, Request::Session(SessionRequest::Append(_))));
+    assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+}
