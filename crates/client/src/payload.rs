@@ -12,6 +12,7 @@ use tensorkeel_core::engine::{
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
 
+use crate::Blocks;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 
@@ -27,6 +28,9 @@ pub(crate) struct Unsent {
     namespace: Namespace,
     blocks: Vec<(Key, Bytes)>,
     bytes: usize,
+    /// The first blocks lie in these views, and must keep the versions that they have there.
+    originals: Vec<Blocks>,
+    copies: usize,
 }
 
 impl Unsent {
@@ -36,26 +40,37 @@ impl Unsent {
             return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} blocks, not {count}")));
         }
         let lens = blocks.iter().map(|(_, data)| BlockInfo::check_len(data.len()).map(|len| len as usize));
-        Ok(Self { bytes: lens.sum::<Result<_>>()?, namespace, blocks })
+        Ok(Self { bytes: lens.sum::<Result<_>>()?, namespace, blocks, originals: Vec::new(), copies: 0 })
+    }
+
+    /// Notes that the first `copies` blocks are the first of `originals`.
+    pub(crate) fn copied_from(self, originals: Vec<Blocks>, copies: usize) -> Self {
+        Self { originals, copies, ..self }
     }
 
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.
     ///
     /// `session` is the one that they are for, if any.
     pub(crate) async fn send(
-        self,
+        mut self,
         connection: Arc<Connection>,
         deadline: Deadline,
         session: Option<SessionId>,
         wrap: impl FnOnce(NewBlocks) -> Request,
     ) -> Result<(Vec<Version>, Response)> {
+        let (originals, copies) = (std::mem::take(&mut self.originals), self.copies);
         let (new, draft) = if self.bytes <= MAX_INLINE_BYTES {
             (self.inline(), None)
         } else {
             let draft = Draft::reserve(connection.clone(), self, session, deadline).await?;
             (deadline.bound("copying blocks", draft.fill()).await?, Some(draft))
         };
-        let versions = new.blocks.iter().map(|block| block.version).collect();
+        let versions = Vec::from_iter(new.blocks.iter().map(|block| block.version));
+        if let Some((view, position)) = first_changed(&originals, &versions[..copies]) {
+            // Once the node has dropped it, the next resolve ends before it.
+            drop(Box::pin(view.pin().0.call(view.doubt(position), Effect::Reads, deadline)).await);
+            return Err(Error::Miss("a block that was found by its key does not match its checksum".into()));
+        }
         let answer = connection.send(wrap(new), Effect::Writes, deadline)?;
         if let Some(draft) = draft {
             draft.used.store(true, Relaxed);
@@ -151,6 +166,13 @@ impl Drop for Draft {
             self.connection.wire.post(Request::Discard(self.id));
         }
     }
+}
+
+/// The first block of `views` that has not the next of `versions`.
+fn first_changed<'a>(views: &'a [Blocks], versions: &[Version]) -> Option<(&'a Blocks, u32)> {
+    let blocks = views.iter().flat_map(|view| (0..).zip(view.iter()).map(move |(at, block)| (view, at, block)));
+    let mut pairs = blocks.zip(versions);
+    pairs.find(|((.., block), version)| block.version() != **version).map(|((view, at, _), _)| (view, at))
 }
 
 /// How many threads should share the copying or hashing of `blocks` blocks that have `bytes` in all.

@@ -35,7 +35,7 @@ struct Shared {
 
 /// Where new blocks go.
 #[derive(Clone, Copy)]
-enum Position {
+pub(crate) enum Position {
     End,
     At(u32),
     Replacing(u32),
@@ -156,9 +156,11 @@ impl Session {
     }
 
     async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
-        let deadline = self.client.deadline();
-        let session = self.shared.id.clone();
-        let unsent = Unsent::new(session.namespace.clone(), blocks)?;
+        self.send(position, Unsent::new(self.shared.id.namespace.clone(), blocks)?).await
+    }
+
+    pub(crate) async fn send(&self, position: Position, unsent: Unsent) -> Result<Vec<Version>> {
+        let (deadline, session) = (self.client.deadline(), self.shared.id.clone());
         let _changing =
             deadline.bound("an earlier change was under way", self.shared.changing.lock()).await?;
         let handle = self.handle();

@@ -17,6 +17,8 @@ use tokio::time::{sleep, timeout_at};
 
 pub use self::stream::TurnStream;
 use crate::connection::Effect;
+use crate::payload::Unsent;
+use crate::session::Position;
 use crate::{Block, Blocks, Cache, Session};
 
 /// How often the node is asked about a shard that keeps a call waiting.
@@ -179,7 +181,7 @@ impl Turn {
     /// Stores blocks from position `at` on, and returns the version that each key then has.
     ///
     /// They replace whatever the session has from there. Blocks before `at` that [`Self::resolve`] found by their keys
-    /// join the session in the same commit.
+    /// join the session in the same commit. If one of those has rotted, nothing is stored and it is an [`Error::Miss`].
     ///
     /// If the turn has [fallen back](Self::fell_back) when this returns, the blocks were put and not appended.
     pub async fn append(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
@@ -253,7 +255,9 @@ impl Turn {
         let mut blocks = self.found_by_keys_before(at)?;
         let rejoining = blocks.len();
         blocks.extend_from_slice(new);
-        let append = session.replace_from(at - rejoining as u32, blocks);
+        let found = self.state.lock().by_keys.as_ref().map(|(_, found)| found.clone()).unwrap_or_default();
+        let unsent = Unsent::new(self.id.namespace.clone(), blocks)?.copied_from(found, rejoining);
+        let append = session.send(Position::Replacing(at - rejoining as u32), unsent);
         let versions = self.cache.unless_down(self.id.slot(), append).await?;
         Ok(versions.map(|mut versions| versions.split_off(rejoining)))
     }
