@@ -116,8 +116,11 @@ impl Cache {
     }
 
     async fn session(&self, id: SessionId, request: SessionRequest) -> Result<Session> {
-        let response = self.client.call(Request::Session(request), Effect::Writes).await?;
-        answered!(response, Response::Session(handle) => Session::new(self.client.clone(), id, handle))
+        let deadline = self.client.deadline();
+        let connection = self.client.connection(deadline).await?;
+        let response = connection.call(Request::Session(request), Effect::Writes, deadline).await?;
+        let handle = answered!(response, Response::Session(handle) => handle)?;
+        Ok(Session::new(self.client.clone(), id, connection.welcome.cluster, handle))
     }
 
     pub(crate) fn session_id(&self, name: &str) -> Result<SessionId> {

@@ -6,8 +6,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tensorkeel_core::engine::{Request, Response, Welcome, clock_offset_us};
-use tensorkeel_core::{Error, Result};
+use tensorkeel_core::engine::{Handle, Request, Response, Welcome, clock_offset_us};
+use tensorkeel_core::{ClusterId, Error, Result, Stamp};
 use tensorkeel_memory::{Filler, Mapping};
 use tokio::time::timeout_at;
 
@@ -69,6 +69,14 @@ impl Connection {
             });
             outcome.map_err(|lost| self.explain(&lost, effect))?
         })
+    }
+
+    /// What to name here for a `handle` that `cluster` has given.
+    ///
+    /// Each cluster's stamps begin alike, so in another one it could pass for a handle of any session.
+    pub(crate) fn present(&self, cluster: ClusterId, handle: Handle) -> Handle {
+        let never = Stamp::default();
+        if cluster == self.welcome.cluster { handle } else { Handle { incarnation: never, epoch: never, ..handle } }
     }
 
     fn explain(&self, lost: &Lost, effect: Effect) -> Error {

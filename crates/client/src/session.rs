@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{Append, FetchLimit, Handle, Request, Response, SessionRequest};
-use tensorkeel_core::{Key, Name, Result, SessionId, Version};
+use tensorkeel_core::{ClusterId, Key, Name, Result, SessionId, Version};
 
-use crate::connection::{Effect, answered};
+use crate::connection::{Connection, Effect, answered};
 use crate::keys::check_count;
 use crate::payload::Unsent;
 use crate::{Blocks, Cache, Client, Stream, Turn};
@@ -28,6 +28,7 @@ pub struct Session {
 
 struct Shared {
     id: SessionId,
+    cluster: ClusterId,
     handle: Mutex<Handle>,
     /// Held for a whole change, so that the next one starts from its result.
     changing: tokio::sync::Mutex<()>,
@@ -42,10 +43,10 @@ pub(crate) enum Position {
 }
 
 impl Session {
-    pub(crate) fn new(client: Client, id: SessionId, handle: Handle) -> Self {
+    pub(crate) fn new(client: Client, id: SessionId, cluster: ClusterId, handle: Handle) -> Self {
         Self {
             client,
-            shared: Arc::new(Shared { id, handle: Mutex::new(handle), changing: Default::default() }),
+            shared: Arc::new(Shared { id, cluster, handle: Mutex::new(handle), changing: Default::default() }),
         }
     }
 
@@ -129,8 +130,11 @@ impl Session {
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
         let (session, handle) = (self.shared.id.clone(), self.handle());
         let (at_least, fetch_limit) = (at_least.min(limit), self.client.fetch_limit);
-        let request = SessionRequest::Resolve { session, handle, limit, at_least, fetch_limit };
-        self.client.view(&self.shared.id.namespace, Request::Session(request)).await
+        let request = |connection: &Connection| {
+            let handle = connection.present(self.shared.cluster, handle);
+            Request::Session(SessionRequest::Resolve { session, handle, limit, at_least, fetch_limit })
+        };
+        self.client.view_on(&self.shared.id.namespace, request).await
     }
 
     /// The blocks of [`Self::resolve_first`], each as soon as it is local.
@@ -142,7 +146,7 @@ impl Session {
             limit,
             fetch_limit: self.client.fetch_limit,
         });
-        Stream::new(self.client.clone(), id.namespace.clone(), Some(id.clone()), request)
+        Stream::new(self.client.clone(), id.namespace.clone(), Some((id.clone(), self.shared.cluster)), request)
     }
 
     /// How many of the session's first blocks have these keys, each of which must stand for its whole prefix.
@@ -150,9 +154,11 @@ impl Session {
     /// It moves no payload and pins nothing, so some of those blocks may yet be missed.
     pub async fn prefix_len(&self, keys: &[Key]) -> Result<u32> {
         check_count(keys)?;
-        let (session, handle) = (self.shared.id.clone(), self.handle());
+        let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
+        let connection = self.client.connection(deadline).await?;
+        let handle = connection.present(self.shared.cluster, self.handle());
         let request = Request::Session(SessionRequest::PrefixLen { session, handle, keys: keys.to_vec() });
-        answered!(self.client.call(request, Effect::Reads).await?, Response::Count(blocks) => blocks)
+        answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
 
     async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
@@ -163,7 +169,8 @@ impl Session {
         let (deadline, session) = (self.client.deadline(), self.shared.id.clone());
         let _changing =
             deadline.bound("an earlier change was under way", self.shared.changing.lock()).await?;
-        let handle = self.handle();
+        let connection = self.client.connection(deadline).await?;
+        let handle = connection.present(self.shared.cluster, self.handle());
         let (at, truncate) = match position {
             Position::End => (handle.len, false),
             Position::At(at) => (at, false),
@@ -172,7 +179,7 @@ impl Session {
         let request =
             |new| Request::Session(SessionRequest::Append(Append { session, handle, at, truncate, new }));
         let (versions, response) = unsent
-            .send(self.client.connection(deadline).await?, deadline, Some(self.shared.id.clone()), request)
+            .send(connection, deadline, Some(self.shared.id.clone()), request)
             .await?;
         *self.shared.handle.lock() = answered!(response, Response::Session(handle) => handle)?;
         Ok(versions)

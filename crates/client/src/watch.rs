@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Changes, HeldChunk, Request, Response, Tier, WatchCursor, WatchRequest};
-use tensorkeel_core::{ChunkId, Key, Result};
+use tensorkeel_core::{ChunkId, ClusterId, Key, Result};
 use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
@@ -29,6 +29,8 @@ pub struct Watch {
 #[derive(Default)]
 struct Mirror {
     cursor: Option<WatchCursor>,
+    /// Where the cursor is from.
+    cluster: Option<ClusterId>,
     entries: HashMap<u32, (ChunkId, Tier)>,
     /// Each is kept until the mirror is current and no entry has it, since it may return without its keys.
     chunks: HashMap<ChunkId, Mirrored>,
@@ -96,9 +98,14 @@ impl Watch {
     }
 
     async fn ask(&self, mirror: &mut Mirror) -> Result<Changes> {
+        let deadline = self.cache.client.deadline();
+        let connection = self.cache.client.connection(deadline).await?;
+        if mirror.cluster.replace(connection.welcome.cluster) != Some(connection.welcome.cluster) {
+            mirror.clear();
+        }
         let after = mirror.cursor;
         let request = Request::Watch(WatchRequest { namespace: self.cache.namespace().clone(), after });
-        answered!(self.cache.client.call(request, Effect::Reads).await?, Response::Changes(it) => *it)
+        answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Changes(it) => *it)
     }
 }
 

@@ -167,7 +167,7 @@ async fn serve(
         gauges: steering.gauges.clone(),
     };
     spawn_local(engines.serve(
-        Welcome { node: me, name: config.name, protocol: Protocol::NEWEST },
+        Welcome { node: me, name: config.name, protocol: Protocol::NEWEST, cluster: joined.cluster },
         Rc::new(Dispatcher {
             turns,
             prefixes,

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tensorkeel_client::{Client, Session};
 use tensorkeel_core::engine::{Answer, Call, Handle, Hello, PinId, Request, Response, View, Welcome};
 use tensorkeel_core::{
-    BlockInfo, Incarnation, Key, Name, Namespace, NodeId, NodeKey, Result, Version, frame,
+    BlockInfo, ClusterId, Incarnation, Key, Name, Namespace, NodeId, NodeKey, Result, Version, frame,
 };
 use tensorkeel_memory::{Arena, Chunk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -67,6 +67,7 @@ impl Host {
                 node: id,
                 name: Name::new("host-0").unwrap(),
                 protocol: Default::default(),
+ cluster: ClusterId::first(1),
             }),
             &mut bytes,
         );

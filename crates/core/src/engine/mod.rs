@@ -35,7 +35,7 @@ pub use watch::{Changes, HeldChunk, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};
-use crate::{BlockInfo, Name, NodeId, Protocol, Result, SessionId, Version};
+use crate::{BlockInfo, ClusterId, Name, NodeId, Protocol, Result, SessionId, Version};
 
 /// The longest frame on an engine's socket.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -67,6 +67,8 @@ pub struct Welcome {
     pub name: Name,
     /// The version of all that follows: the older of the node's and the engine's.
     pub protocol: Protocol,
+    /// The node's cluster. Handles and cursors mean nothing in any other.
+    pub cluster: ClusterId,
 }
 
 /// A request in its envelope.

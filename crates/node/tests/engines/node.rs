@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tensorkeel_core::engine::{NodeStatus, Request, Response, SessionRequest, Welcome};
-use tensorkeel_core::{Incarnation, Name, NodeId, NodeKey, Result};
+use tensorkeel_core::{ClusterId, Incarnation, Name, NodeId, NodeKey, Result};
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::engines::{Access, Engine, Engines, Service};
 use tensorkeel_node::store::Memory;
@@ -47,7 +47,7 @@ impl Node {
                     List { engines: engines.clone(), chunks: RefCell::default(), freed: Notify::new() };
                 let node = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
                 spawn_local(engines.serve(
-                    Welcome { node, name: Name::new("node").unwrap(), protocol: Default::default() },
+                    Welcome { node, name: Name::new("node").unwrap(), protocol: Default::default(), cluster: ClusterId::first(1) },
                     Rc::new(list),
                 ));
                 stopped.await.unwrap_err();
