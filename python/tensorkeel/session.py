@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from tensorkeel import _native
 from tensorkeel._handles import SessionHandle
 from tensorkeel._types import Buffer
 from tensorkeel.blocks import Blocks
@@ -30,11 +31,11 @@ class Session(SessionHandle):
         ``at`` names the position, by default the handle's end. Blocks that already stand there must be the
         same, or it raises `Conflict`; ``truncate=True`` drops them instead, in the same commit.
         """
-        return self._native.append(keys, buffers, at, truncate, timeout).wait()
+        return _change(self._native.append(keys, buffers, at, truncate, timeout))
 
     def truncate(self, blocks: int, *, timeout: float | None = None) -> None:
         """Keeps only the first ``blocks`` blocks."""
-        self._native.truncate(blocks, timeout).wait()
+        _change(self._native.truncate(blocks, timeout))
 
     def resolve(
         self,
@@ -63,3 +64,12 @@ class Session(SessionHandle):
         It moves no payload and pins nothing, so some of those blocks may yet be missed.
         """
         return self._native.prefix_len(keys, timeout).wait()
+
+
+def _change(call: _native.Call[list[bytes]]) -> list[bytes]:
+    try:
+        return call.wait()
+    except BaseException:
+        # Python looks for signals once more when the native call has returned.
+        call.retract()
+        raise

@@ -31,15 +31,28 @@ struct Shared {
     cluster: ClusterId,
     handle: Mutex<Handle>,
     /// Held for a whole change, so that the next one starts from its result.
-    changing: tokio::sync::Mutex<()>,
+    changing: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Where new blocks go.
-#[derive(Clone, Copy)]
-pub(crate) enum Position {
+#[derive(Debug, Clone, Copy)]
+pub enum Position {
+    /// As [`Session::append`].
     End,
+    /// As [`Session::append_at`].
     At(u32),
+    /// As [`Session::replace_from`].
     Replacing(u32),
+}
+
+/// A change that has landed, and that its handle does not know of yet. Other changes wait for it.
+///
+/// Dropping it leaves the handle as `Unconfirmed` would.
+pub struct Committed {
+    shared: Arc<Shared>,
+    after: Handle,
+    versions: Vec<Version>,
+    _changing: tokio::sync::OwnedMutexGuard<()>,
 }
 
 impl Session {
@@ -161,14 +174,19 @@ impl Session {
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
 
-    async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+    /// Any change, for a caller that can be interrupted after it. The handle advances only once that has accepted it.
+    pub async fn commit(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Committed> {
         self.send(position, Unsent::new(self.shared.id.namespace.clone(), blocks)?).await
     }
 
-    pub(crate) async fn send(&self, position: Position, unsent: Unsent) -> Result<Vec<Version>> {
+    async fn change(&self, position: Position, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        self.commit(position, blocks).await.map(Committed::accept)
+    }
+
+    pub(crate) async fn send(&self, position: Position, unsent: Unsent) -> Result<Committed> {
         let (deadline, session) = (self.client.deadline(), self.shared.id.clone());
-        let _changing =
-            deadline.bound("an earlier change was under way", self.shared.changing.lock()).await?;
+        let changing =
+            deadline.bound("an earlier change was under way", self.shared.changing.clone().lock_owned()).await?;
         let connection = self.client.connection(deadline).await?;
         let handle = connection.present(self.shared.cluster, self.handle());
         let (at, truncate) = match position {
@@ -181,8 +199,27 @@ impl Session {
         let (versions, response) = unsent
             .send(connection, deadline, Some(self.shared.id.clone()), request)
             .await?;
-        *self.shared.handle.lock() = answered!(response, Response::Session(handle) => handle)?;
-        Ok(versions)
+        let after = answered!(response, Response::Session(handle) => handle)?;
+        Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })
+    }
+}
+
+impl Committed {
+    /// Advances the handle, and gives the versions of the new blocks.
+    pub fn accept(self) -> Vec<Version> {
+        *self.shared.handle.lock() = self.after;
+        self.versions
+    }
+
+    /// What takes [`Self::accept`] back, unless the handle has changed again by then.
+    pub fn retraction(&self) -> impl FnOnce() + Send + use<> {
+        let (shared, before, after) = (self.shared.clone(), *self.shared.handle.lock(), self.after);
+        move || {
+            let (is_idle, mut handle) = (shared.changing.try_lock(), shared.handle.lock());
+            if is_idle.is_ok() && *handle == after {
+                *handle = before;
+            }
+        }
     }
 }
 

@@ -15,7 +15,9 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rustix::event::{EventfdFlags, eventfd};
+use tensorkeel_client::Committed;
 
+use crate::blocks::version_bytes;
 use crate::errors::{OrRaise, Raise};
 use crate::process::{Local, runtime};
 
@@ -25,12 +27,16 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The part of a call that needs the GIL.
 type Finish = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
+type Retraction = Mutex<Option<Box<dyn FnOnce() + Send>>>;
+
 /// A call that starts when it is first waited for or polled. Dropping it abandons it safely.
 #[pyclass(module = "tensorkeel._native", generic)]
 pub(crate) struct Call {
     future: Local<Mutex<Option<BoxFuture<'static, Finish>>>>,
     /// Python's buffers, held so that their last reference goes while the GIL is held anyway.
     borrowed: Vec<bytes::Bytes>,
+    /// Set once a change has advanced its handle.
+    retraction: Option<Local<Arc<Retraction>>>,
 }
 
 impl Call {
@@ -43,7 +49,26 @@ impl Call {
             let result = future.await;
             Box::new(move |py: Python<'_>| result.or_raise()?.into_py_any(py)) as Finish
         };
-        Self { future: Local::new(Mutex::new(Some(Box::pin(future)))), borrowed: Vec::new() }
+        Self::finishing(Box::pin(future))
+    }
+
+    /// A call that changes a session and returns the versions. Its handle advances only as the result is handed over.
+    pub(crate) fn change(future: impl Future<Output = tensorkeel_core::Result<Committed>> + Send + 'static) -> Self {
+        let retraction = Arc::new(Retraction::default());
+        let slot = retraction.clone();
+        let future = async {
+            let result = future.await;
+            Box::new(move |py: Python<'_>| {
+                let committed = result.or_raise()?;
+                *slot.lock() = Some(Box::new(committed.retraction()));
+                version_bytes(committed.accept()).into_py_any(py)
+            }) as Finish
+        };
+        Self { retraction: Some(Local::new(retraction)), ..Self::finishing(Box::pin(future)) }
+    }
+
+    fn finishing(future: BoxFuture<'static, Finish>) -> Self {
+        Self { future: Local::new(Mutex::new(Some(future))), borrowed: Vec::new(), retraction: None }
     }
 
     /// A call that returns `None`.
@@ -76,6 +101,8 @@ impl Call {
         })?;
         let Some(finish) = finish else { return Ok(None) };
         self.cancel();
+        // A signal that came during the wait would otherwise raise just after the call has taken effect.
+        py.check_signals()?;
         finish(py).map(Some)
     }
 }
@@ -97,6 +124,13 @@ impl Call {
     fn poll(&mut self, py: Python<'_>, wakeups: &Wakeups, token: u64) -> PyResult<Option<(Py<PyAny>,)>> {
         let waker = Arc::new(Token { token, queue: wakeups.0.clone() }).into();
         Ok(self.drive(py, &waker, Duration::ZERO)?.map(|result| (result,)))
+    }
+
+    /// Gives the handle of a change its former length, because the caller will not get the result after all.
+    fn retract(&self) {
+        if let Some(retract) = self.retraction.as_ref().and_then(|slot| slot.here()?.lock().take()) {
+            retract();
+        }
     }
 
     /// Abandons the call, if it is not over.

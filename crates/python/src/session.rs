@@ -2,9 +2,10 @@
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use tensorkeel_client::Position;
 
 use crate::arguments::{self, Count, Timeout};
-use crate::blocks::{Pin, version_bytes};
+use crate::blocks::Pin;
 use crate::call::Call;
 use crate::process::Local;
 use crate::stream::{Source, Stream};
@@ -45,20 +46,17 @@ impl Session {
             return Err(PyValueError::new_err("truncate=True needs at= to say where"));
         }
         let (session, (blocks, borrowed)) = (self.within(timeout)?, arguments::new_blocks(keys, buffers)?);
-        let call = Call::new(async move {
-            match at {
-                Some(Count(at)) if truncate => session.replace_from(at, blocks).await,
-                Some(Count(at)) => session.append_at(at, blocks).await,
-                None => session.append(blocks).await,
-            }
-            .map(version_bytes)
-        });
-        Ok(call.borrowing(borrowed))
+        let position = match at {
+            Some(Count(at)) if truncate => Position::Replacing(at),
+            Some(Count(at)) => Position::At(at),
+            None => Position::End,
+        };
+        Ok(Call::change(async move { session.commit(position, blocks).await }).borrowing(borrowed))
     }
 
     fn truncate(&self, blocks: Count, timeout: Timeout) -> PyResult<Call> {
         let session = self.within(timeout)?;
-        Ok(Call::done(async move { session.truncate(blocks.0).await }))
+        Ok(Call::change(async move { session.commit(Position::Replacing(blocks.0), Vec::new()).await }))
     }
 
     fn stream(&self, limit: Option<Count>, timeout: Timeout) -> PyResult<Stream> {

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from tensorkeel import _native
 from tensorkeel._handles import SessionHandle
 from tensorkeel._types import Buffer
 from tensorkeel.aio._loop import complete
@@ -22,11 +23,11 @@ class Session(SessionHandle):
         timeout: float | None = None,
     ) -> list[bytes]:
         """See `tensorkeel.Session.append`."""
-        return await complete(self._native.append(keys, buffers, at, truncate, timeout))
+        return await _change(self._native.append(keys, buffers, at, truncate, timeout))
 
     async def truncate(self, blocks: int, *, timeout: float | None = None) -> None:
         """See `tensorkeel.Session.truncate`."""
-        await complete(self._native.truncate(blocks, timeout))
+        await _change(self._native.truncate(blocks, timeout))
 
     async def resolve(
         self,
@@ -46,3 +47,11 @@ class Session(SessionHandle):
     async def prefix_len(self, keys: Iterable[bytes], *, timeout: float | None = None) -> int:
         """See `tensorkeel.Session.prefix_len`."""
         return await complete(self._native.prefix_len(keys, timeout))
+
+
+async def _change(call: _native.Call[list[bytes]]) -> list[bytes]:
+    try:
+        return await complete(call)
+    except BaseException:
+        call.retract()
+        raise

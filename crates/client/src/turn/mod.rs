@@ -258,8 +258,8 @@ impl Turn {
         let found = self.state.lock().by_keys.as_ref().map(|(_, found)| found.clone()).unwrap_or_default();
         let unsent = Unsent::new(self.id.namespace.clone(), blocks)?.copied_from(found, rejoining);
         let append = session.send(Position::Replacing(at - rejoining as u32), unsent);
-        let versions = self.cache.unless_down(self.id.slot(), append).await?;
-        Ok(versions.map(|mut versions| versions.split_off(rejoining)))
+        let committed = self.cache.unless_down(self.id.slot(), append).await?;
+        Ok(committed.map(|committed| committed.accept().split_off(rejoining)))
     }
 
     fn found_by_keys_before(&self, at: u32) -> Result<Vec<(Key, Bytes)>> {
