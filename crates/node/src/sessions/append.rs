@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use super::holdings::is_resident;
-use super::prefix::versions;
 use crate::engines::Engine;
 use crate::session_lock::SessionLock;
 use crate::store::Cached;
@@ -30,13 +29,24 @@ impl Sessions {
         let lock = self.lock(&session, deadline).await?;
         let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
-        if at > len {
-            return Err(Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}")));
+        let beyond = || Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}"));
+        // A handle that is not current may be short of an unconfirmed append. The directory says why it is refused.
+        let is_current = self.holdings.with_copy(&session, |copy| copy.is_current(&handle)) == Some(true);
+        if at > len && is_current {
+            return Err(beyond());
+        }
+        let mut agreement = Ok(false);
+        if is_current && !truncate && at < len {
+            let new = Vec::from_iter(chunks.iter().flat_map(Chunk::infos));
+            agreement = Box::pin(self.agrees(&session, self.locate(&session, |_, _| true), at, &new, deadline)).await;
         }
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
-        let agrees = || self.agrees_with(&session, at, &chunks);
-        let len = self.drive_append(lock, appending, &chunks, agrees, deadline).await?;
-        let len = len.map_err(|verdict| refusal(verdict, &session, at))?;
+        let outcome = self.drive_append(lock, appending, &chunks, || agreement == Ok(true), deadline).await?;
+        let len = outcome.map_err(|verdict| match (verdict, agreement) {
+            (Verdict::Conflict, _) if at > len => beyond(),
+            (Verdict::Conflict, Err(unknown)) => unknown,
+            _ => refusal(verdict, &session, at),
+        })?;
         self.holdings.touch(&session, |_, _| true);
         Ok(self.current(&session, Handle { len, ..handle }))
     }
@@ -84,16 +94,6 @@ impl Sessions {
     fn current(&self, session: &SessionId, handle: Handle) -> Handle {
         let local = self.holdings.with_copy(session, |copy| copy.is_current(&handle).then(|| copy.handle()));
         local.flatten().unwrap_or(handle)
-    }
-
-    /// Whether the local copy has the blocks of `chunks` from `at` on, as far as either goes.
-    fn agrees_with(&self, session: &SessionId, at: u32, chunks: &[Chunk]) -> bool {
-        let (here, len) =
-            (self.local_versions(session), self.holdings.with_copy(session, |copy| copy.handle().len));
-        let overlap = len.unwrap_or(0).saturating_sub(at) as usize;
-        let new: Vec<_> =
-            versions(chunks.iter().map(|chunk| (chunk.whole(), chunk.clone()))).take(overlap).collect();
-        overlap > 0 && here.get(at as usize..).is_some_and(|here| here.starts_with(&new))
     }
 }
 

@@ -3,13 +3,15 @@
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{Fork, Handle};
-use tensorkeel_core::{Error, Result, SessionId};
-use tensorkeel_protocol::state::{SessionOp, Verdict};
+use tensorkeel_core::{ChunkRef, Error, Result, SessionId};
+use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use tokio::time::Instant;
 
-use super::Sessions;
+use super::{MAX_SOURCES, Sessions};
 use super::prefix::versions;
-use crate::store::Purpose;
+use crate::session_lock::SessionLock;
+use crate::store::{Purpose, Want};
 
 impl Sessions {
     pub(crate) async fn fork(self: &Rc<Self>, fork: Fork, deadline: Instant) -> Result<Handle> {
@@ -39,13 +41,56 @@ impl Sessions {
         if wanted.is_some_and(|wanted| !versions(prefix.chunks.iter().cloned()).eq(wanted)) {
             return Err(Error::Miss(format!("{parent} has other versions now")));
         }
-        let (parts, chunks) = prefix.chunks.into_iter().unzip();
         let child = SessionId { name: child, namespace: parent.namespace };
-        let lock = self.lock(&child, deadline).await?;
-        let (reply, _lock) = self.commit(lock, SessionOp::Create(parts), chunks, deadline).await?;
-        if reply.verdict == Verdict::Conflict {
-            return Err(Error::Conflict(format!("{child} exists, with other blocks")));
-        }
+        let (reply, _lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
         self.opened(&child, &reply, Purpose::Turn, deadline)
+    }
+
+    /// Creates `child` with these blocks, or opens it if it has them already.
+    async fn create_or_open(
+        &self,
+        child: &SessionId,
+        blocks: &[(ChunkRef, Chunk)],
+        deadline: Instant,
+    ) -> Result<(Reply, SessionLock)> {
+        let mut lock = self.lock(child, deadline).await?;
+        loop {
+            let (parts, chunks) = blocks.iter().cloned().unzip();
+            let mut reply;
+            (reply, lock) = self.commit(lock, SessionOp::Create(parts), chunks, deadline).await?;
+            if reply.verdict != Verdict::Conflict {
+                return Ok((reply, lock));
+            }
+            // The directory compares whole chunks.
+            let listed = match &reply.session {
+                Some(record) if self.has_blocks(child, record, blocks, deadline).await? => record.chunks.clone(),
+                _ => return Err(Error::Conflict(format!("{child} exists, with other blocks"))),
+            };
+            (reply, lock) = self.commit(lock, SessionOp::Reopen(listed), Vec::new(), deadline).await?;
+            if reply.verdict == Verdict::Applied {
+                return Ok((reply, lock));
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::Unavailable(format!("{child} kept changing")));
+            }
+        }
+    }
+
+    /// Whether the `record` of `session` lists exactly these blocks.
+    async fn has_blocks(
+        &self,
+        session: &SessionId,
+        record: &Session,
+        blocks: &[(ChunkRef, Chunk)],
+        deadline: Instant,
+    ) -> Result<bool> {
+        if record.len != blocks.iter().map(|(part, _)| part.blocks).sum::<u32>() {
+            return Ok(false);
+        }
+        let ours = blocks.iter().flat_map(|(part, chunk)| chunk.infos().into_iter().take(part.blocks as usize));
+        let holders = std::iter::once(record.home).chain(record.holders.iter().rev().map(|holder| holder.node));
+        let sources = holders.filter(|node| node.key != self.me.key).take(MAX_SOURCES);
+        let listed = record.chunks.iter().map(|&chunk| Want { chunk, sources: sources.clone().collect() });
+        Box::pin(self.agrees(session, listed.collect(), 0, &Vec::from_iter(ours), deadline)).await
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod append;
 mod by_key;
 mod chains;
+mod comparing;
 mod fork;
 mod holdings;
 mod inspection;

@@ -94,6 +94,8 @@ pub enum SessionOp {
     Retain(Stamp, Retention),
     /// The sender has copied what a former home had, and keeps it in its place until the home has settled.
     StandIn,
+    /// Opens it if it has exactly these chunks. It never creates it.
+    Reopen(Vec<ChunkRef>),
 }
 
 impl SessionOp {

@@ -72,8 +72,8 @@ impl Edit<'_> {
         let moving = |id: &Stamp| session.moving.filter(|moving| moving.id == *id);
         match op {
             SessionOp::Open => self.rehome(),
-            SessionOp::Create(chunks) if session.chunks == *chunks => self.rehome(),
-            SessionOp::Create(_) => return Verdict::Conflict,
+            SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => self.rehome(),
+            SessionOp::Create(_) | SessionOp::Reopen(_) => return Verdict::Conflict,
             SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
                 return self.append(is_home, *at, *truncate, chunks);
