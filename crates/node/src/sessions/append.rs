@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{Append, Handle};
-use tensorkeel_core::{Error, Result, SessionId};
+use tensorkeel_core::{Error, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::copies::{Held, SessionCopy};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
 use tensorkeel_protocol::state::Verdict;
 use tokio::time::{Instant, sleep};
@@ -71,6 +72,9 @@ impl Sessions {
             let reply;
             (reply, lock) =
                 self.commit(lock, appending.op(listing.clone()), chunks.to_vec(), deadline).await?;
+            if let Some(moving) = reply.session.as_ref().and_then(|record| record.moving) {
+                appending.was_frozen_at(self.first_met(&session, moving.id));
+            }
             match appending.replied(self.now(), &reply, &agrees) {
                 AppendStep::Done(len) => break len,
                 AppendStep::Again => {}
@@ -88,6 +92,17 @@ impl Sessions {
         self.settle_if_whole(&session);
         self.holdings.store.disks().throttle(&listing, deadline).await;
         Ok(Ok(len))
+    }
+
+    /// When an append first met the freeze of this move. Each call may end long before that is overdue.
+    fn first_met(&self, session: &SessionId, moving: Stamp) -> Time {
+        let mut freezes = self.freezes.borrow_mut();
+        if let Some(&(_, since)) = freezes.get(session).filter(|(known, _)| *known == moving) {
+            return since;
+        }
+        freezes.retain(|session, _| self.role(session) == Some(Role::Home));
+        freezes.insert(session.clone(), (moving, self.now()));
+        self.now()
     }
 
     /// `handle` with the length that the session has here, which includes appends that were unconfirmed.

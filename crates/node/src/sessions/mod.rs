@@ -19,6 +19,7 @@ mod spares;
 mod streaming;
 mod upkeep;
 
+use std::cell::RefCell;
 use std::convert::identity;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -28,6 +29,7 @@ use std::time::Duration;
 pub(crate) use admission::Fetching;
 pub(crate) use by_key::{LocalCopy, Part};
 pub(crate) use chains::Lineage;
+use foldhash::HashMap;
 use holdings::{Holdings, resident};
 pub(crate) use holdings::{InUse, MAX_SOURCES};
 pub(crate) use moves::Moves;
@@ -59,6 +61,8 @@ pub(crate) struct Sessions {
     directory: Rc<Directory>,
     holdings: Rc<Holdings>,
     doubts: Doubts,
+    /// For sessions that are at home here, the last move that held an append off, and since when.
+    freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
 
 /// The copies on this node.
@@ -75,7 +79,7 @@ pub(crate) struct Counts {
 impl Sessions {
     pub(crate) fn start(me: NodeId, clock: Clock, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
-        let this = Rc::new(Self { me, directory, holdings, doubts: Doubts::default() });
+        let this = Rc::new(Self { me, directory, holdings, doubts: Doubts::default(), freezes: RefCell::default() });
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().sweep());

@@ -56,6 +56,11 @@ impl Appending {
         SessionOp::Append { epoch: self.epoch, at: self.at, truncate: self.truncate, chunks }
     }
 
+    /// Notes that the move which is holding it off has done so to earlier appends from this time on.
+    pub fn was_frozen_at(&mut self, time: Time) {
+        self.frozen_since = Some(self.frozen_since.map_or(time, |since| since.min(time)));
+    }
+
     /// `agrees` says whether the local copy has the new blocks at their positions, as far as either goes.
     pub fn replied(&mut self, now: Time, reply: &Reply, agrees: impl FnOnce() -> bool) -> AppendStep {
         match reply.verdict {
