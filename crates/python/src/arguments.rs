@@ -11,6 +11,7 @@ use tensorkeel_client::DEFAULT_TIMEOUT;
 use tensorkeel_core::{Digest, Key, Version};
 
 use crate::errors::OrRaise;
+use crate::process::release;
 
 /// Seconds, or `None` for the default.
 pub(crate) struct Timeout(pub(crate) Duration);
@@ -107,16 +108,24 @@ pub(crate) fn bytes_of(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     if !buffer.is_c_contiguous() {
         return bytes_of(&PyMemoryView::from(object)?.call_method0("tobytes")?);
     }
-    Ok(if buffer.len_bytes() == 0 { Bytes::new() } else { Bytes::from_owner(Contiguous(buffer)) })
+    Ok(if buffer.len_bytes() == 0 { Bytes::new() } else { Bytes::from_owner(Contiguous(Some(buffer))) })
 }
 
-struct Contiguous(PyUntypedBuffer);
+/// It is empty only while it is being dropped.
+struct Contiguous(Option<PyUntypedBuffer>);
+
+impl Drop for Contiguous {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(release);
+    }
+}
 
 impl AsRef<[u8]> for Contiguous {
     fn as_ref(&self) -> &[u8] {
+        let Some(buffer) = &self.0 else { return &[] };
         // SAFETY: an exported buffer is neither moved nor freed, and this one is contiguous and not empty.
         // Python may still write to it, so the client only ever copies it, and hashes the copy.
-        unsafe { std::slice::from_raw_parts(self.0.buf_ptr().cast(), self.0.len_bytes()) }
+        unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) }
     }
 }
 

@@ -4,10 +4,12 @@
 //! lock that nobody will release, and dropping them would release memory that the parent still reads.
 //! So a child does neither, and starts a runtime of its own.
 
+use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use pyo3::buffer::PyUntypedBuffer;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
@@ -15,6 +17,17 @@ use crate::errors::raised;
 
 /// How many forks lie between this process and the one that loaded the module.
 static FORKS: AtomicU32 = AtomicU32::new(0);
+
+/// Buffers whose last reference went on one of the runtime's threads.
+type Orphans = Mutex<Vec<PyUntypedBuffer>>;
+
+thread_local! {
+    /// Set on the runtime's threads.
+    static ORPHANS: Cell<Option<&'static Orphans>> = const { Cell::new(None) };
+}
+
+/// Locked only under the GIL, so never at the moment of a fork.
+static CURRENT: Mutex<Option<Local<(&'static Runtime, &'static Orphans)>>> = Mutex::new(None);
 
 /// A value that only the process that made it can use or drop.
 pub(crate) struct Local<T> {
@@ -49,18 +62,36 @@ impl<T> Drop for Local<T> {
 }
 
 /// This process's runtime. Its one thread reads answers and fires timers; callers poll their own calls.
+///
+/// It also releases the buffers that were left to it.
 pub(crate) fn runtime(_: Python<'_>) -> PyResult<&'static Runtime> {
-    // Locked only under the GIL, so never at the moment of a fork.
-    static CURRENT: Mutex<Option<Local<&'static Runtime>>> = Mutex::new(None);
-    let mut current = CURRENT.lock();
-    if let Some(runtime) = current.as_ref().and_then(Local::here) {
+    let current = CURRENT.lock().as_ref().and_then(Local::here).copied();
+    if let Some((runtime, orphans)) = current {
+        // Releasing runs Python's code, so no lock may be held.
+        let orphans = std::mem::take(&mut *orphans.lock());
+        drop(orphans);
         return Ok(runtime);
     }
-    let runtime =
-        Builder::new_multi_thread().worker_threads(1).thread_name("tensorkeel").enable_all().build()?;
+    let orphans: &Orphans = Box::leak(Box::default());
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("tensorkeel")
+        .on_thread_start(move || ORPHANS.set(Some(orphans)))
+        .enable_all()
+        .build()?;
     let runtime = &*Box::leak(Box::new(runtime));
-    *current = Some(Local::new(runtime));
+    *CURRENT.lock() = Some(Local::new((runtime, orphans)));
     Ok(runtime)
+}
+
+/// Releases `buffer` now on a thread of Python's, and otherwise with the next call.
+///
+/// Any other thread would have to enter the interpreter, and a child that is forked at that moment hangs.
+pub(crate) fn release(buffer: PyUntypedBuffer) {
+    match ORPHANS.get() {
+        Some(orphans) => orphans.lock().push(buffer),
+        None => drop(buffer),
+    }
 }
 
 pub(crate) fn watch_for_forks() {
