@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 import tensorkeel as tk
 from support import fresh, holds, until
+from tensorkeel import _native
 
 
 def in_child(story: Callable[[], None]) -> bool:
@@ -91,3 +92,62 @@ def test_a_script_that_cleans_up_nothing_leaves_nothing(tmp_path: Path, ending: 
     assert done.returncode == status
     pid, directory = done.stdout.split(maxsplit=1)
     until(lambda: not Path(f"/proc/{pid}/exe").exists() and not Path(directory.strip()).exists())
+
+
+def test_a_child_that_closes_what_it_inherited_can_connect(lone_node: tk.LocalCluster) -> None:
+    script = """if True:
+        import os, signal, sys, tensorkeel as tk
+        tk.connect(sys.argv[1]).status()
+        for pipes in range(4):
+            if (child := os.fork()) == 0:
+                signal.alarm(40)
+                os.closerange(3, 1024)
+                own = [os.pipe() for _ in range(pipes)]
+                tk.connect(sys.argv[1]).status()
+                os._exit(0)
+            assert os.waitpid(child, 0)[1] == 0
+    """
+    subprocess.run([sys.executable, "-c", script, lone_node.socket(0)], check=True)
+
+
+def test_no_copying_thread_enters_the_interpreter(client: tk.Client, cache: tk.Cache) -> None:
+    """A child that is forked while one does never returns from the fork."""
+    releasers = []
+
+    class Buffer(bytearray):
+        def __del__(self) -> None:
+            releasers.append(threading.get_ident())
+
+    session, wakeups, given = cache.open("agent"), _native.Wakeups(), 0
+    for _ in range(5):
+        keys = fresh(4).keys
+        call = session._native.append(keys, [Buffer(8 << 20) for _ in keys], 0, True, None)
+        given += len(keys)
+        # The first step reserves, and the second begins to copy.
+        if call.poll(wakeups, 0) is None:
+            client.status()
+            call.poll(wakeups, 0)
+        call.cancel()
+        until(lambda: client.status() and len(releasers) == given)  # noqa: B023
+
+    assert set(releasers) == {threading.get_ident()}
+
+
+def test_calls_wait_for_a_full_socket_although_no_descriptor_is_left(lone_node: tk.LocalCluster) -> None:
+    script = """if True:
+        import asyncio, os, resource, signal, sys
+        from tensorkeel import aio
+
+        async def story(socket, node):
+            cache = (await aio.connect(socket)).cache("model")
+            sessions = [await cache.open(str(number)) for number in range(32)]
+            os.kill(node, signal.SIGSTOP)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+            appends = asyncio.gather(*(session.append([b"key"], [bytes(60_000)]) for session in sessions))
+            await asyncio.sleep(0.2)
+            os.kill(node, signal.SIGCONT)
+            await appends
+
+        asyncio.run(story(sys.argv[1], int(sys.argv[2])))
+    """
+    subprocess.run([sys.executable, "-c", script, lone_node.socket(0), str(lone_node.pid(0))], check=True)
