@@ -1,7 +1,10 @@
 """Blocks by their keys alone."""
 
+import ctypes
+
 import pytest
 import tensorkeel as tk
+from support import fresh
 
 KEYS = [b"first", b"second", b"third"]
 
@@ -37,3 +40,13 @@ def test_another_version_is_a_miss(cache: tk.Cache) -> None:
         assert (len(blocks), blocks.missed) == (1, 2)
     with pytest.raises(ValueError, match="2 versions for 3 keys"):
         cache.resolve(KEYS, versions[:2])
+
+
+def test_buffers_without_strides_or_dimensions_are_stored(cache: tk.Cache) -> None:
+    array = (ctypes.c_ubyte * 16)(*range(16))
+    buffers = [array, ctypes.create_string_buffer(b"abc"), ctypes.c_int(7), memoryview(b"abcd").cast("i", [])]
+    keys = fresh(len(buffers)).keys
+
+    cache.put(keys, buffers)  # type: ignore[arg-type]
+
+    assert [bytes(block.data) for block in cache.resolve(keys)] == [bytes(it) for it in buffers]  # type: ignore[call-overload]

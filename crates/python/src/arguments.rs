@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::buffer::PyUntypedBuffer;
-use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
+use pyo3::exceptions::{PyBufferError, PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyMemoryView, PyString};
 use tensorkeel_client::DEFAULT_TIMEOUT;
@@ -104,7 +104,14 @@ pub(crate) fn versions(list: &Bound<'_, PyAny>) -> PyResult<Vec<Version>> {
 
 /// The bytes of any buffer, in C order. They are copied only if they do not already lie that way.
 pub(crate) fn bytes_of(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
-    let buffer = PyUntypedBuffer::get(object)?;
+    let buffer = match PyUntypedBuffer::get(object) {
+        // It has no strides or no dimensions. A view of it as bytes has both.
+        Err(error) if error.is_instance_of::<PyBufferError>(object.py()) => {
+            let view = PyMemoryView::from(object)?;
+            PyUntypedBuffer::get(&view.call_method1("cast", ("B",)).or_else(|_| view.call_method0("tobytes"))?)?
+        }
+        buffer => buffer?,
+    };
     if !buffer.is_c_contiguous() {
         return bytes_of(&PyMemoryView::from(object)?.call_method0("tobytes")?);
     }
