@@ -47,6 +47,6 @@ def test_buffers_without_strides_or_dimensions_are_stored(cache: tk.Cache) -> No
     buffers = [array, ctypes.create_string_buffer(b"abc"), ctypes.c_int(7), memoryview(b"abcd").cast("i", [])]
     keys = fresh(len(buffers)).keys
 
-    cache.put(keys, buffers)  # type: ignore[arg-type]
+    cache.put(keys, buffers)
 
     assert [bytes(block.data) for block in cache.resolve(keys)] == [bytes(it) for it in buffers]  # type: ignore[call-overload]

@@ -23,8 +23,8 @@ def test_a_cancelled_free_spares_a_later_session(lone_node: tk.LocalCluster) -> 
         lone_node.pause(0)
         # The node takes these in order. The free has ended long before the node begins to create the session.
         opening = asyncio.ensure_future(cache.open("agent"))
+        await asyncio.sleep(0)
         with pytest.raises(TimeoutError):
-            await asyncio.sleep(0)
             await asyncio.wait_for(cache.free("agent"), 0.05)
         lone_node.resume(0)
 
@@ -58,7 +58,7 @@ def test_an_append_that_is_answered_after_ctrl_c_is_safe_to_repeat(lone_node: tk
     previous, timer = signal.signal(signal.SIGUSR1, interrupt), threading.Timer(0.01, resume)
     lone_node.pause(0)
     try:
-        with pytest.raises(KeyboardInterrupt):
+        with pytest.raises(KeyboardInterrupt):  # noqa: PT012
             timer.start()
             session.append(*contents)
     finally:
@@ -77,7 +77,7 @@ def test_an_append_that_is_interrupted_on_its_way_out_is_safe_to_repeat(cache: t
         if event == "c_return" and len(session) == 1:
             raise KeyboardInterrupt
 
-    with pytest.raises(KeyboardInterrupt):
+    with pytest.raises(KeyboardInterrupt):  # noqa: PT012
         sys.setprofile(interrupt)
         try:
             session.append(*contents)

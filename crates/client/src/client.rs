@@ -137,7 +137,11 @@ impl Client {
     }
 
     /// The same, for a request that depends on who is asked.
-    pub(crate) async fn view_on(&self, namespace: &Namespace, request: impl FnOnce(&Connection) -> Request) -> Result<Blocks> {
+    pub(crate) async fn view_on(
+        &self,
+        namespace: &Namespace,
+        request: impl FnOnce(&Connection) -> Request,
+    ) -> Result<Blocks> {
         let deadline = self.deadline();
         let connection = self.connection(deadline).await?;
         let response = connection.call(request(&connection), Effect::Reads, deadline).await?;

@@ -76,7 +76,11 @@ impl Connection {
     /// Each cluster's stamps begin alike, so in another one it could pass for a handle of any session.
     pub(crate) fn present(&self, cluster: ClusterId, handle: Handle) -> Handle {
         let never = Stamp::default();
-        if cluster == self.welcome.cluster { handle } else { Handle { incarnation: never, epoch: never, ..handle } }
+        if cluster == self.welcome.cluster {
+            handle
+        } else {
+            Handle { incarnation: never, epoch: never, ..handle }
+        }
     }
 
     fn explain(&self, lost: &Lost, effect: Effect) -> Error {

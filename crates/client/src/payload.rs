@@ -170,7 +170,8 @@ impl Drop for Draft {
 
 /// The first block of `views` that has not the next of `versions`.
 fn first_changed<'a>(views: &'a [Blocks], versions: &[Version]) -> Option<(&'a Blocks, u32)> {
-    let blocks = views.iter().flat_map(|view| (0..).zip(view.iter()).map(move |(at, block)| (view, at, block)));
+    let blocks =
+        views.iter().flat_map(|view| (0..).zip(view.iter()).map(move |(at, block)| (view, at, block)));
     let mut pairs = blocks.zip(versions);
     pairs.find(|((.., block), version)| block.version() != **version).map(|((view, at, _), _)| (view, at))
 }

@@ -59,7 +59,12 @@ impl Session {
     pub(crate) fn new(client: Client, id: SessionId, cluster: ClusterId, handle: Handle) -> Self {
         Self {
             client,
-            shared: Arc::new(Shared { id, cluster, handle: Mutex::new(handle), changing: Default::default() }),
+            shared: Arc::new(Shared {
+                id,
+                cluster,
+                handle: Mutex::new(handle),
+                changing: Default::default(),
+            }),
         }
     }
 
@@ -159,7 +164,12 @@ impl Session {
             limit,
             fetch_limit: self.client.fetch_limit,
         });
-        Stream::new(self.client.clone(), id.namespace.clone(), Some((id.clone(), self.shared.cluster)), request)
+        Stream::new(
+            self.client.clone(),
+            id.namespace.clone(),
+            Some((id.clone(), self.shared.cluster)),
+            request,
+        )
     }
 
     /// How many of the session's first blocks have these keys, each of which must stand for its whole prefix.
@@ -185,8 +195,9 @@ impl Session {
 
     pub(crate) async fn send(&self, position: Position, unsent: Unsent) -> Result<Committed> {
         let (deadline, session) = (self.client.deadline(), self.shared.id.clone());
-        let changing =
-            deadline.bound("an earlier change was under way", self.shared.changing.clone().lock_owned()).await?;
+        let changing = deadline
+            .bound("an earlier change was under way", self.shared.changing.clone().lock_owned())
+            .await?;
         let connection = self.client.connection(deadline).await?;
         let handle = connection.present(self.shared.cluster, self.handle());
         let (at, truncate) = match position {
@@ -196,9 +207,8 @@ impl Session {
         };
         let request =
             |new| Request::Session(SessionRequest::Append(Append { session, handle, at, truncate, new }));
-        let (versions, response) = unsent
-            .send(connection, deadline, Some(self.shared.id.clone()), request)
-            .await?;
+        let (versions, response) =
+            unsent.send(connection, deadline, Some(self.shared.id.clone()), request).await?;
         let after = answered!(response, Response::Session(handle) => handle)?;
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })
     }

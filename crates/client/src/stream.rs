@@ -65,7 +65,9 @@ impl Stream {
 
     async fn first_batch(&self, mut request: Request) -> Result<Blocks> {
         let request = |connection: &Connection| {
-            if let (Request::Session(SessionRequest::Stream { handle, .. }), Some((_, cluster))) = (&mut request, &self.session) {
+            if let (Request::Session(SessionRequest::Stream { handle, .. }), Some((_, cluster))) =
+                (&mut request, &self.session)
+            {
                 *handle = connection.present(*cluster, *handle);
             }
             request

@@ -81,7 +81,11 @@ impl Draft {
     }
 
     /// As [`Self::seal`], but the draft comes back too if the chunk was resident already.
-    pub fn seal_if_new(mut self, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<(Chunk, Option<Self>), Full> {
+    pub fn seal_if_new(
+        mut self,
+        namespace: &Namespace,
+        blocks: &[BlockInfo],
+    ) -> Result<(Chunk, Option<Self>), Full> {
         assert!((1..=MAX_CHUNK_BLOCKS).contains(&blocks.len()), "a chunk of {} blocks", blocks.len());
         assert!(self.lens().eq(blocks.iter().map(|block| block.len)), "the blocks do not fit the draft");
         let (whole, size, digest) = (ChunkRef::whole(blocks), Manifest::size_for(blocks), namespace.digest());

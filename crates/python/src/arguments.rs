@@ -108,7 +108,9 @@ pub(crate) fn bytes_of(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
         // It has no strides or no dimensions. A view of it as bytes has both.
         Err(error) if error.is_instance_of::<PyBufferError>(object.py()) => {
             let view = PyMemoryView::from(object)?;
-            PyUntypedBuffer::get(&view.call_method1("cast", ("B",)).or_else(|_| view.call_method0("tobytes"))?)?
+            PyUntypedBuffer::get(
+                &view.call_method1("cast", ("B",)).or_else(|_| view.call_method0("tobytes"))?,
+            )?
         }
         buffer => buffer?,
     };

@@ -53,7 +53,9 @@ impl Call {
     }
 
     /// A call that changes a session and returns the versions. Its handle advances only as the result is handed over.
-    pub(crate) fn change(future: impl Future<Output = tensorkeel_core::Result<Committed>> + Send + 'static) -> Self {
+    pub(crate) fn change(
+        future: impl Future<Output = tensorkeel_core::Result<Committed>> + Send + 'static,
+    ) -> Self {
         let retraction = Arc::new(Retraction::default());
         let slot = retraction.clone();
         let future = async {

@@ -150,7 +150,7 @@ impl Cache {
         self.within(timeout)?
             .stream(&keys, versions.as_deref())
             .or_raise()
-            .map(Source::Resolve)
+            .map(|stream| Source::Resolve(Box::new(stream)))
             .map(Stream::new)
     }
 

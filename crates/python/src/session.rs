@@ -60,9 +60,9 @@ impl Session {
     }
 
     fn stream(&self, limit: Option<Count>, timeout: Timeout) -> PyResult<Stream> {
-        Ok(Stream::new(Source::Resolve(
+        Ok(Stream::new(Source::Resolve(Box::new(
             self.within(timeout)?.stream(limit.map_or(u32::MAX, |count| count.0)),
-        )))
+        ))))
     }
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {

@@ -13,8 +13,8 @@ use crate::process::Local;
 pub(crate) struct Stream(Local<Arc<Mutex<Source>>>);
 
 pub(crate) enum Source {
-    Resolve(tensorkeel_client::Stream),
-    Turn(tensorkeel_client::TurnStream),
+    Resolve(Box<tensorkeel_client::Stream>),
+    Turn(Box<tensorkeel_client::TurnStream>),
 }
 
 impl Stream {

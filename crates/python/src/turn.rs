@@ -46,7 +46,7 @@ impl Turn {
     }
 
     fn stream(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Stream> {
-        Ok(Stream::new(Source::Turn(self.within(timeout)?.stream(arguments::keys(keys)?))))
+        Ok(Stream::new(Source::Turn(Box::new(self.within(timeout)?.stream(arguments::keys(keys)?)))))
     }
 
     fn prefix_len(&self, keys: &Bound<'_, PyAny>, timeout: Timeout) -> PyResult<Call> {

@@ -284,7 +284,9 @@ impl Turn {
         let slot = KeyId::of(&self.id.namespace, first.as_bytes()).slot();
         let after = self.state.lock().end.clone().filter(|(end, _)| *end == at).map(|(_, key)| key);
         let versions = self.cache.unless_down(slot, self.cache.put_after(after, blocks)).await?;
-        versions.ok_or_else(|| Error::Unconfirmed(format!("the shards of {} and of its first new key are down", self.id)))
+        versions.ok_or_else(|| {
+            Error::Unconfirmed(format!("the shards of {} and of its first new key are down", self.id))
+        })
     }
 }
 

@@ -67,7 +67,7 @@ impl Host {
                 node: id,
                 name: Name::new("host-0").unwrap(),
                 protocol: Default::default(),
- cluster: ClusterId::first(1),
+                cluster: ClusterId::first(1),
             }),
             &mut bytes,
         );

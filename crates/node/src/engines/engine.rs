@@ -69,10 +69,10 @@ impl Engine {
         }
         let (_charge, id) = (self.permit.charge(bytes)?, PinId(self.next_id()));
         self.pins.update(|pins| pins + 1);
-        self.grants
-            .borrow_mut()
-            .pins
-            .insert(id, Pin { chunks, _guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None });
+        self.grants.borrow_mut().pins.insert(
+            id,
+            Pin { chunks, _guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None },
+        );
         Ok(id)
     }
 
@@ -137,7 +137,8 @@ impl Engine {
     /// Hashes the chunk of a view that has this manifest, and quarantines it unless it is sound.
     pub(super) async fn verify(&self, pin: PinId, manifest: u64) -> Result<Response> {
         let is_meant = |chunk: &&Chunk| chunk.span(0, 0).manifest == manifest;
-        let chunk = self.grants.borrow().pins.get(&pin).and_then(|pin| pin.chunks.iter().find(is_meant).cloned());
+        let chunk =
+            self.grants.borrow().pins.get(&pin).and_then(|pin| pin.chunks.iter().find(is_meant).cloned());
         let chunk = chunk.ok_or_else(|| Error::Invalid(format!("view {} has no such chunk", pin.0)))?;
         self.memory.verify(chunk).await.map(|_| Response::Done)
     }

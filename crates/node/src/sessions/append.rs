@@ -39,7 +39,8 @@ impl Sessions {
         let mut agreement = Ok(false);
         if is_current && !truncate && at < len {
             let new = Vec::from_iter(chunks.iter().flat_map(Chunk::infos));
-            agreement = Box::pin(self.agrees(&session, self.locate(&session, |_, _| true), at, &new, deadline)).await;
+            agreement =
+                Box::pin(self.agrees(&session, self.locate(&session, |_, _| true), at, &new, deadline)).await;
         }
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let outcome = self.drive_append(lock, appending, &chunks, || agreement == Ok(true), deadline).await?;

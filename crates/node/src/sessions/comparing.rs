@@ -56,7 +56,9 @@ impl Sessions {
             match theirs {
                 Some(theirs) if has(&theirs, skipped, ours) => {}
                 Some(_) => return Ok(false),
-                None => outcome = Err(Error::Miss(format!("blocks of {session} cannot be had to compare with"))),
+                None => {
+                    outcome = Err(Error::Miss(format!("blocks of {session} cannot be had to compare with")))
+                }
             }
         }
         outcome

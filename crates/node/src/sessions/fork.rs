@@ -8,8 +8,8 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use tokio::time::Instant;
 
-use super::{MAX_SOURCES, Sessions};
 use super::prefix::versions;
+use super::{MAX_SOURCES, Sessions};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Want};
 
@@ -63,7 +63,9 @@ impl Sessions {
             }
             // The directory compares whole chunks.
             let listed = match &reply.session {
-                Some(record) if self.has_blocks(child, record, blocks, deadline).await? => record.chunks.clone(),
+                Some(record) if self.has_blocks(child, record, blocks, deadline).await? => {
+                    record.chunks.clone()
+                }
                 _ => return Err(Error::Conflict(format!("{child} exists, with other blocks"))),
             };
             (reply, lock) = self.commit(lock, SessionOp::Reopen(listed), Vec::new(), deadline).await?;
@@ -87,8 +89,10 @@ impl Sessions {
         if record.len != blocks.iter().map(|(part, _)| part.blocks).sum::<u32>() {
             return Ok(false);
         }
-        let ours = blocks.iter().flat_map(|(part, chunk)| chunk.infos().into_iter().take(part.blocks as usize));
-        let holders = std::iter::once(record.home).chain(record.holders.iter().rev().map(|holder| holder.node));
+        let ours =
+            blocks.iter().flat_map(|(part, chunk)| chunk.infos().into_iter().take(part.blocks as usize));
+        let holders =
+            std::iter::once(record.home).chain(record.holders.iter().rev().map(|holder| holder.node));
         let sources = holders.filter(|node| node.key != self.me.key).take(MAX_SOURCES);
         let listed = record.chunks.iter().map(|&chunk| Want { chunk, sources: sources.clone().collect() });
         Box::pin(self.agrees(session, listed.collect(), 0, &Vec::from_iter(ours), deadline)).await

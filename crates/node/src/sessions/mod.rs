@@ -79,7 +79,8 @@ pub(crate) struct Counts {
 impl Sessions {
     pub(crate) fn start(me: NodeId, clock: Clock, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
-        let this = Rc::new(Self { me, directory, holdings, doubts: Doubts::default(), freezes: RefCell::default() });
+        let this =
+            Rc::new(Self { me, directory, holdings, doubts: Doubts::default(), freezes: RefCell::default() });
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().sweep());

@@ -47,7 +47,12 @@ impl Node {
                     List { engines: engines.clone(), chunks: RefCell::default(), freed: Notify::new() };
                 let node = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
                 spawn_local(engines.serve(
-                    Welcome { node, name: Name::new("node").unwrap(), protocol: Default::default(), cluster: ClusterId::first(1) },
+                    Welcome {
+                        node,
+                        name: Name::new("node").unwrap(),
+                        protocol: Default::default(),
+                        cluster: ClusterId::first(1),
+                    },
                     Rc::new(list),
                 ));
                 stopped.await.unwrap_err();

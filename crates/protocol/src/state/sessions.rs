@@ -72,7 +72,9 @@ impl Edit<'_> {
         let moving = |id: &Stamp| session.moving.filter(|moving| moving.id == *id);
         match op {
             SessionOp::Open => self.rehome(),
-            SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => self.rehome(),
+            SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => {
+                self.rehome()
+            }
             SessionOp::Create(_) | SessionOp::Reopen(_) => return Verdict::Conflict,
             SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);

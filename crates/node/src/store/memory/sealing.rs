@@ -14,7 +14,12 @@ const MAX_INLINE_BYTES: u32 = 256 << 10;
 
 impl Memory {
     /// As [`Draft::seal`], but it gives a resident chunk only if that has the draft's bytes.
-    pub(crate) async fn seal(&self, mut draft: Draft, namespace: &Namespace, blocks: &[BlockInfo]) -> Result<Chunk> {
+    pub(crate) async fn seal(
+        &self,
+        mut draft: Draft,
+        namespace: &Namespace,
+        blocks: &[BlockInfo],
+    ) -> Result<Chunk> {
         loop {
             let (chunk, duplicate) = draft.seal_if_new(namespace, blocks)?;
             let Some(mut duplicate) = duplicate else { return Ok(chunk) };
