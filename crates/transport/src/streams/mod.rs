@@ -73,6 +73,11 @@ impl Service {
     fn may_relay(self) -> bool {
         self != Self::Saves
     }
+
+    /// Copies of weights are deleted on the strength of a receipt, so nobody on the path may be able to forge one.
+    fn never_leaves_tls(self) -> bool {
+        self == Self::Saves
+    }
 }
 
 impl Streams {

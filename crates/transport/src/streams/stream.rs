@@ -118,8 +118,12 @@ impl Stream {
     ) -> io::Result<Self> {
         // Two nodes that need a helper have no better way between their cards.
         let rdma = endpoint.rdma.clone().filter(|rdma| via.is_none() && !rdma.is_tcp_only(peer));
-        let framed = rdma.map(|rdma| Framed::new(Some(rdma)));
+        let mut framed = rdma.map(|rdma| Framed::new(Some(rdma)));
         let (stage, sealed) = match &endpoint.security {
+            Some(security) if service.never_leaves_tls() => {
+                framed = None;
+                (Stage::OwesHandshake, Some(Sealed::new(security.encrypting_caller()?)))
+            }
             Some(security) => (Stage::OwesHandshake, Some(Sealed::new(security.caller()?))),
             None => {
                 socket.write_all(&Hello::encode(&endpoint, peer, purpose(service, via, framed.is_some())))?;
@@ -138,7 +142,8 @@ impl Stream {
             self.admission =
                 self.hear(|sealed, socket| sealed.introduce(socket, &hello).map(|()| sealed.admission()))?;
             self.stage = Stage::AwaitsAnswer;
-            if let Some(rdma) = self.endpoint.rdma.as_ref().filter(|_| self.cipher().is_some()) {
+            let are_all_encrypted = self.cipher().is_some() && !self.service.never_leaves_tls();
+            if let Some(rdma) = self.endpoint.rdma.as_ref().filter(|_| are_all_encrypted) {
                 rdma.fall_back(self.peer, Setback::Never, "payloads are encrypted");
                 self.framed = None;
             }

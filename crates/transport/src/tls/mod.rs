@@ -2,7 +2,7 @@
 //!
 //! A member is whoever holds a certificate for [`MEMBER_NAME`] from the cluster's authority. Which member it is
 //! follows in the `Hello`, on its word. Whether a stream stays encrypted after its greeting is agreed through
-//! ALPN, where nobody can tamper with it: it does if either end wants that.
+//! ALPN, where nobody can tamper with it: it does if either end wants that. A caller always does for saves.
 
 mod admissions;
 mod greeting;
@@ -47,6 +47,8 @@ struct Shared {
 /// What one set of credentials makes of TLS.
 struct Configs {
     client: Arc<ClientConfig>,
+    /// The same, for a stream that must not leave TLS.
+    encrypting_client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     verifier: Arc<dyn ClientCertVerifier>,
     credentials: Credentials,
@@ -94,8 +96,17 @@ impl Security {
 
     /// A session whose first record is ready to be sent.
     pub(crate) fn caller(&self) -> io::Result<Box<Tls>> {
+        self.caller_with(|configs| &configs.client)
+    }
+
+    /// The same, for a stream that stays encrypted whatever either end wants for payloads.
+    pub(crate) fn encrypting_caller(&self) -> io::Result<Box<Tls>> {
+        self.caller_with(|configs| &configs.encrypting_client)
+    }
+
+    fn caller_with(&self, pick: impl FnOnce(&Configs) -> &Arc<ClientConfig>) -> io::Result<Box<Tls>> {
         let configs = self.0.state.lock().0.clone();
-        let side = UnbufferedClientConnection::new(configs.client.clone(), member_name());
+        let side = UnbufferedClientConnection::new(pick(&configs).clone(), member_name());
         Tls::start(Side::Caller(side.map_err(invalid_data)?), (self.clone(), configs), &[])
     }
 
@@ -158,8 +169,16 @@ impl Configs {
             Payloads::Encrypted => vec![ENCRYPTED_PAYLOADS.into()],
         };
         client.alpn_protocols = server.alpn_protocols.clone();
-        let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Self { client, server, verifier: of_callers, credentials: credentials.clone() })
+        let mut encrypting_client = client.clone();
+        encrypting_client.alpn_protocols = vec![ENCRYPTED_PAYLOADS.into()];
+        let (client, encrypting_client) = (Arc::new(client), Arc::new(encrypting_client));
+        Ok(Self {
+            client,
+            encrypting_client,
+            server: Arc::new(server),
+            verifier: of_callers,
+            credentials: credentials.clone(),
+        })
     }
 
     /// Whether `chain` was signed by one of the authorities, and was valid `at` that time.

@@ -152,6 +152,32 @@ fn the_wire_never_shows_a_message_and_shows_payloads_only_if_both_ends_allow_it(
 }
 
 #[test]
+fn orders_and_receipts_for_saved_weights_never_leave_tls() {
+    on_control_thread(async {
+        let dir = tempfile::tempdir().unwrap();
+        let (a, b) = Network::secured(dir.path(), Payloads::Clear).pair();
+        b.streams.serve(Service::Saves, |_, stream| {
+            stream.receive::<String>(Turn)?;
+            stream.send(&"a confidential receipt", Turn)
+        });
+        let seen = Rc::new(RefCell::new(Vec::<u8>::new()));
+        let tap = seen.clone();
+        a.links.set_member(&tapped(&b.member, move |bytes| tap.borrow_mut().extend(&*bytes)).await);
+
+        let (streams, to) = (a.streams.clone(), b.id());
+        let receipt = tokio::task::spawn_blocking(move || {
+            let mut stream = streams.connect(to, Service::Saves)?;
+            stream.send(&"a confidential order", Turn)?;
+            stream.receive::<String>(Turn)
+        });
+
+        assert_eq!(receipt.await.unwrap().unwrap(), "a confidential receipt");
+        let seen = seen.borrow();
+        assert!(!seen.is_empty() && !seen.windows(12).any(|window| window == b"confidential"));
+    });
+}
+
+#[test]
 fn a_message_that_was_altered_on_the_wire_ends_its_link() {
     on_control_thread(async {
         let dir = tempfile::tempdir().unwrap();
