@@ -138,6 +138,8 @@ impl BroadcastChain {
         match news {
             News::None => {}
             News::Complete => member.expires = None,
+            // Those behind it would wait for ever. At the back it is fed by them instead.
+            News::Stranded => self.send_back(from),
             News::Failed(parent, _) if !parents.contains(&parent) => {}
             News::Failed(parent, fault) => {
                 if fault == Fault::Broken {

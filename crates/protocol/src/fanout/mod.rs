@@ -3,7 +3,7 @@
 //! The replicas of a [`Topic`] stand in a broadcast chain of *rows*. Each member of a row takes its own [`Stripe`] of
 //! the chunks from the nearest row ahead that wants the same shard, or from a durable holder if there is
 //! none, and relays it to its neighbours and to the row behind while it is still receiving. Latecomers
-//! form new rows at the back. Whoever is dead, silent, lying or slow loses its place, and rejoins at
+//! form new rows at the back. Whoever is dead, silent, lying, slow or out of the holders' reach loses its place, and rejoins at
 //! the back if it can, where it holds up nobody.
 //!
 //! A [`Tracker`] keeps the broadcast chain. It is an ordinary node, chosen by hashing, and all that it knows is
@@ -120,6 +120,8 @@ pub enum News {
     Failed(NodeId, Fault),
     /// The replica has everything. It goes on serving, and reports no more.
     Complete,
+    /// The replica must take some shard from its holders, and none of them gives it.
+    Stranded,
 }
 
 /// Why a feed ended early.

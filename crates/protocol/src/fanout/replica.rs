@@ -202,6 +202,9 @@ impl Replica {
                 let count = self.failures.get(&feed.from).map_or(0, |failures| failures.count) + 1;
                 self.failures.insert(feed.from, Failures { count, retry: now + REPORT_PERIOD });
                 self.report(now, News::Failed(feed.from, fault));
+                if self.is_stranded(&feed) {
+                    self.report(now, News::Stranded);
+                }
             }
         }
         self.rewire(now);
@@ -220,7 +223,9 @@ impl Replica {
         if self.unanswered.is_some_and(|since| now >= since + SILENCE) {
             self.next_tracker();
         }
-        let news = self.measure(now);
+        // Shards of which no holder is a member any more have no feed that could fail.
+        let is_whole = self.planned_feeds().is_none_or(|(_, is_whole)| is_whole);
+        let news = if is_whole { self.measure(now) } else { News::Stranded };
         self.report(now, news);
         self.rewire(now);
     }
@@ -240,6 +245,16 @@ impl Replica {
         let Setup { me, holders, .. } = &self.setup;
         let own = holders.iter().filter(|(_, nodes)| nodes.contains(me) && !self.failures.contains_key(me));
         own.fold(ShardSet::default(), |all, (shards, _)| all.union(shards))
+    }
+
+    /// Whether `failed` was a feed from a holder, and the other holders of one of its shards keep failing too.
+    fn is_stranded(&self, failed: &Feed) -> bool {
+        let keeps_failing = |node| self.failures.get(node).is_some_and(|it| it.count >= MAX_PARENT_FAILURES);
+        self.setup.holders.iter().any(|(held, nodes)| {
+            nodes.contains(&failed.from)
+                && nodes.iter().all(keeps_failing)
+                && !held.intersection(&failed.shards).is_empty()
+        })
     }
 
     fn next_tracker(&mut self) {

@@ -33,6 +33,8 @@ pub(super) struct Node {
     pub(super) health: Health,
     pub(super) up_bytes_per_tick: u64,
     pub(super) down_bytes_per_tick: u64,
+    /// To one that does not, they seem dead.
+    pub(super) reaches_holders: bool,
     sent_bytes: u64,
     has: Vec<bool>,
     /// Ticks for which turns take its link, outwards and inwards.
@@ -71,6 +73,7 @@ impl Fleet {
             health: Health::Well,
             up_bytes_per_tick: LINK_BYTES_PER_TICK,
             down_bytes_per_tick: LINK_BYTES_PER_TICK,
+            reaches_holders: true,
             sent_bytes: 0,
             busy: [0; 2],
             has: vec![HOLDERS.contains(&index); shards as usize],
@@ -225,7 +228,8 @@ impl Fleet {
         }
         for (id, [from, to], ready, _, bytes) in feeds {
             self.nodes[from].sent_bytes += bytes;
-            let sender = self.nodes[from].health;
+            let is_out_of_reach = HOLDERS.contains(&from) && !self.nodes[to].reaches_holders;
+            let sender = if is_out_of_reach { Health::Dead } else { self.nodes[from].health };
             if let Some(outcome) = self.nodes[to].receive(id, sender, bytes, !ready) {
                 self.nodes[to].feeds.remove(&id);
                 self.nodes[to].replica().handle_feed_end(now, id, outcome);

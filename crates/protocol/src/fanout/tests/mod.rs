@@ -111,6 +111,16 @@ fn a_slow_replica_ends_up_at_the_back() {
 }
 
 #[test]
+fn replicas_that_reach_no_holder_hold_up_nobody_and_are_fed_by_the_others() {
+    for shape in [ROWS, CHAIN, Shape::Tree] {
+        let mut fleet = rollout(20, shape);
+        [2, 3].into_iter().for_each(|node| fleet.nodes[node].reaches_holders = false);
+        assert_at_most(fleet.finish(&[]), if shape == Shape::Tree { 2.6 } else { 1.5 });
+        assert!((2..22).all(|node| fleet.shards_of(node) == everything()));
+    }
+}
+
+#[test]
 fn a_lying_replica_feeds_nobody() {
     // In a row the liars themselves finish late.
     for (shape, limit_for_liars) in [(ROWS, 1.5), (CHAIN, 1.2)] {
