@@ -8,7 +8,8 @@ use foldhash::{HashMap, HashSet};
 use tensorkeel_core::weights::{Blob, CHUNK_BYTES};
 use tensorkeel_core::{Error, Result};
 use tensorkeel_protocol::fanout::Topic;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use super::cache::{Resident, WeightCache};
 use crate::store::{Cached, Memory, Need};
@@ -19,6 +20,15 @@ pub(super) struct Holds {
     memory: Rc<Memory>,
     idle: RefCell<HashMap<Blob, Cached>>,
     held_bytes: Cell<u64>,
+    /// The shards for which somebody is waiting for memory.
+    reserving: RefCell<HashSet<Blob>>,
+    reserved: Notify,
+}
+
+/// Makes others who want these shards wait, instead of making room for them once more.
+struct Reserving<'a> {
+    holds: &'a Holds,
+    blobs: &'a [Blob],
 }
 
 /// Keeps some shards from being evicted.
@@ -30,7 +40,8 @@ pub(super) struct Hold {
 
 impl Holds {
     pub(super) fn new(cache: Arc<WeightCache>, memory: Rc<Memory>) -> Rc<Self> {
-        Rc::new(Self { cache, memory, idle: RefCell::default(), held_bytes: Cell::new(0) })
+        let (idle, held_bytes, reserving, reserved) = Default::default();
+        Rc::new(Self { cache, memory, idle, held_bytes, reserving, reserved })
     }
 
     /// Holds all of `blobs` or none, and reserves memory for those that are new. The hold keeps their order.
@@ -40,6 +51,10 @@ impl Holds {
         blobs: &[Blob],
         deadline: Instant,
     ) -> Result<Hold> {
+        while blobs.iter().any(|blob| self.reserving.borrow().contains(blob)) {
+            let reserved = timeout_at(deadline, self.reserved.notified()).await;
+            reserved.map_err(|_| Error::Unavailable("no memory came free in time".into()))?;
+        }
         self.idle.borrow_mut().retain(|_, shard| shard.is_resident());
         // Those that are here are held first, so that they are not evicted for the others.
         let _here =
@@ -48,8 +63,10 @@ impl Holds {
         let absent = blobs.iter().filter(|blob| self.cache.get(blob).is_none() && seen.insert(**blob));
         let (absent, lens): (Vec<Blob>, Vec<u64>) = absent.map(|blob| (*blob, blob.len)).unzip();
         self.check_capacity(lens.iter().sum())?;
+        self.reserving.borrow_mut().extend(&absent);
+        let _reserving = Reserving { holds: self, blobs: &absent };
         let extents = self.memory.reserve_extents(lens, CHUNK_BYTES, Need::of_call(None, deadline)).await?;
-        let _placed = self.cache.insert(absent.into_iter().zip(extents));
+        let _placed = self.cache.insert(absent.iter().copied().zip(extents));
         let residents = blobs.iter().map(|blob| self.cache.get(blob).expect("held or just placed"));
         Ok(self.hold_residents(topic, residents.collect()))
     }
@@ -72,6 +89,13 @@ impl Holds {
             self.held_bytes.update(|bytes| bytes + resident.blob.len);
         }
         Hold { holds: self.clone(), topic, residents }
+    }
+}
+
+impl Drop for Reserving<'_> {
+    fn drop(&mut self) {
+        self.blobs.iter().for_each(|blob| _ = self.holds.reserving.borrow_mut().remove(blob));
+        self.holds.reserved.notify_waiters();
     }
 }
 

@@ -196,6 +196,23 @@ async fn a_shard_finds_room_in_a_full_cache_between_pinned_blocks_and_evicts_no_
 }
 
 #[tokio::test]
+async fn engines_that_open_a_version_together_make_room_for_it_once() -> Result<()> {
+    // Sessions can move to the other hosts, so memory takes a while to come free.
+    let fleet = Fleet(Fixture::with(ClusterOptions { memory_bytes: 64 * MIB as u64, ..options(3) }).await?);
+    let files = files(&[10 * MIB; 4]);
+    fleet.publish("1", &files).await?;
+    let engines = try_join_all((0..8).map(|_| fleet.connect(0))).await?;
+    for idle in 0..7 {
+        let session = fleet.caches[0].open(&format!("idle-{idle}")).await?;
+        session.append(blocks(8 * idle..8 * idle + 8, MIB)).await?;
+    }
+
+    let opened = try_join_all(engines.iter().map(|engine| engine.weights("model", "1"))).await?;
+
+    try_join_all(opened.iter().map(|weights| assert_holds(weights, &files))).await.map(drop)
+}
+
+#[tokio::test]
 async fn a_local_model_opens_for_a_new_engine_without_etcd_and_without_its_holders() -> Result<()> {
     let fleet = Fleet::start(3, None).await?;
     let model = files(&[MIB, 77]);
