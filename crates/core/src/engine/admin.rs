@@ -52,7 +52,7 @@ pub struct NodeStatus {
     pub indexed_keys: u64,
     /// Directory requests served as an owner.
     pub directory_requests: u64,
-    /// Weight shards of which this node's disk is a listed holder. A drained node has none.
+    /// Weight shards of which this node's disk is a listed holder, or may have a needed copy. A drained node has none.
     pub saved_shards: u64,
     /// Those of them that have fewer than two copies that count, as far as this node knows.
     pub unsettled_shards: u64,

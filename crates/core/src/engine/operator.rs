@@ -94,7 +94,7 @@ pub struct Remains {
     pub shards: u64,
     /// Shards that it backs up.
     pub backup_seats: u64,
-    /// Weight shards of which its disk is a listed holder.
+    /// Weight shards of which its disk is a listed holder, or may have a needed copy.
     pub saved_shards: u64,
     /// Fragments of the cache on its drives.
     pub fragments: u64,

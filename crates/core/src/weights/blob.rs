@@ -46,6 +46,14 @@ impl Blob {
         (range.end - range.start) as usize
     }
 
+    /// The hash that `bytes` have as the chunk `index`. That of an only chunk is the blob's own.
+    pub fn chunk_hash(&self, index: usize, bytes: &[u8]) -> Hash {
+        match self.chunks() {
+            1 => Self::of(bytes).hash,
+            _ => Hash(chunk_hasher(index).update(bytes).finalize_non_root()),
+        }
+    }
+
     /// The size of [`ChunkHashes::as_bytes`]: zero for a single chunk, which the blob's own hash verifies.
     pub fn chunk_hashes_len(&self) -> usize {
         match self.chunks() {

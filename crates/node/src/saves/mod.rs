@@ -14,6 +14,7 @@ mod publish;
 mod repair_task;
 mod repairer;
 mod replica_writer;
+mod salvage;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -30,13 +31,13 @@ use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{Located, ModelName, PlacementGroup, Upload, UploadState, VersionName};
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
-use tensorkeel_protocol::saving::Hosts;
+use tensorkeel_protocol::saving::{COPIES, Hosts};
 use tensorkeel_transport::{Service, Streams};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
-pub(crate) use self::disk::Disk;
+pub(crate) use self::disk::{BlobFile, Disk};
 use self::models::{Models, within};
 use self::order::{Asker, Keep, Refusal};
 use self::repairer::Repairer;
@@ -70,6 +71,7 @@ impl Saves {
     ) -> io::Result<Rc<Self>> {
         // SAFETY: ignoring a signal installs no handler. A limit on file size then fails a write, not the node.
         unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        disk.set_hung_after(config.upkeep.repair_after);
         let replica_writer = ReplicaWriter { me, disk, streams };
         let serving = replica_writer.clone();
         replica_writer.streams.serve(Service::Saves, move |_, stream| serving.serve(stream));
@@ -121,22 +123,34 @@ impl Saves {
 
     /// What this node holds.
     pub(crate) fn tally(&self) -> Tally {
-        self.tally.get()
+        let tally = self.tally.get();
+        if self.disk().is_hung() { Tally { unsettled_shards: tally.saved_shards, ..tally } } else { tally }
     }
 
-    /// Of how many saved shards this node is a listed holder, as etcd says now. The tally may lag behind that.
+    /// Of how many saved shards this node has a copy that may matter, as etcd says now. The tally may lag behind that.
     pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<u64> {
-        let (held, me) = (BTreeSet::from_iter(self.disk().placement_groups()), self.replica_writer.me.key);
+        let (held, hosts) =
+            (BTreeSet::from_iter(self.disk().placement_groups()), self.hosts(&BTreeSet::new()));
         let mut shards = 0;
         for id in held.iter().map(|placement_group| placement_group.upload).collect::<BTreeSet<_>>() {
             let shipment = within(deadline, self.models.shipment(id)).await??;
             let saved = shipment.filter(|it| it.upload.state == UploadState::Saved);
             let placement_groups = saved.iter().flat_map(|shipment| &shipment.placement_groups);
-            let listed = placement_groups
-                .filter(|it| held.contains(&it.id) && it.holders.iter().any(|id| id.key == me));
-            shards += listed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
+            let needed =
+                placement_groups.filter(|it| held.contains(&it.id) && self.may_be_needed(it, &hosts));
+            shards += needed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
         }
         Ok(shards)
+    }
+
+    /// Whether this node's files of a saved `placement_group` may matter. Those that its record does not list may be
+    /// the only ones, until two others have vouched for theirs and these are deleted.
+    fn may_be_needed(&self, placement_group: &PlacementGroup, hosts: &Hosts) -> bool {
+        let (disk, me) = (self.disk(), self.replica_writer.me.key);
+        // A disk that hangs can neither give nor delete anything, and its drain must end.
+        let is_written_off = || disk.is_hung() && hosts.counted(placement_group).len() == COPIES;
+        placement_group.holders.iter().any(|id| id.key == me)
+            || (placement_group.blobs.iter().any(|blob| disk.has(blob)) && !is_written_off())
     }
 
     fn hosts(&self, shunned: &BTreeSet<NodeId>) -> Hosts {
@@ -178,7 +192,7 @@ impl Saves {
         blocking(move || replica_writer.ask(holder, &order, &mut asker)).await
     }
 
-    /// Those of `peers` that do not answer.
+    /// Those of `peers` that do not answer, or whose disks hang.
     async fn silent_among(&self, peers: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let ping = |peer| {
             let streams = self.replica_writer.streams.clone();

@@ -1,33 +1,82 @@
-//! Which other holders this node has given up on, for now.
+//! Which other holders this node has given up on for now, and which it tries last.
+//!
+//! A process that is silent or has refused is passed over for a while. But that ends, and so may the process. So a
+//! failure is also held against its node, whatever the incarnation, until that gives a receipt.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tensorkeel_core::NodeId;
+use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId};
+use tensorkeel_core::{NodeId, NodeKey};
 use tokio::time::Instant;
 
-/// The processes that are silent, or whose disks have failed.
+/// The processes that are silent, and the nodes that have given no receipt.
 pub(super) struct Partners {
     /// How long one may be silent, and for how long one is shunned.
     grace: Duration,
     /// Those that have missed every ping since then.
     silent_since: BTreeMap<NodeId, Instant>,
+    /// Those that have answered the last round of pings.
+    heard: BTreeSet<NodeId>,
     shunned_until: BTreeMap<NodeId, Instant>,
+    /// When each node last failed, unless it has given any receipt since.
+    failed_at: BTreeMap<NodeKey, Instant>,
+    /// The same for each placement group, since a node may manage small ones and never a large one.
+    failures: BTreeMap<PlacementGroupId, BTreeMap<NodeKey, Failures>>,
+    /// The placement groups of which too few copies count.
+    short_since: BTreeMap<PlacementGroupId, Instant>,
+}
+
+struct Failures {
+    first: Instant,
+    last: Instant,
 }
 
 impl Partners {
     pub(super) fn new(grace: Duration) -> Self {
-        Self { grace, silent_since: BTreeMap::new(), shunned_until: BTreeMap::new() }
+        let (silent_since, heard, shunned_until, failed_at, failures, short_since) = Default::default();
+        Self { grace, silent_since, heard, shunned_until, failed_at, failures, short_since }
     }
 
-    /// These have not answered a round of pings. One that has counts again at once, unless it is shunned.
-    pub(super) fn note_silent(&mut self, silent: BTreeSet<NodeId>) {
+    /// Takes in a round of pings. One that has answered counts again at once, unless it is shunned.
+    pub(super) fn note_pings(&mut self, asked: Vec<NodeId>, silent: BTreeSet<NodeId>) {
         let now = Instant::now();
+        self.heard = asked.into_iter().filter(|id| !silent.contains(id)).collect();
         self.silent_since.retain(|id, _| silent.contains(id));
         self.shunned_until.retain(|_, until| now < *until);
         for id in silent {
             self.silent_since.entry(id).or_insert(now);
         }
+    }
+
+    /// Takes in which placement groups are `short` of a copy, and which others may need a receipt yet.
+    pub(super) fn note_needs(
+        &mut self,
+        short: &BTreeSet<PlacementGroupId>,
+        others: &BTreeSet<PlacementGroupId>,
+    ) {
+        // What happened before a copy was lost says nothing about its holder's return.
+        self.failures
+            .retain(|id, _| others.contains(id) || (short.contains(id) && self.short_since.contains_key(id)));
+        self.short_since.retain(|id, _| short.contains(id));
+        for &id in short {
+            self.short_since.entry(id).or_insert_with(Instant::now);
+        }
+    }
+
+    pub(super) fn note_receipt(&mut self, placement_group: PlacementGroupId, holder: NodeKey) {
+        self.failed_at.remove(&holder);
+        self.failures.entry(placement_group).or_default().remove(&holder);
+    }
+
+    /// Returns whether `holder` has by now failed this placement group for all of its grace.
+    pub(super) fn note_failure(&mut self, placement_group: PlacementGroupId, holder: NodeKey) -> bool {
+        let now = Instant::now();
+        self.failed_at.insert(holder, now);
+        let of_nodes = self.failures.entry(placement_group).or_default();
+        let failures = of_nodes.entry(holder).or_insert(Failures { first: now, last: now });
+        failures.last = now;
+        now - failures.first >= self.grace
     }
 
     /// Passes over `holder` for a while. Returns whether that is new.
@@ -39,5 +88,25 @@ impl Partners {
     pub(super) fn given_up(&self) -> BTreeSet<NodeId> {
         let lost = self.silent_since.iter().filter(|(_, since)| since.elapsed() >= self.grace);
         lost.chain(&self.shunned_until).map(|(&id, _)| id).collect()
+    }
+
+    pub(super) fn heard(&self) -> BTreeSet<NodeId> {
+        self.heard.clone()
+    }
+
+    /// The nodes to try last for `placement_group`, the one that has failed latest at the very end.
+    ///
+    /// A listed holder probably has the bytes. It has its grace, from when a copy ceased to count.
+    pub(super) fn failed(&self, placement_group: &PlacementGroup) -> Vec<NodeKey> {
+        let mut failed_at = self.failed_at.clone();
+        for (&key, failures) in self.failures.get(&placement_group.id).into_iter().flatten() {
+            failed_at.entry(key).or_insert(failures.last);
+        }
+        let overdue = self.short_since.get(&placement_group.id).filter(|it| it.elapsed() >= self.grace);
+        let is_listed = |key: &NodeKey| placement_group.holders.iter().any(|id| id.key == *key);
+        failed_at.retain(|key, at| !is_listed(key) || overdue.is_some_and(|since| *at >= *since));
+        let mut failed = Vec::from_iter(failed_at.keys().copied());
+        failed.sort_by_key(|key| failed_at[key]);
+        failed
     }
 }

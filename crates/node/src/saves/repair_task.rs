@@ -17,13 +17,14 @@ pub(super) enum Setback {
 
 /// Makes `holders` the holders of `placement_group`, and deletes this node's copy if it is not one of them.
 ///
-/// If that copy `is_suspect` and stays, it is verified too.
+/// If that copy `is_suspect` and stays, it is verified too. Those who give a receipt are added to `receipts`.
 pub(super) async fn settle(
     saves: &Saves,
     upload: &Upload,
     placement_group: &PlacementGroup,
     holders: &[Member],
     is_suspect: bool,
+    receipts: &mut Vec<NodeId>,
 ) -> Result<(), Setback> {
     let me = saves.replica_writer.me;
     let order = saves.order(
@@ -36,10 +37,19 @@ pub(super) async fn settle(
     let is_renewal = !leaving
         && placement_group.holders.iter().all(|id| holders.iter().any(|holder| holder.id.key == id.key));
     let has_vouched = |id| is_renewal && placement_group.holders.contains(&id) && !(id == me && is_suspect);
-    for holder in holders.iter().filter(|holder| !has_vouched(holder.id)) {
-        let receipt = saves.ask(holder.id, order.clone(), Patient).await;
-        receipt.map_err(|refusal| Setback::Refused(holder.id, refusal))?;
+    let mut lacking = Ok(());
+    for holder in holders.iter().map(|holder| holder.id).filter(|&id| !has_vouched(id)) {
+        let (replica_writer, order) = (saves.replica_writer.clone(), order.clone());
+        match blocking(move || replica_writer.ask_or_supply(holder, &order)).await {
+            Ok(()) => receipts.push(holder),
+            // The other still gets what there is, since nodes that know nothing of each other may each have a part.
+            Err((blamed, refusal @ Refusal::Lacking(_))) if blamed == me => {
+                lacking = Err(Setback::Refused(me, refusal));
+            }
+            Err((blamed, refusal)) => return Err(Setback::Refused(blamed, refusal)),
+        }
     }
+    lacking?;
     // The lock is taken before the transaction and kept until the files are gone. The transaction voids every
     // receipt that this node gave before, and it can give none in between, so no record can come to rely on them.
     let lock = if leaving {
@@ -94,7 +104,5 @@ pub(super) async fn mend_unsaved(
 
 /// Deletes a placement group's files.
 pub(super) async fn remove(lock: PlacementGroupLock) {
-    if let Err(error) = blocking(|| lock.remove()).await {
-        warn!(%error, "cannot delete weights");
-    }
+    blocking(|| lock.remove().unwrap_or_else(|error| warn!(%error, "cannot delete weights"))).await;
 }

@@ -8,15 +8,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::{Shipment, Touched};
 use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
 use tensorkeel_core::{NodeId, Result};
-use tensorkeel_protocol::saving::{Edit, Hosts, Safeguard};
-use tokio::time::{Instant, sleep_until};
+use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Safeguard};
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{debug, info, warn};
 
+use super::models::failed;
 use super::order::Refusal;
 use super::partners::Partners;
 use super::repair_task::{self, Setback};
@@ -31,19 +32,21 @@ const CONCURRENT_PLACEMENT_GROUPS: usize = 16;
 /// Beyond this many, the placement groups that are being worked on must be small together.
 const CONCURRENT_LARGE_PLACEMENT_GROUPS: usize = 4;
 const SMALL_BYTES: u64 = 256 << 20;
-/// For how long work is begun before the records are read again. What has begun is then waited for.
+/// For how long work is begun before the records are read again. What has begun then goes on meanwhile.
 const ROUND: Duration = Duration::from_secs(1);
 /// How many uploads are read for each reading of their models, whose records list all their versions.
 const READ_BATCH: usize = 256;
+/// While copies share a rack, so many nodes of the other racks are pinged with the partners, each in its turn.
+const SCOUTED: usize = 16;
 /// The most that scrubbing reads, on average.
 const SCRUB_BYTES_PER_S: f64 = 16e6;
 
 /// What this node holds, for its status.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Tally {
-    /// Shards of which this node is a listed holder.
+    /// Shards of which this node is a listed holder, or has a copy that it has not yet found to be surplus.
     pub(crate) saved_shards: u64,
-    /// Those of them that have too few copies that count, or damage here that could not be mended.
+    /// Those of them that have too few copies that count, both in one rack for no good reason, or damage here that could not be mended.
     pub(crate) unsettled_shards: u64,
 }
 
@@ -63,6 +66,18 @@ pub(super) struct Repairer {
     resting: BTreeSet<PlacementGroupId>,
     /// The placement group that was scrubbed last, and when the next is due.
     scrub: (Option<PlacementGroupId>, Instant),
+    /// Placement groups that become suspect once no work on them is under way, since that may be past the damage.
+    doubted: BTreeSet<PlacementGroupId>,
+    /// Work that is under way. Nothing waits for it, so that one slow holder does not keep all else from being repaired.
+    jobs: JoinSet<(PlacementGroupId, Done)>,
+    /// The placement group of each job, and its bytes here.
+    busy: BTreeMap<PlacementGroupId, u64>,
+    /// The round of pings that is under way. It gives those that were asked, and the silent ones.
+    pings: JoinSet<(Vec<NodeId>, BTreeSet<NodeId>)>,
+    /// How many nodes have been pinged for their racks' sake.
+    scouted: usize,
+    /// Uploads without a record, for whose files the catalog has been searched.
+    searched: BTreeSet<UploadId>,
 }
 
 struct Followed {
@@ -73,15 +88,22 @@ struct Followed {
     read_at: Instant,
 }
 
+impl Followed {
+    fn unread() -> Self {
+        Self { shipment: None, outdated: true, read_at: Instant::now() }
+    }
+}
+
 /// How work on a placement group ended.
 enum Done {
-    Saved { listed: Vec<NodeId>, settled: bool, outcome: Result<(), Setback> },
+    Saved { listed: Vec<NodeId>, settled: bool, receipts: Vec<NodeId>, outcome: Result<(), Setback> },
     Unsaved { is_whole: bool },
 }
 
 impl Repairer {
     pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep) -> Self {
         let (uploads, suspect, unmended, incomplete, resting) = Default::default();
+        let (doubted, jobs, busy, pings, scouted, searched) = Default::default();
         Self {
             saves,
             upkeep,
@@ -92,6 +114,12 @@ impl Repairer {
             incomplete,
             resting,
             scrub: (None, Instant::now()),
+            doubted,
+            jobs,
+            busy,
+            pings,
+            scouted,
+            searched,
         }
     }
 
@@ -116,14 +144,20 @@ impl Repairer {
         let mut next_ping = Instant::now() + self.tick();
         loop {
             // Pings do not speed up with the ticks, because a silent partner makes each round of them take seconds.
+            if let Some((asked, silent)) = self.pings.try_join_next().map(joined) {
+                self.partners.note_pings(asked, silent);
+            }
             if next_ping <= Instant::now() {
-                self.ping_partners().await;
+                self.begin_pings();
                 next_ping = Instant::now() + self.tick();
             }
             if next_tick <= Instant::now() {
                 self.resting.clear();
                 pace = self.tick().min(pace * 2);
                 next_tick = Instant::now() + pace;
+            }
+            while let Some(ended) = self.jobs.try_join_next() {
+                self.finish(joined(ended));
             }
             while let Some(touched) = touches.next().now_or_never().flatten() {
                 self.outdate(&touched);
@@ -135,11 +169,15 @@ impl Repairer {
             if self.work(&mut touches).await {
                 continue;
             }
-            if self.uploads.is_empty() {
+            if self.uploads.is_empty() && self.jobs.is_empty() {
                 return;
             }
             tokio::select! {
                 Some(touched) = touches.next() => self.outdate(&touched),
+                Some(ended) = self.jobs.join_next() => self.finish(joined(ended)),
+                Some((asked, silent)) = async { self.pings.join_next().await.map(joined) } => {
+                    self.partners.note_pings(asked, silent);
+                }
                 () = saves.disk().changed() => {}
                 () = saves.members_changed.notified() => {
                     // A member that has just joined may not be serving yet, so ticks start fast and slow down.
@@ -172,15 +210,13 @@ impl Repairer {
         let held = BTreeSet::from_iter(self.saves.disk().placement_groups());
         let ids: BTreeSet<_> = held.iter().map(|placement_group| placement_group.upload).collect();
         self.uploads.retain(|id, _| ids.contains(id));
+        self.searched.retain(|id| ids.contains(id));
+        self.doubted.retain(|placement_group| held.contains(placement_group));
         self.suspect.retain(|placement_group| held.contains(placement_group));
         self.incomplete.retain(|placement_group| held.contains(placement_group));
         self.unmended.retain(|placement_group| self.suspect.contains(placement_group));
         for &id in &ids {
-            self.uploads.entry(id).or_insert(Followed {
-                shipment: None,
-                outdated: true,
-                read_at: Instant::now(),
-            });
+            self.uploads.entry(id).or_insert_with(Followed::unread);
         }
         self.read_outdated().await?;
         for (&id, followed) in &mut self.uploads {
@@ -196,13 +232,55 @@ impl Repairer {
             {
                 for &placement_group in held.iter().filter(|placement_group| placement_group.upload == id) {
                     // A placement group that is locked is found again at the next tick.
-                    if let Some(lock) = self.saves.disk().try_lock(placement_group) {
-                        repair_task::remove(lock).await;
+                    if !self.saves.disk().is_hung()
+                        && let Some(lock) = self.saves.disk().try_lock(placement_group)
+                    {
+                        // If the disk is slow, it goes on by itself.
+                        let _ = timeout(ROUND, repair_task::remove(lock)).await;
                     }
                 }
             }
         }
-        Ok(())
+        self.search_catalog().await
+    }
+
+    /// The uploads of which etcd has no record, and whose files a saved version may need for all that is known.
+    fn unsearched(&self) -> impl Iterator<Item = UploadId> {
+        let unknown = self.uploads.iter().filter(|(_, it)| it.shipment.is_none() && !it.outdated);
+        unknown.map(|(&id, _)| id).filter(|id| !self.searched.contains(id))
+    }
+
+    /// Takes on the placement groups of saved versions that have blobs in the files of uploads without a record.
+    ///
+    /// A restored catalog may list a version under an upload whose files are gone, while a later one has the same bytes.
+    async fn search_catalog(&mut self) -> Result<()> {
+        let unknown = BTreeSet::from_iter(self.unsearched());
+        if unknown.is_empty() {
+            return Ok(());
+        }
+        let (disk, models) = (self.saves.disk(), &self.saves.models);
+        let held = BTreeSet::from_iter(disk.placement_groups());
+        let unlisted = held.iter().filter(|id| unknown.contains(&id.upload));
+        let blobs = BTreeSet::from_iter(unlisted.flat_map(|&id| disk.blobs_of(id)));
+        let catalog = models.catalog.models().await.map_err(failed)?;
+        let saved =
+            catalog.values().flat_map(|it| it.versions.values()).filter(|it| it.state == UploadState::Saved);
+        let mut reads =
+            stream::iter(saved).map(|it| models.shipment(it.id)).buffered(CONCURRENT_PLACEMENT_GROUPS);
+        while let Some(shipment) = reads.try_next().await? {
+            for placement_group in shipment.into_iter().flat_map(|it| it.placement_groups) {
+                let id = placement_group.id;
+                if !held.contains(&id) && placement_group.blobs.iter().any(|blob| blobs.contains(blob)) {
+                    // Verifying it links the files into its own directory.
+                    disk.expect(id);
+                    self.doubted.insert(id);
+                    self.uploads.entry(id.upload).or_insert_with(Followed::unread);
+                }
+            }
+        }
+        drop(reads);
+        self.searched.extend(unknown);
+        self.read_outdated().await
     }
 
     async fn read_outdated(&mut self) -> Result<()> {
@@ -248,14 +326,34 @@ impl Repairer {
             .collect()
     }
 
-    async fn ping_partners(&mut self) {
-        let partners = self
-            .saved()
-            .into_iter()
-            .flat_map(|(_, placement_group)| &placement_group.holders)
-            .map(|id| id.key);
-        let silent = self.saves.silent_among(self.saves.processes(partners)).await;
-        self.partners.note_silent(silent);
+    fn hosts(&self) -> Hosts {
+        self.saves.hosts(&self.partners.given_up()).having_heard(self.partners.heard())
+    }
+
+    /// Begins a round of pings unless the last is still under way, and sees whether this node's own disk answers.
+    fn begin_pings(&mut self) {
+        if !self.pings.is_empty() {
+            return;
+        }
+        let (saves, hosts, saved) = (self.saves.clone(), self.hosts(), self.saved());
+        let partners =
+            saved.iter().flat_map(|(_, placement_group)| &placement_group.holders).map(|id| id.key);
+        // A rack that is taken to be down may be back in part, and only asking tells which part.
+        let crowded = BTreeSet::from_iter(saved.iter().filter_map(|(_, it)| hosts.shared_rack(it)));
+        let mut elsewhere = (saves.members)();
+        elsewhere.retain(|member| crowded.iter().any(|&rack| member.rack.as_ref() != Some(rack)));
+        let scouted = elsewhere.iter().cycle().skip(self.scouted % elsewhere.len().max(1)).take(SCOUTED);
+        let asked = saves.processes(partners.chain(scouted.map(|member| member.id.key)));
+        self.scouted += SCOUTED;
+
+        let disk = saves.disk().clone();
+        if !disk.is_stalled() {
+            tokio::task::spawn_blocking(move || disk.probe());
+        }
+        self.pings.spawn_local(async move {
+            let silent = saves.silent_among(asked.clone()).await;
+            (asked, silent)
+        });
     }
 
     /// Puts the next placement group under suspicion when its turn has come.
@@ -280,52 +378,59 @@ impl Repairer {
             Some(id),
             Instant::now() + reading.max(self.upkeep.scrub_interval / placement_groups.len() as u32),
         );
-        blocking(move || disk.forget_cached(id, &blobs)).await;
-        self.suspect.insert(id);
+        if !disk.is_hung() {
+            let _ = timeout(ROUND, blocking(move || disk.forget_cached(id, &blobs))).await;
+            self.doubted.insert(id);
+        }
     }
 
-    /// Mends or settles placement groups for one round. Returns whether there were any.
+    /// Begins to mend or settle placement groups, for one round. Returns whether there were any.
     async fn work(&mut self, touches: &mut (impl Stream<Item = Touched> + Unpin)) -> bool {
-        self.suspect.extend(self.saves.disk().take_damaged());
-        let (saves, until) = (self.saves.clone(), Instant::now() + ROUND);
-        let mut hosts = saves.hosts(&self.partners.given_up());
-        let (mut due, mut running) = (self.survey(&hosts).into_iter(), FuturesUnordered::new());
-        let (mut running_bytes, mut worked) = (0, false);
+        self.doubted.extend(self.saves.disk().take_damaged());
+        self.suspect.extend(self.doubted.extract_if(.., |id| !self.busy.contains_key(id)));
+        let (mut hosts, until) = (self.hosts(), Instant::now() + ROUND);
+        let (mut due, mut worked) = (self.survey(&hosts).into_iter(), false);
         loop {
-            while running.len() < CONCURRENT_PLACEMENT_GROUPS
-                && (running.len() < CONCURRENT_LARGE_PLACEMENT_GROUPS || running_bytes < SMALL_BYTES)
-                && (!worked || Instant::now() < until)
+            while self.busy.len() < CONCURRENT_PLACEMENT_GROUPS
+                && (self.busy.len() < CONCURRENT_LARGE_PLACEMENT_GROUPS
+                    || self.busy.values().sum::<u64>() < SMALL_BYTES)
                 && let Some(id) = due.next()
             {
                 if let Some(job) = self.begin(id, &hosts) {
-                    let bytes: u64 = saves.disk().blobs_of(id).iter().map(|blob| blob.len).sum();
-                    running.push(job.map(move |done| (id, bytes, done)));
-                    (running_bytes, worked) = (running_bytes + bytes, true);
+                    self.busy.insert(id, self.saves.disk().blobs_of(id).iter().map(|blob| blob.len).sum());
+                    self.jobs.spawn_local(job.map(move |done| (id, done)));
+                    worked = true;
                 }
             }
-            if running.is_empty() {
+            if !worked || self.jobs.is_empty() {
                 return worked;
             }
             tokio::select! {
                 biased;
+                () = sleep_until(until) => return true,
                 // What the other holder has settled meanwhile is then passed over.
                 Some(touched) = touches.next() => self.outdate(&touched),
-                Some((id, bytes, done)) = running.next() => {
-                    running_bytes -= bytes;
-                    match done {
-                        Done::Saved { listed, settled, outcome } => {
-                            let has_failed = outcome.is_err();
-                            self.learn(id, &listed, settled, outcome);
-                            if has_failed {
-                                hosts = saves.hosts(&self.partners.given_up());
-                            }
-                        }
-                        Done::Unsaved { is_whole } => {
-                            self.suspect.remove(&id);
-                            self.incomplete.extend((!is_whole).then_some(id));
-                        }
+                Some((id, done)) = async { self.jobs.join_next().await.map(joined) } => {
+                    let has_failed = matches!(done, Done::Saved { outcome: Err(_), .. });
+                    self.finish((id, done));
+                    if has_failed {
+                        hosts = self.hosts();
                     }
                 }
+            }
+        }
+    }
+
+    fn finish(&mut self, (id, done): (PlacementGroupId, Done)) {
+        self.busy.remove(&id);
+        match done {
+            Done::Saved { listed, settled, receipts, outcome } => {
+                receipts.iter().for_each(|holder| self.partners.note_receipt(id, holder.key));
+                self.learn(id, &listed, settled, outcome);
+            }
+            Done::Unsaved { is_whole } => {
+                self.suspect.remove(&id);
+                self.incomplete.extend((!is_whole).then_some(id));
             }
         }
     }
@@ -342,25 +447,36 @@ impl Repairer {
             self.incomplete.remove(&id);
             self.suspect.insert(id);
         }
+        let (mut short, mut others) = (BTreeSet::new(), BTreeSet::new());
         for (_, placement_group) in self.saved() {
-            let unsettled = hosts.is_unsettled(placement_group, me);
-            if placement_group.holders.iter().any(|id| id.key == me.key) {
-                tally.saved_shards += placement_group.blobs.len() as u64;
-                let is_short = unsettled || self.unmended.contains(&placement_group.id);
-                tally.unsettled_shards += u64::from(is_short) * placement_group.blobs.len() as u64;
+            let (id, shards) = (placement_group.id, placement_group.blobs.len() as u64);
+            let (unsettled, could_spread) =
+                (hosts.is_unsettled(placement_group, me), hosts.could_spread(placement_group));
+            if self.saves.may_be_needed(placement_group, hosts) {
+                tally.saved_shards += shards;
+                tally.unsettled_shards +=
+                    u64::from(unsettled || could_spread || self.unmended.contains(&id)) * shards;
             }
-            if (unsettled || hosts.could_spread(placement_group))
-                && !self.suspect.contains(&placement_group.id)
-            {
+            if hosts.counted(placement_group).len() < COPIES {
+                short.insert(id);
+            } else if unsettled || hosts.shared_rack(placement_group).is_some() {
+                others.insert(id);
+            }
+            if (unsettled || could_spread) && !self.suspect.contains(&id) {
                 let is_first = placement_group.holders.iter().all(|id| me.key <= id.key);
-                if is_first { &mut forwards } else { &mut backwards }.push(placement_group.id);
+                if is_first { &mut forwards } else { &mut backwards }.push(id);
             }
         }
-        if self.uploads.values().all(|followed| followed.shipment.is_some() || !followed.outdated) {
+        self.partners.note_needs(&short, &others);
+        if self.uploads.values().all(|followed| followed.shipment.is_some() || !followed.outdated)
+            && self.unsearched().next().is_none()
+        {
             self.saves.tally.set(tally);
         }
-        let due = self.suspect.iter().copied().chain(forwards).chain(backwards.into_iter().rev());
-        due.filter(|id| !self.resting.contains(id)).collect()
+        let mut needy = Vec::from_iter(forwards.into_iter().chain(backwards.into_iter().rev()));
+        needy.sort_by_key(|id| !short.contains(id));
+        let due = self.suspect.iter().copied().chain(needy);
+        due.filter(|id| !self.resting.contains(id) && !self.busy.contains_key(id)).collect()
     }
 
     /// The work that can be done on a placement group now, if any.
@@ -383,20 +499,26 @@ impl Repairer {
         // Receipts for a record that may have changed would be wasted.
         let unsettled = !self.uploads[&id.upload].outdated
             && (hosts.is_unsettled(placement_group, me) || hosts.could_spread(placement_group));
-        let (holders, suspect) =
-            (unsettled.then(|| hosts.repair(placement_group, me.key)).flatten(), self.suspect.contains(&id));
+        let (holders, suspect) = (
+            unsettled
+                .then(|| hosts.repair(placement_group, me.key, &self.partners.failed(placement_group)))
+                .flatten(),
+            self.suspect.contains(&id),
+        );
         if holders.is_none() && !suspect {
             return None;
         }
         let (upload, placement_group) = (upload.clone(), placement_group.clone());
         let job = async move {
+            let mut receipts = Vec::new();
             let outcome = match &holders {
                 Some(holders) => {
-                    repair_task::settle(&saves, &upload, &placement_group, holders, suspect).await
+                    repair_task::settle(&saves, &upload, &placement_group, holders, suspect, &mut receipts)
+                        .await
                 }
                 None => repair_task::mend(&saves, &upload, &placement_group).await,
             };
-            Done::Saved { listed, settled: holders.is_some(), outcome }
+            Done::Saved { listed, settled: holders.is_some(), receipts, outcome }
         };
         Some(job.boxed_local())
     }
@@ -415,20 +537,30 @@ impl Repairer {
         match outcome {
             Ok(()) => drop(self.suspect.remove(&placement_group)),
             Err(Setback::NotRecorded) => {}
-            // A listed holder that is silent has its grace, and a lack of sources is not the holder's fault.
-            Err(Setback::Refused(holder, Refusal::Silent(_)))
-                if listed.iter().any(|id| id.key == holder.key) => {}
-            Err(Setback::Refused(_, Refusal::Lacking(blob))) => {
+            // No holder is to blame if this node cannot get the bytes either.
+            Err(Setback::Refused(holder, Refusal::Lacking(blob)))
+                if holder == self.saves.replica_writer.me =>
+            {
                 warn!(?placement_group, ?blob, "no intact copy is in reach")
             }
             Err(Setback::Refused(holder, refusal)) => {
-                warn!(?placement_group, ?holder, %refusal, "a holder gave no receipt");
-                if self.partners.shun(holder) {
-                    // Another can be tried at once.
-                    return;
+                let is_overdue = self.partners.note_failure(placement_group, holder.key);
+                // A listed holder that is silent has its grace.
+                let is_listed = listed.iter().any(|id| id.key == holder.key);
+                if is_overdue || !is_listed || !matches!(refusal, Refusal::Silent(_)) {
+                    warn!(?placement_group, ?holder, %refusal, "a holder gave no receipt");
+                    if self.partners.shun(holder) {
+                        // Another can be tried at once.
+                        return;
+                    }
                 }
             }
         }
         self.resting.insert(placement_group);
     }
+}
+
+/// No task is aborted while its set is there, so one that did not end has panicked.
+fn joined<T>(outcome: Result<T, JoinError>) -> T {
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

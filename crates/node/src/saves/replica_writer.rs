@@ -14,7 +14,8 @@ use tensorkeel_core::weights::Blob;
 use tensorkeel_transport::{Stream, Streams};
 
 use super::disk::{Disk, PlacementGroupLock};
-use super::order::{Asker, Keep, Refusal};
+use super::order::{Asker, Keep, Patient, Refusal};
+use super::salvage::salvage;
 use super::wire;
 
 /// How often a replica writer that waits for a lock looks again.
@@ -37,6 +38,21 @@ impl ReplicaWriter {
         wire::keep(&self.streams, holder, order, asker).map_err(silent)?
     }
 
+    /// The same for an order whose bytes this node should have. It supplies them if `holder` cannot fetch them.
+    ///
+    /// A refusal comes with the node that is to blame, which is this one if it lacks them too.
+    pub(super) fn ask_or_supply(&self, holder: NodeId, order: &Keep) -> Result<(), (NodeId, Refusal)> {
+        match self.ask(holder, order, &mut Patient) {
+            Err(Refusal::Lacking(_)) if holder != self.me => {
+                self.keep(order, &mut Patient).map_err(|refusal| (self.me, refusal))?;
+                let order = Keep { supplied: true, sources: Vec::new(), ..order.clone() };
+                self.ask(holder, &order, &mut FromDisk(&self.disk))
+            }
+            outcome => outcome,
+        }
+        .map_err(|refusal| (holder, refusal))
+    }
+
     /// Serves one exchange with another node.
     pub(super) fn serve(&self, stream: &mut Stream) -> io::Result<()> {
         wire::serve(stream, &self.disk, |order, asker| self.keep(order, asker))
@@ -44,8 +60,13 @@ impl ReplicaWriter {
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
         let mut lock = loop {
+            if self.disk.is_hung() {
+                return Err(Refusal::Disk("it hangs".into()));
+            }
             match self.disk.try_lock(order.placement_group) {
                 Some(lock) => break lock,
+                // Whoever has the lock may be waiting for the disk, and the asker must not take that for progress.
+                None if self.disk.is_stalled() => {}
                 None => asker.advanced(0).map_err(silent)?,
             }
             thread::sleep(LOCK_WAIT);
@@ -69,7 +90,8 @@ impl ReplicaWriter {
             asker.advanced(0).map_err(silent)?;
             let kept = lock.adopt(blob, |bytes| asker.advanced(bytes as u64)).map_err(from_disk)?
                 || self.pull(lock, blob, &mut sources, asker)?
-                || (order.supplied && take_supply(lock, blob, asker)?);
+                || (order.supplied && take_supply(lock, blob, asker)?)
+                || self.piece_together(lock, blob, &mut sources, asker)?;
             // One blob that is lost must not keep the others from being mended.
             if !kept {
                 outcome = Err(Refusal::Lacking(blob));
@@ -100,6 +122,31 @@ impl ReplicaWriter {
             asker.advanced(0).map_err(silent)?;
         }
         Ok(false)
+    }
+
+    fn piece_together(
+        &self,
+        lock: &mut PlacementGroupLock,
+        blob: Blob,
+        sources: &mut Vec<NodeId>,
+        asker: &mut dyn Asker,
+    ) -> Result<bool, Refusal> {
+        let mut writer = lock.writer(blob);
+        Ok(salvage(self, sources, blob, &mut writer, asker).map_err(silent)?
+            && lock.put(writer).map_err(from_disk)?)
+    }
+}
+
+/// An asker that supplies what this node has saved.
+struct FromDisk<'a>(&'a Arc<Disk>);
+
+impl Asker for FromDisk<'_> {
+    fn advanced(&mut self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        self.0.open(blob)?.read_all(sink)
     }
 }
 

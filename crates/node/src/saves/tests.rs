@@ -23,7 +23,9 @@ fn start(name: &str) -> (Member, Transport) {
 fn source(name: &str, bytes: Vec<u8>) -> (Member, Transport) {
     let (member, transport) = start(name);
     transport.streams.serve(Service::Saves, move |_, stream: &mut Stream| -> io::Result<()> {
-        stream.receive::<Order>(Urgency::Turn)?;
+        let Order::Fetch(_) = stream.receive(Urgency::Turn)? else {
+            return stream.send(&false, Urgency::Turn);
+        };
         stream.send(&true, Urgency::Turn)?;
         stream.write_all(&bytes, Urgency::Turn)
     });
@@ -60,6 +62,45 @@ async fn a_bit_that_flips_on_the_wire_earns_no_receipt() {
                 .read_all(|chunk| io::Write::write_all(&mut kept, chunk))
                 .unwrap();
             assert_eq!(kept, bytes);
+        })
+        .await;
+    };
+    LocalSet::new().run_until(story).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_that_cannot_fetch_is_supplied_and_is_not_blamed_for_what_nobody_has() {
+    let story = async {
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [(me, ours), (newcomer, theirs)] = ["me", "newcomer"].map(start);
+        ours.links.set_member(&newcomer);
+        let [here, there] =
+            [(&me, &ours, &dirs[0]), (&newcomer, &theirs, &dirs[1])].map(|(member, transport, dir)| {
+                ReplicaWriter {
+                    me: member.id,
+                    disk: Disk::load(dir.path()).unwrap(),
+                    streams: transport.streams.clone(),
+                }
+            });
+        // Only the newcomer serves, so its own calls fail.
+        let serving = there.clone();
+        theirs.streams.serve(Service::Saves, move |_, stream| serving.serve(stream));
+
+        blocking(move || {
+            let (placement_group, blob) =
+                (PlacementGroupId { upload: UploadId(1), index: 0 }, Blob::of(b"weights"));
+            let order = Keep { placement_group, blobs: vec![blob], sources: vec![me.id], supplied: false };
+            assert_eq!(here.ask_or_supply(newcomer.id, &order), Err((me.id, Refusal::Lacking(blob))));
+
+            let mut lock = here.disk.try_lock(placement_group).unwrap();
+            let mut writer = lock.writer(blob);
+            writer.write(b"weights");
+            assert!(lock.put(writer).unwrap() && lock.sync().is_ok());
+            drop(lock);
+
+            assert_eq!(here.ask(newcomer.id, &order, &mut Patient), Err(Refusal::Lacking(blob)));
+            assert_eq!(here.ask_or_supply(newcomer.id, &order), Ok(()));
+            assert!(there.disk.has(&blob));
         })
         .await;
     };

@@ -3,12 +3,13 @@
 //! Bytes travel bare, and their receiver checks them against the hash that it was told to expect.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::{Blob, MAX_BLOB_BYTES};
+use tensorkeel_core::weights::{Blob, CHUNK_BYTES, MAX_BLOB_BYTES};
 use tensorkeel_transport::{Service, Stream, Streams, Urgency};
 
 use super::disk::{Disk, each_chunk};
@@ -24,15 +25,20 @@ const SOURCE_STALL: Duration = Duration::from_secs(10);
 /// How long a replica writer or its asker may be silent. It covers a stalled source and a slow `fsync`.
 const REPLICA_WRITER_STALL: Duration = Duration::from_secs(20);
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// How many different readings of one range a source gives.
+const MAX_READINGS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
-    /// Answered by an empty frame.
+    /// Answered by whether the disk still works.
     Ping,
     /// Answered by whether the blob is there, and then by its bytes. Damage closes the stream.
     Fetch(Blob),
     /// Answered by [`Report`]s.
     Keep(Keep),
+    /// A chunk or the list of hashes, as the blob's files have it. Each reading follows a `true`, and the last is
+    /// followed by `false`.
+    ReadUnverified(Blob, Range<u64>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,9 +49,9 @@ enum Report {
     Done(Result<(), Refusal>),
 }
 
-/// Whether the process `peer` answers.
+/// Whether the process `peer` answers, and its disk does not hang.
 pub(super) fn ping(streams: &Streams, peer: NodeId) -> bool {
-    exchange(streams, peer, &Order::Ping, |stream| stream.receive::<()>(FRAMES)).is_ok()
+    exchange(streams, peer, &Order::Ping, |stream| stream.receive(FRAMES)).unwrap_or(false)
 }
 
 /// Passes what `source` has of `blob` to `sink`, unverified. Returns whether it has it.
@@ -62,6 +68,28 @@ pub(super) fn fetch(
             receive_blob(stream, blob, sink)?;
         }
         Ok(present)
+    })
+}
+
+/// What the files of `blob` at `source` have in `range`, damaged or not.
+pub(super) fn read_unverified(
+    streams: &Streams,
+    source: NodeId,
+    blob: Blob,
+    range: Range<u64>,
+) -> io::Result<Vec<Vec<u8>>> {
+    exchange(streams, source, &Order::ReadUnverified(blob, range.clone()), |stream| {
+        let mut readings = Vec::new();
+        while stream.receive(FRAMES)? {
+            if readings.len() == MAX_READINGS {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            stream.set_timeout(SOURCE_STALL)?;
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            stream.read_exact(&mut bytes, PAYLOAD)?;
+            readings.push(bytes);
+        }
+        Ok(readings)
     })
 }
 
@@ -102,7 +130,18 @@ pub(super) fn serve(
 ) -> io::Result<()> {
     stream.set_timeout(REPLICA_WRITER_STALL)?;
     match stream.receive(FRAMES)? {
-        Order::Ping => stream.send(&(), FRAMES),
+        Order::Ping => stream.send(&!disk.is_hung(), FRAMES),
+        Order::ReadUnverified(blob, range) => {
+            let len = range.end.checked_sub(range.start).filter(|_| blob.len <= MAX_BLOB_BYTES);
+            if len.is_none_or(|len| len > blob.chunk_hashes_len().max(CHUNK_BYTES) as u64) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            for reading in disk.read_unverified(blob, range).iter().take(MAX_READINGS) {
+                stream.send(&true, FRAMES)?;
+                stream.write_all(reading, PAYLOAD)?;
+            }
+            stream.send(&false, FRAMES)
+        }
         Order::Fetch(blob) => {
             let file = disk.open(blob);
             stream.send(&file.is_ok(), FRAMES)?;

@@ -4,8 +4,8 @@
 //! has a thread for each of its *lanes*, which take the chunks in turn, and no thread when it is over.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 use super::cache::Resident;
 use super::relay::{PACKED, Part, Tag, URGENCY, Wish};
-use crate::saves::Disk;
+use crate::saves::{BlobFile, Disk};
 
 /// A little under what one thread receives and hashes.
 const LANE_BYTES_PER_S: u64 = 1_000_000_000;
@@ -31,6 +31,8 @@ const MIN_LANE_BYTES: u64 = 16 << 20;
 const STACK_BYTES: usize = 256 << 10;
 /// How long TCP takes to repeat a lost SYN.
 const SYN_RETRY: Duration = Duration::from_secs(1);
+/// This node's own disk may take so much longer than a peer, which would have to read from a disk too.
+const DISK_ALLOWANCE: Duration = Duration::from_secs(2);
 /// How often to look at a chunk that another feed is writing.
 const CONTENDED_RETRY: Duration = Duration::from_millis(1);
 
@@ -45,7 +47,7 @@ pub(super) struct Transfer {
 }
 
 pub(super) enum Source {
-    Disk(Arc<Disk>),
+    Disk { disk: Arc<Disk>, timeout: Duration },
     Peer { streams: Streams, node: NodeId, timeout: Duration, express: bool },
 }
 
@@ -102,7 +104,7 @@ impl Lane {
         let (done, outcome) = oneshot::channel();
         thread::Builder::new().name("feed".into()).stack_size(STACK_BYTES).spawn(move || {
             let outcome = match &self.feed.source {
-                Source::Disk(disk) => self.read_disk(disk),
+                Source::Disk { disk, timeout } => self.read_disk(disk, *timeout + DISK_ALLOWANCE),
                 Source::Peer { streams, node, timeout, express } => {
                     self.read_peer(streams, *node, *timeout, *express)
                 }
@@ -127,16 +129,24 @@ impl Lane {
         parts.unzip()
     }
 
-    fn read_disk(&self, disk: &Arc<Disk>) -> io::Result<()> {
+    /// A read from a disk that hangs cannot be ended. So another thread makes it, which holds no place in the arena.
+    fn read_disk(&self, disk: &Arc<Disk>, timeout: Duration) -> io::Result<()> {
         let (shards, parts) = self.parts();
-        for (shard, part) in shards.into_iter().zip(parts) {
-            let file = disk.open(part.blob)?;
-            shard.hashes.get_or_init(|| file.hashes().clone());
-            for index in part.chunks {
+        let indexes = Vec::from_iter(parts.iter().map(|part| part.chunks.clone()));
+        let ((pass_on, chunks), (hand_back, buffers)) = (mpsc::sync_channel(1), mpsc::channel());
+        let disk = disk.clone();
+        thread::Builder::new().name("feed".into()).stack_size(STACK_BYTES).spawn(move || {
+            read_parts(&disk, parts, &pass_on, &buffers).or_else(|error| pass_on.send(Err(error)))
+        })?;
+        for (shard, indexes) in shards.into_iter().zip(indexes) {
+            for index in indexes {
+                let (file, bytes) = chunks.recv_timeout(timeout).map_err(|_| ErrorKind::TimedOut)??;
+                shard.hashes.get_or_init(|| file.hashes().clone());
                 if let Some(mut chunk) = self.draft(shard, index)? {
-                    file.read_chunk(index, chunk.bytes_mut())?;
+                    chunk.bytes_mut().copy_from_slice(&bytes);
                     shard.seal(chunk);
                 }
+                let _ = hand_back.send(bytes);
             }
         }
         Ok(())
@@ -228,6 +238,25 @@ impl Drop for StopOnDrop {
     fn drop(&mut self) {
         self.0.lock().take().iter().flatten().for_each(Canceller::cancel);
     }
+}
+
+/// Passes on the verified chunks of `parts`, each with its file, for as long as they are wanted.
+fn read_parts(
+    disk: &Arc<Disk>,
+    parts: Vec<Part>,
+    chunks: &mpsc::SyncSender<io::Result<(Arc<BlobFile>, Vec<u8>)>>,
+    buffers: &mpsc::Receiver<Vec<u8>>,
+) -> io::Result<()> {
+    for part in parts {
+        let file = Arc::new(disk.open(part.blob)?);
+        for index in part.chunks {
+            let mut bytes = buffers.try_recv().unwrap_or_default();
+            bytes.resize(part.blob.chunk_len(index), 0);
+            file.read_chunk(index, &mut bytes)?;
+            chunks.send(Ok((file.clone(), bytes))).map_err(|_| ErrorKind::ConnectionAborted)?;
+        }
+    }
+    Ok(())
 }
 
 fn read_hashes(stream: &mut Stream, shard: &Resident) -> io::Result<()> {

@@ -250,7 +250,7 @@ impl Spread {
         tracing::debug!(topic = ?self.topic.0, ?from, ?stripe, "opening a feed");
         let Weights { links, streams, saves, .. } = &*self.weights;
         let source = match from == links.id() {
-            true => Source::Disk(saves.disk().clone()),
+            true => Source::Disk { disk: saves.disk().clone(), timeout },
             false => Source::Peer { streams: streams.clone(), node: from, timeout, express },
         };
         let shards =

@@ -20,6 +20,8 @@ const SHUNNED_PER_RACK: usize = 2;
 pub struct Hosts {
     usable: BTreeMap<NodeKey, Member>,
     racks_down: BTreeSet<Name>,
+    /// Those that are known to be up, whatever their racks are.
+    heard: BTreeSet<NodeId>,
 }
 
 impl Hosts {
@@ -35,7 +37,13 @@ impl Hosts {
         Self {
             racks_down: unusable.iter().filter(is_down).filter_map(|member| member.rack.clone()).collect(),
             usable: usable.into_iter().map(|member| (member.id.key, member)).collect(),
+            heard: BTreeSet::new(),
         }
+    }
+
+    /// The same, given that the processes in `heard` have just answered.
+    pub fn having_heard(self, heard: BTreeSet<NodeId>) -> Self {
+        Self { heard, ..self }
     }
 
     /// The holders whose copies count: usable, on different hosts, and still the very processes that vouched.
@@ -51,13 +59,28 @@ impl Hosts {
     /// Holders on different hosts: first `preferred` in order, then others in an order that `seed` fixes.
     /// The second is in another rack than the first if it can be. `None` if there are too few hosts.
     pub fn choose(&self, preferred: impl IntoIterator<Item = NodeKey>, seed: u64) -> Option<Vec<Member>> {
+        self.choose_despite(preferred, seed, &[], false)
+    }
+
+    /// Those that have `failed` come last, in that order. If it `is_urgent`, that weighs more than racks do.
+    fn choose_despite(
+        &self,
+        preferred: impl IntoIterator<Item = NodeKey>,
+        seed: u64,
+        failed: &[NodeKey],
+        is_urgent: bool,
+    ) -> Option<Vec<Member>> {
+        let ranks = BTreeMap::from_iter(failed.iter().zip(0..));
+        let rank = |member: &Member| ranks.get(&member.id.key).copied();
         let mut others: Vec<_> = self.usable.values().collect();
-        others.sort_by_cached_key(|member| (self.is_rack_down(member), Reverse(mix(seed, member.id.key.0))));
-        let preferred = Vec::from_iter(preferred.into_iter().filter_map(|key| self.usable.get(&key)));
+        others.sort_by_cached_key(|it| (rank(it), self.is_rack_down(it), Reverse(mix(seed, it.id.key.0))));
+        let preferred = preferred.into_iter().filter_map(|key| self.usable.get(&key));
+        let preferred = Vec::from_iter(preferred.filter(|member| rank(member).is_none()));
         let first = *preferred.first().or(others.first())?;
         // One that has the bytes already keeps them, however its neighbours fare.
         let apart = preferred.iter().filter(|member| !member.shares_rack_with(first));
-        let apart = apart.chain(others.iter().filter(|member| self.is_apart(member, first)));
+        let likely = others.iter().filter(|member| !is_urgent || rank(member).is_none());
+        let apart = apart.chain(likely.filter(|member| self.is_apart(member, first)));
         let chosen =
             on_different_hosts([&first].into_iter().chain(apart).chain(&preferred).chain(&others).copied());
         (chosen.len() == COPIES).then(|| chosen.into_iter().cloned().collect())
@@ -77,13 +100,28 @@ impl Hosts {
             && self.usable.values().any(|member| self.is_apart(member, one) && member.host != one.host)
     }
 
+    /// The rack in which both copies that count stand, if they do.
+    pub fn shared_rack(&self, placement_group: &PlacementGroup) -> Option<&Name> {
+        let [one, other] = self.counted(placement_group)[..] else { return None };
+        one.rack.as_ref().filter(|_| one.shares_rack_with(other))
+    }
+
     /// The holders that `me`, which has files of `placement_group`, should bring about.
     ///
     /// Placement groups with the same holders get the same newcomer, which keeps a version on few pairs of hosts.
-    pub fn repair(&self, placement_group: &PlacementGroup, me: NodeKey) -> Option<Vec<Member>> {
+    /// The nodes that have `failed`, the latest last, are tried only after every other, unless their copies count.
+    pub fn repair(
+        &self,
+        placement_group: &PlacementGroup,
+        me: NodeKey,
+        failed: &[NodeKey],
+    ) -> Option<Vec<Member>> {
+        let counted = self.counted(placement_group);
+        let failed =
+            Vec::from_iter(failed.iter().copied().filter(|&key| counted.iter().all(|it| it.id.key != key)));
         let seed =
             placement_group.holders.iter().fold(placement_group.id.upload.0, |seed, id| seed ^ id.key.0);
-        self.choose(self.preferred(placement_group, me), seed)
+        self.choose_despite(self.preferred(placement_group, me), seed, &failed, counted.len() < COPIES)
     }
 
     /// Who has the bytes of `placement_group`, likeliest first: holders that count, restarted ones, and then `me`.
@@ -98,6 +136,7 @@ impl Hosts {
 
     fn is_rack_down(&self, member: &Member) -> bool {
         member.rack.as_ref().is_some_and(|rack| self.racks_down.contains(rack))
+            && !self.heard.contains(&member.id)
     }
 }
 
@@ -149,7 +188,11 @@ mod tests {
         let hosts = Hosts::new(members.to_vec(), &silent.iter().map(|&index| members[index].id).collect());
         assert!(hosts.is_unsettled(placement_group, members[me].id));
         Some(
-            hosts.repair(placement_group, members[me].id.key)?.iter().map(|member| member.id.key.0).collect(),
+            hosts
+                .repair(placement_group, members[me].id.key, &[])?
+                .iter()
+                .map(|member| member.id.key.0)
+                .collect(),
         )
     }
 
@@ -179,8 +222,33 @@ mod tests {
         assert!(!Hosts::new(all.clone(), &[all[1].id, all[2].id].into()).could_spread(&crowded));
         let hosts = Hosts::new(all.clone(), &BTreeSet::new());
         assert!(hosts.could_spread(&crowded) && !hosts.is_unsettled(&crowded, all[0].id));
-        let [ours, theirs] = [0, 9].map(|me| hosts.repair(&crowded, NodeKey(me)).unwrap());
+        let [ours, theirs] = [0, 9].map(|me| hosts.repair(&crowded, NodeKey(me), &[]).unwrap());
         assert!(ours == theirs && !hosts.could_spread(&placement_group_on(&ours)));
+    }
+
+    #[test]
+    fn a_host_that_answers_gets_its_copy_although_its_neighbours_are_down() {
+        let all = in_racks("xxyyyy");
+        let crowded = placement_group_on(&all[..2]);
+
+        let hosts = Hosts::new(all.clone(), &[all[2].id, all[3].id].into()).having_heard([all[5].id].into());
+
+        assert!(hosts.could_spread(&crowded));
+        assert_eq!(hosts.repair(&crowded, NodeKey(0), &[]).unwrap()[1], all[5]);
+    }
+
+    #[test]
+    fn nodes_that_have_failed_are_tried_after_all_others_and_then_in_turn() {
+        let mut all = in_racks("xyyx");
+        let placement_group = placement_group_on(&all[..2]);
+        all[1].id.incarnation = Incarnation(2);
+        let hosts = Hosts::new(all, &BTreeSet::new());
+        let newcomer = |failed: &[u64]| {
+            let failed = Vec::from_iter(failed.iter().copied().map(NodeKey));
+            hosts.repair(&placement_group, NodeKey(0), &failed).unwrap()[1].id.key.0
+        };
+
+        assert_eq!([&[0][..], &[1], &[1, 2], &[1, 2, 3], &[2, 3, 1]].map(newcomer), [1, 2, 3, 1, 2]);
     }
 
     #[test]

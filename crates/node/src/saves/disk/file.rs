@@ -5,9 +5,12 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use tensorkeel_core::weights::{Blob, BlobHasher, ChunkHashes};
 use tensorkeel_protocol::saving::Safeguard;
+
+use super::calls::Calls;
 
 /// The device is set to work after this many bytes, so that the `fsync` at the end has little left to do.
 const WRITEBACK_BYTES: usize = 8 << 20;
@@ -16,20 +19,22 @@ const WRITEBACK_BYTES: usize = 8 << 20;
 pub(super) struct RawBlob {
     file: File,
     hashes: ChunkHashes,
+    calls: Arc<Calls>,
 }
 
 impl RawBlob {
-    pub(super) fn open(path: &Path, blob: Blob) -> io::Result<Self> {
-        let file = File::open(path)?;
+    pub(super) fn open(calls: &Arc<Calls>, path: &Path, blob: Blob) -> io::Result<Self> {
+        let file = calls.make(|| File::open(path))?;
         // Checked first, so that nothing is allocated for a length that the file does not have.
-        if Some(file.metadata()?.len()) != blob.len.checked_add(blob.chunk_hashes_len() as u64) {
+        if Some(calls.make(|| file.metadata())?.len()) != blob.len.checked_add(blob.chunk_hashes_len() as u64)
+        {
             return Err(damaged(&blob, "its length"));
         }
         let mut bytes = vec![0; blob.chunk_hashes_len()];
-        file.read_exact_at(&mut bytes, blob.len)?;
+        calls.make(|| file.read_exact_at(&mut bytes, blob.len))?;
         let hashes =
             ChunkHashes::verified(blob, &bytes).ok_or_else(|| damaged(&blob, "its list of hashes"))?;
-        Ok(Self { file, hashes })
+        Ok(Self { file, hashes, calls: calls.clone() })
     }
 
     pub(super) fn hashes(&self) -> &ChunkHashes {
@@ -38,7 +43,7 @@ impl RawBlob {
 
     pub(super) fn read_chunk(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
         let blob = self.hashes.blob();
-        self.file.read_exact_at(buffer, blob.chunk_range(index).start)?;
+        self.calls.make(|| self.file.read_exact_at(buffer, blob.chunk_range(index).start))?;
         if Safeguard::VerifyReads.is_on() && !self.hashes.verify(index, buffer) {
             return Err(damaged(&blob, &format!("chunk {index}")));
         }
@@ -55,23 +60,24 @@ pub(in crate::saves) struct BlobWriter {
     file: io::Result<File>,
     hasher: BlobHasher,
     unflushed_bytes: usize,
+    calls: Arc<Calls>,
 }
 
 impl BlobWriter {
-    pub(super) fn create(path: PathBuf, blob: Blob) -> Self {
-        let file = File::create_new(&path);
-        Self { blob, path, file, hasher: BlobHasher::default(), unflushed_bytes: 0 }
+    pub(super) fn create(calls: Arc<Calls>, path: PathBuf, blob: Blob) -> Self {
+        let file = calls.make(|| File::create_new(&path));
+        Self { blob, path, file, hasher: BlobHasher::default(), unflushed_bytes: 0, calls }
     }
 
     pub(in crate::saves) fn write(&mut self, bytes: &[u8]) {
         let Ok(file) = &mut self.file else { return };
         self.hasher.update(bytes);
         self.unflushed_bytes += bytes.len();
-        if let Err(error) = file.write_all(bytes) {
+        if let Err(error) = self.calls.make(|| file.write_all(bytes)) {
             self.file = Err(error);
         } else if self.unflushed_bytes >= WRITEBACK_BYTES {
             self.unflushed_bytes = 0;
-            start_writeback(file);
+            self.calls.make(|| start_writeback(file));
         }
     }
 
@@ -82,15 +88,15 @@ impl BlobWriter {
         if Safeguard::VerifyWrites.is_on() && hashes.blob() != self.blob {
             return Ok(false);
         }
-        file.write_all(hashes.as_bytes())?;
-        start_writeback(file);
+        self.calls.make(|| file.write_all(hashes.as_bytes()))?;
+        self.calls.make(|| start_writeback(file));
         Ok(true)
     }
 
     /// Gives the completed file its name, but only once its bytes would survive a power cut.
     pub(super) fn persist(self, path: &Path) -> io::Result<()> {
-        self.file()?.sync_all()?;
-        fs::rename(&self.path, path)
+        self.calls.make(|| self.file()?.sync_all())?;
+        self.calls.make(|| fs::rename(&self.path, path))
     }
 
     fn file(&self) -> io::Result<&File> {
@@ -101,7 +107,7 @@ impl BlobWriter {
 impl Drop for BlobWriter {
     fn drop(&mut self) {
         // After a rename there is nothing to remove. Any other leftover goes when the node next starts.
-        let _ = fs::remove_file(&self.path);
+        let _ = self.calls.make(|| fs::remove_file(&self.path));
     }
 }
 

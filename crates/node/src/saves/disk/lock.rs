@@ -54,10 +54,10 @@ impl Disk {
 impl PlacementGroupLock {
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
-        if !self.disk.root.exists() {
+        if !self.disk.calls.make(|| self.disk.root.exists()) {
             self.disk.is_root_durable.store(false, Ordering::SeqCst);
         }
-        fs::create_dir_all(self.disk.dir(self.placement_group))
+        self.disk.calls.make(|| fs::create_dir_all(self.disk.dir(self.placement_group)))
     }
 
     /// Whether `blob` is intact in this directory, or now is because another placement group had it. `read` is told of each chunk.
@@ -66,8 +66,9 @@ impl PlacementGroupLock {
         blob: Blob,
         mut read: impl FnMut(usize) -> io::Result<()>,
     ) -> io::Result<bool> {
+        let calls = &self.disk.calls;
         let mut is_intact = |path: &PathBuf| {
-            let Ok(raw) = RawBlob::open(path, blob) else { return false };
+            let Ok(raw) = RawBlob::open(calls, path, blob) else { return false };
             each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |chunk| read(chunk.len())).is_ok()
         };
         let path = self.disk.path(self.placement_group, &blob);
@@ -80,11 +81,12 @@ impl PlacementGroupLock {
             }
             // The link comes first, so that what is verified is this file whatever befalls the other name.
             let link = self.vacant_name(&blob);
-            found = fs::hard_link(self.disk.path(other, &blob), &link).is_ok() && is_intact(&link);
+            found =
+                calls.make(|| fs::hard_link(self.disk.path(other, &blob), &link)).is_ok() && is_intact(&link);
             if found {
-                fs::rename(&link, &path)?;
+                calls.make(|| fs::rename(&link, &path))?;
             }
-            let _ = fs::remove_file(link);
+            let _ = calls.make(|| fs::remove_file(link));
         }
         if found {
             self.disk.index.lock().add(self.placement_group, blob);
@@ -94,7 +96,7 @@ impl PlacementGroupLock {
 
     /// Starts a new file for `blob`.
     pub(in crate::saves) fn writer(&self, blob: Blob) -> BlobWriter {
-        BlobWriter::create(self.vacant_name(&blob), blob)
+        BlobWriter::create(self.disk.calls.clone(), self.vacant_name(&blob), blob)
     }
 
     /// Keeps what `writer` was given if it is the blob, and returns whether it is.
@@ -116,7 +118,7 @@ impl PlacementGroupLock {
         // The first time, any directory on the way here may be new, the data directory included.
         let levels = if self.disk.is_root_durable.load(Ordering::SeqCst) { 2 } else { usize::MAX };
         for dir in self.disk.dir(self.placement_group).ancestors().take(levels) {
-            match File::open(dir).and_then(|dir| dir.sync_all()) {
+            match self.disk.calls.make(|| File::open(dir)?.sync_all()) {
                 Err(error) if dir.starts_with(self.disk.root.parent().unwrap_or(dir)) => return Err(error),
                 // Further up lie directories that may not be ours to read, or on read-only file systems.
                 _ => {}
@@ -130,10 +132,10 @@ impl PlacementGroupLock {
     pub(in crate::saves) fn remove_damaged(&mut self) -> io::Result<()> {
         for blob in self.disk.blobs_of(self.placement_group) {
             let path = self.disk.path(self.placement_group, &blob);
-            let read = RawBlob::open(&path, blob)
+            let read = RawBlob::open(&self.disk.calls, &path, blob)
                 .and_then(|raw| each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |_| Ok(())));
             match read.map_err(|error| error.kind()) {
-                Err(io::ErrorKind::InvalidData) => fs::remove_file(path)?,
+                Err(io::ErrorKind::InvalidData) => self.disk.calls.make(|| fs::remove_file(path))?,
                 Err(io::ErrorKind::NotFound) => {}
                 _ => continue,
             }
@@ -147,7 +149,7 @@ impl PlacementGroupLock {
         for blob in self.disk.blobs_of(self.placement_group) {
             self.disk.index.lock().remove(self.placement_group, blob);
         }
-        match fs::remove_dir_all(self.disk.dir(self.placement_group)) {
+        match self.disk.calls.make(|| fs::remove_dir_all(self.disk.dir(self.placement_group))) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => self.removed = true,
         }
@@ -167,7 +169,7 @@ impl PlacementGroupLock {
     fn vacant_name(&self, blob: &Blob) -> PathBuf {
         let mut name = self.disk.path(self.placement_group, blob).into_os_string();
         name.push(UNFINISHED);
-        let _ = fs::remove_file(&name);
+        let _ = self.disk.calls.make(|| fs::remove_file(&name));
         name.into()
     }
 }

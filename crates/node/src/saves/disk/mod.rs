@@ -4,13 +4,16 @@
 //! deleting one upload can never take bytes from another. Nothing that is read here is trusted: every chunk is
 //! verified before it leaves, and damage is reported for repair. Methods that block say so.
 
+mod calls;
 mod file;
 mod lock;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -20,13 +23,22 @@ use smallvec::SmallVec;
 use tensorkeel_core::weights::{Blob, ChunkHashes, Hash, MAX_BLOB_BYTES, PlacementGroupId, UploadId};
 use tokio::sync::Notify;
 
+use calls::Calls;
 use file::RawBlob;
-pub(super) use file::each_chunk;
+pub(super) use file::{BlobWriter, each_chunk};
 pub(super) use lock::PlacementGroupLock;
 
 /// The directory's name ends in the version of its format.
 const DIRECTORY_PREFIX: &str = "weights-";
 const FORMAT: u32 = 1;
+/// The bounds on how long one call may take before the disk is taken to hang. A busy disk's `fsync` takes seconds.
+const HANG: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
+/// Whoever waits for a call that has lasted this long is making no progress.
+const STALL: Duration = Duration::from_secs(1);
+/// No file is opened while so many calls hang. Each holds a thread, and those that serve peers serve sessions too.
+const MAX_HUNG_CALLS: usize = 32;
+/// The most that the page cache keeps in one piece.
+const PROBE_BYTES: u64 = 2 << 20;
 
 /// The saved weights on this node.
 pub(crate) struct Disk {
@@ -35,6 +47,8 @@ pub(crate) struct Disk {
     is_root_durable: AtomicBool,
     index: Mutex<Index>,
     changed: Notify,
+    calls: Arc<Calls>,
+    hung_after: OnceLock<Duration>,
 }
 
 #[derive(Default)]
@@ -73,8 +87,8 @@ impl Disk {
             }
         }
 
-        let disk =
-            Self { root, is_root_durable: false.into(), index: Mutex::default(), changed: Notify::new() };
+        let (is_root_durable, index, changed, calls, hung_after) = Default::default();
+        let disk = Self { root, is_root_durable, index, changed, calls, hung_after };
         for placement_group in names_in(&disk.root)?.iter().filter_map(|name| parse_placement_group(name)) {
             disk.index.lock().placement_groups.entry(placement_group).or_default();
             for name in names_in(&disk.dir(placement_group))? {
@@ -97,15 +111,64 @@ impl Disk {
 
     /// Opens `blob` and verifies the hashes of its chunks. Blocks.
     pub(crate) fn open(self: &Arc<Self>, blob: Blob) -> io::Result<BlobFile> {
+        self.check_threads()?;
         let mut failure =
             io::Error::new(io::ErrorKind::NotFound, format!("{:?} is not on this disk", blob.hash));
         for placement_group in self.placement_groups_with(&blob) {
-            match RawBlob::open(&self.path(placement_group, &blob), blob) {
+            match RawBlob::open(&self.calls, &self.path(placement_group, &blob), blob) {
                 Ok(raw) => return Ok(BlobFile { disk: self.clone(), placement_group, raw }),
                 Err(error) => failure = self.report_damage(placement_group, error),
             }
         }
         Err(failure)
+    }
+
+    /// What each file of `blob` has in `range`, however damaged it is elsewhere. None of it is verified. Blocks.
+    pub(super) fn read_unverified(&self, blob: Blob, range: Range<u64>) -> Vec<Vec<u8>> {
+        let mut readings = Vec::new();
+        for placement_group in self.placement_groups_with(&blob) {
+            let (path, mut bytes) =
+                (self.path(placement_group, &blob), vec![0; (range.end - range.start) as usize]);
+            let read = || fs::File::open(path)?.read_exact_at(&mut bytes, range.start);
+            if self.check_threads().and_then(|()| self.calls.make(read)).is_ok() && !readings.contains(&bytes)
+            {
+                readings.push(bytes);
+            }
+        }
+        readings
+    }
+
+    /// Has the disk taken to hang once a call has lasted for `period`, as far as that is sensible.
+    pub(super) fn set_hung_after(&self, period: Duration) {
+        self.hung_after.get_or_init(|| period.clamp(HANG.start, HANG.end));
+    }
+
+    /// Whether a call has lasted so long that no copy here can be relied on.
+    pub(super) fn is_hung(&self) -> bool {
+        self.calls.older_than(self.hung_after.get().copied().unwrap_or(HANG.end)) > 0
+    }
+
+    /// Whether a call has lasted for long, though it may well end yet.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.calls.older_than(STALL) > 0
+    }
+
+    /// Reads a byte from the device, so that a disk which nobody else reads is seen to hang. Blocks.
+    pub(super) fn probe(&self) {
+        let first = self.index.lock().blobs.iter().next().map(|(blob, places)| self.path(places[0], blob));
+        let read = |path| {
+            let file = fs::File::open(path)?;
+            rustix::fs::fadvise(&file, 0, PROBE_BYTES.try_into().ok(), rustix::fs::Advice::DontNeed)?;
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+            file.read_at(&mut [0], 0)
+        };
+        // Errors are for the scrubber to find.
+        let _ = self.calls.make(|| first.map(read));
+    }
+
+    /// Lists `placement_group` as one that is about to have a directory. It touches no file.
+    pub(super) fn expect(&self, placement_group: PlacementGroupId) {
+        self.index.lock().placement_groups.entry(placement_group).or_default();
     }
 
     /// Every placement group that has a directory here, or is about to.
@@ -151,10 +214,18 @@ impl Disk {
 
     /// Makes the next read of `placement_group` come from the device instead of the page cache. Blocks.
     pub(super) fn forget_cached(&self, placement_group: PlacementGroupId, blobs: &[Blob]) {
-        for file in blobs.iter().filter_map(|blob| fs::File::open(self.path(placement_group, blob)).ok()) {
+        let open = |blob| self.calls.make(|| fs::File::open(self.path(placement_group, blob))).ok();
+        for file in blobs.iter().filter_map(open) {
             // It is only advice.
-            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+            let _ = self.calls.make(|| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed));
         }
+    }
+
+    fn check_threads(&self) -> io::Result<()> {
+        if self.calls.older_than(HANG.start) >= MAX_HUNG_CALLS {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "the disk hangs"));
+        }
+        Ok(())
     }
 
     fn placement_groups_with(&self, blob: &Blob) -> SmallVec<[PlacementGroupId; 1]> {
@@ -204,9 +275,13 @@ impl BlobFile {
 
     /// Fills `buffer`, which has the chunk's length, with the chunk `index`. After an error it holds anything. Blocks.
     pub(crate) fn read_chunk(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
-        self.raw
-            .read_chunk(index, buffer)
-            .map_err(|error| self.disk.report_damage(self.placement_group, error))
+        let Err(error) = self.raw.read_chunk(index, buffer) else { return Ok(()) };
+        let (error, blob) = (self.disk.report_damage(self.placement_group, error), self.hashes().blob());
+        // Another placement group may have a file of its own, and this one may never be mended.
+        let readings = self.disk.read_unverified(blob, blob.chunk_range(index));
+        let intact = readings.iter().find(|bytes| self.hashes().verify(index, bytes)).ok_or(error)?;
+        buffer.copy_from_slice(intact);
+        Ok(())
     }
 
     /// Passes every chunk to `sink`, in order and verified. Blocks.

@@ -88,6 +88,20 @@ fn damage_anywhere_in_a_file_is_reported_and_never_read_or_adopted() {
 }
 
 #[test]
+fn a_damaged_file_does_not_hide_an_intact_one_beside_it() {
+    let ((_dir, disk), (bytes, blob)) = (saved(), contents());
+    let mut lock = lock(&disk, 2);
+    assert!(put(&mut lock, blob, &bytes));
+    lock.sync().unwrap();
+
+    let file = fs::File::options().write(true).open(disk.path(placement_group(1), &blob)).unwrap();
+    file.write_all_at(b"rot", CHUNK_BYTES as u64).unwrap();
+
+    assert!(read(&disk, blob).unwrap() == bytes);
+    assert_eq!(disk.take_damaged(), [placement_group(1)].into());
+}
+
+#[test]
 fn weights_of_another_format_are_refused() {
     let dir = tempfile::tempdir().unwrap();
     fs::create_dir(dir.path().join("weights-2")).unwrap();

@@ -3,6 +3,7 @@
 mod certificates;
 mod clocks;
 pub(crate) mod restores;
+mod unlisted;
 mod upgrades;
 
 use anyhow::Result;

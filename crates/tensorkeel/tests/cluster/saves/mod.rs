@@ -3,6 +3,7 @@
 mod catalog;
 pub(crate) mod crashes;
 pub(crate) mod publishing;
+mod repairs;
 pub(crate) mod upkeep;
 
 use std::collections::BTreeSet;

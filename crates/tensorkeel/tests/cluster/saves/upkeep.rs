@@ -9,7 +9,7 @@ use tensorkeel_core::NodeKey;
 
 use super::*;
 
-async fn saved_on(hosts: usize, node_args: &[&str]) -> Result<(LocalCluster, Files, Vec<usize>)> {
+pub(super) async fn saved_on(hosts: usize, node_args: &[&str]) -> Result<(LocalCluster, Files, Vec<usize>)> {
     let (cluster, files) = (LocalCluster::start(options(hosts, node_args)).await?, Files::new(0..6));
     files.publish(&cluster.connect(0).await?, "1").await?;
     let holders = files.on_disks(&cluster);
@@ -246,7 +246,7 @@ async fn a_restart_costs_few_requests_for_each_version_and_no_reading_of_the_oth
     Ok(())
 }
 
-fn flip(cluster: &LocalCluster, host: usize, shard: &[u8], at: usize) -> std::io::Result<()> {
+pub(super) fn flip(cluster: &LocalCluster, host: usize, shard: &[u8], at: usize) -> std::io::Result<()> {
     let file = fs::File::options().write(true).open(paths_of(cluster, host, shard).remove(0))?;
     file.write_all_at(&[shard[at] ^ 1], at as u64)
 }

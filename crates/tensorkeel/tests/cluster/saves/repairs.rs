@@ -1,0 +1,112 @@
+//! Repairs among hosts and disks that keep failing.
+
+use tensorkeel_cluster::Disk;
+use tensorkeel_core::weights::publish::socket_beside;
+
+use super::upkeep::{flip, saved_on};
+use super::*;
+
+async fn publish_many(client: &Client, versions: u64) -> Result<Vec<Files>> {
+    let versions = Vec::from_iter((0..versions).map(|version| Files::new([2 * version])));
+    for (version, files) in versions.iter().enumerate() {
+        files.publish(client, &version.to_string()).await?;
+    }
+    Ok(versions)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_restarts_in_a_loop_is_replaced() -> Result<()> {
+    let (cluster, files, holders) = saved_on(4, &["--repair-after=3s"]).await?;
+    // From now on it ends just after it has joined.
+    cluster.kill(holders[1]).await?;
+    let socket = socket_beside(&cluster.socket(holders[1])?);
+    fs::remove_file(&socket).and_then(|()| fs::create_dir(&socket))?;
+
+    until("there are two copies again", async || {
+        assert!(cluster.restart(holders[1], Disk::Empty).await.is_err());
+        sleep(Duration::from_millis(300)).await;
+        Ok(files.on_disks(&cluster).len() == 2)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repair_goes_on_past_a_silent_newcomer() -> Result<()> {
+    let cluster = LocalCluster::start(options(4, &["--repair-after=1s"])).await?;
+    let versions = publish_many(&cluster.connect(3).await?, 24).await?;
+    let newcomer = cluster.add_host().await?;
+
+    cluster.pause(3)?;
+    cluster.pause(newcomer)?;
+
+    let is_safe = |files: &Files| files.on_disks(&cluster).iter().filter(|&&host| host < 3).count() >= 2;
+    until("all have two copies on running hosts", async || Ok(versions.iter().all(is_safe))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_move_apart_when_one_host_of_the_other_rack_is_back() -> Result<()> {
+    let racks = ["a", "a", "a", "b", "b", "b", "b"].map(String::from).into();
+    let cluster = LocalCluster::start(ClusterOptions { racks, ..options(7, &["--repair-after=4s"]) }).await?;
+    for host in 3..7 {
+        cluster.kill(host).await?;
+    }
+    let versions = publish_many(&cluster.connect(0).await?, 24).await?;
+
+    cluster.restart(3, Disk::Same).await?;
+
+    until("they are apart", async || Ok(versions.iter().all(|it| it.on_disks(&cluster).contains(&3)))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hung_disk_is_replaced_and_keeps_neither_its_engines_nor_its_drain_waiting() -> Result<()> {
+    let (cluster, files, holders) = saved_on(4, &["--repair-after=1s", "--scrub-interval=1s"]).await?;
+    let hung = holders[1];
+    // Whoever opens a pipe that has no writer waits for ever.
+    cluster.pause(hung)?;
+    for path in files_on(&cluster, hung) {
+        fs::remove_file(&path)?;
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU)?;
+    }
+    cluster.resume(hung).await?;
+
+    let client = cluster.connect(hung).await?;
+    let loaded = client.with_timeout(TIMEOUT).weights(MODEL, "1").await?;
+    assert!(*loaded.shard(&files.0[1].0).await? == files.0[1].1);
+
+    until("its copy is made anew", async || {
+        let counted = counted(&cluster, &client.locate(MODEL, "1").await?, &[hung]).await?;
+        Ok(counted.len() == 2)
+    })
+    .await?;
+    client.set_draining(&cluster.name(hung), true).await?;
+    until("it is drained", async || Ok(client.remains(&cluster.name(hung)).await?.is_drained())).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rot_in_different_places_of_both_copies_of_one_shard_is_mended() -> Result<()> {
+    let (cluster, files, _) = saved_on(2, &["--scrub-interval=200ms", "--repair-after=1s"]).await?;
+    let whole = |shard: usize| fs::read(paths_of(&cluster, 0, &files.0[shard].1).remove(0));
+    let expected: Vec<_> = (0..6).map(whole).collect::<Result<_, _>>()?;
+    let flip_anywhere = |host, shard: usize, at: usize| {
+        let mut bytes = expected[shard].clone();
+        bytes[at] ^= 1;
+        fs::write(paths_of(&cluster, host, &files.0[shard].1).remove(0), bytes)
+    };
+
+    (0..2).try_for_each(|host| cluster.pause(host))?;
+    // Two chunks, one chunk twice, a chunk and the list of hashes, and both lists.
+    for (host, at) in [(0, 5), (1, 599_000)] {
+        flip(&cluster, host, &files.0[1].1, at)?;
+        flip(&cluster, host, &files.0[2].1, at / 10)?;
+        flip_anywhere(host, 3, at + 1_010)?;
+        flip_anywhere(host, 5, 600_040 + host)?;
+    }
+    for host in 0..2 {
+        cluster.resume(host).await?;
+    }
+
+    let is_whole = |host, shard: usize| {
+        fs::read(paths_of(&cluster, host, &files.0[shard].1).remove(0)).is_ok_and(|it| it == expected[shard])
+    };
+    until("both are whole", async || Ok((0..6).all(|shard| is_whole(0, shard) && is_whole(1, shard)))).await
+}
