@@ -9,7 +9,7 @@ is on a network for management. Eight seconds later the six healthy hosts open s
 same rack instead.
 """
 
-# Seconds: 40
+# Seconds: 45
 
 import os
 import signal
@@ -45,7 +45,11 @@ def run(folder, rack, fault):
             for host in lost:
                 os.kill(cluster.pid(host), signal.SIGKILL)
         else:
+            # Both sides race for the shards. This has them start together.
+            cluster.metadata.pause()
             cluster.partition(lost, rest)
+            time.sleep(1.5)
+            cluster.metadata.resume()
         time.sleep(8)
         statuses, failed = [cluster.connect(host).status() for host in rest], 0
         for number in range(60):
