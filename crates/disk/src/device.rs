@@ -6,12 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
-use tensorkeel_shaper::{Shaper, Urgency};
+use tensorkeel_shaper::{Shaper, TurnHold, Urgency};
 
 use crate::Fault;
 use crate::buffer::{Buffer, Pool};
@@ -21,18 +21,36 @@ use crate::layout::{Entry, Layout, PAGE};
 
 /// The most to move in one operation, so that its time says something about the drive.
 const MAX_OPERATION_BYTES: usize = 4 << 20;
+/// How often background work that waits for turns looks whether it has been given precedence itself.
+const PRECEDENCE_POLL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Device {
     file: CacheFile,
     shaper: Arc<Shaper>,
     /// While others hold this too, nothing yields to turns.
     pub(crate) precedence: Arc<()>,
+    /// How many reads for turns are under way.
+    turns: Mutex<usize>,
+    turns_ended: Condvar,
     pub(crate) pool: Pool,
     health: Mutex<Health>,
     fault: Mutex<Option<Fault>>,
     pub(crate) written_bytes: AtomicU64,
     pub(crate) read_bytes: AtomicU64,
     pub(crate) errors: AtomicU64,
+}
+
+/// See [`Device::begin_turn`].
+pub(crate) struct TurnRead<'a> {
+    device: &'a Device,
+    _hold: TurnHold<'a>,
+}
+
+impl Drop for TurnRead<'_> {
+    fn drop(&mut self) {
+        *self.device.turns.lock() -= 1;
+        self.device.turns_ended.notify_all();
+    }
 }
 
 impl Device {
@@ -42,6 +60,8 @@ impl Device {
             file,
             shaper,
             precedence: Arc::default(),
+            turns: Mutex::default(),
+            turns_ended: Condvar::new(),
             pool,
             health: Mutex::default(),
             fault: Mutex::default(),
@@ -64,9 +84,16 @@ impl Device {
         *self.health.lock() = Health::default();
     }
 
+    /// Under a cap, and while the result lives, this drive's background work waits. That of other drives gets the time
+    /// that the turn leaves unused, so no drive waits for a slow one.
+    pub(crate) fn begin_turn(&self) -> TurnRead<'_> {
+        *self.turns.lock() += 1;
+        TurnRead { device: self, _hold: self.shaper.hold_for_turn() }
+    }
+
     pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], urgency: Urgency) -> io::Result<()> {
         for part in into.chunks_mut(self.operation_bytes()) {
-            self.shaper.pass(part.len(), self.urgency(urgency), false);
+            self.pass(part.len(), urgency);
             self.operate(|| self.file.file.read_exact_at(part, offset))?;
             self.read_bytes.fetch_add(part.len() as u64, Relaxed);
             offset += part.len() as u64;
@@ -109,7 +136,7 @@ impl Device {
 
     pub(crate) fn write(&self, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
         for part in bytes.chunks(self.operation_bytes()) {
-            self.shaper.pass(part.len(), self.urgency(Urgency::Background), false);
+            self.pass(part.len(), Urgency::Background);
             self.operate(|| {
                 let powered = (self.steps(part.len() as u64 / PAGE) * PAGE) as usize;
                 match *self.fault.lock() {
@@ -153,6 +180,16 @@ impl Device {
             Err(Errno::NXIO) => u64::MAX,
             Err(_) => offset,
         }
+    }
+
+    fn pass(&self, bytes: usize, asked: Urgency) {
+        if self.shaper.bytes_per_s().is_some() {
+            let mut turns = self.turns.lock();
+            while *turns > 0 && self.urgency(asked) == Urgency::Background {
+                self.turns_ended.wait_for(&mut turns, PRECEDENCE_POLL);
+            }
+        }
+        self.shaper.pass(bytes, self.urgency(asked), false);
     }
 
     /// Who goes first under the rate cap.

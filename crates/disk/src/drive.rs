@@ -78,7 +78,9 @@ impl Drive {
     /// Returns `None` if the record is not here, and removes it if it is not intact.
     pub(crate) fn read(self: &Arc<Self>, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
         let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
+        let turn = (urgency == Urgency::Turn).then(|| self.device.begin_turn());
         let result = self.read_pieces(id, &extents, urgency);
+        drop(turn);
         let mut index = self.index.lock();
         index.unpin(&extents);
         if matches!(result, Ok(None)) && index.get(id) == Some(extents) {
@@ -92,7 +94,7 @@ impl Drive {
 
     pub(crate) fn read_start(self: &Arc<Self>, id: RecordId, len: u32) -> io::Result<Option<Contents>> {
         let Some(extents) = self.index.lock().pin(id) else { return Ok(None) };
-        let first = extents[0];
+        let (first, _turn) = (extents[0], self.device.begin_turn());
         let result = if extents.len() > 1 && first.content_bytes() < len {
             self.read_pieces(id, &extents, Urgency::Turn)
         } else {

@@ -61,6 +61,12 @@ impl Shaper {
         self.wire.as_ref().map_or(0, |wire| wire.lock().turn_bytes)
     }
 
+    /// A turn keeps its precedence for as long as the result lives, however long it takes between two pieces.
+    pub fn hold_for_turn(&self) -> TurnHold<'_> {
+        self.wire.iter().for_each(|wire| wire.lock().holds += 1);
+        TurnHold(self)
+    }
+
     /// Blocks until `bytes` of payload have had their time. `express` goes before other background traffic.
     pub fn pass(&self, bytes: usize, urgency: Urgency, express: bool) {
         let Some(wire) = &self.wire else { return };
@@ -98,6 +104,15 @@ impl Shaper {
     }
 }
 
+/// See [`Shaper::hold_for_turn`].
+pub struct TurnHold<'a>(&'a Shaper);
+
+impl Drop for TurnHold<'_> {
+    fn drop(&mut self) {
+        self.0.wire.iter().for_each(|wire| wire.lock().holds -= 1);
+    }
+}
+
 /// The arithmetic, apart from clocks and threads.
 struct Wire {
     bytes_per_s: u64,
@@ -107,6 +122,8 @@ struct Wire {
     booked_until: Instant,
     control_until: Instant,
     turns_until: Instant,
+    /// The turns that are under way, whenever they last booked.
+    holds: usize,
     turn_bytes: u64,
     /// Background bytes that are waiting to book.
     queued_bytes: usize,
@@ -128,6 +145,7 @@ impl Wire {
             booked_until: now,
             control_until: now,
             turns_until: now,
+            holds: 0,
             turn_bytes: 0,
             queued_bytes: 0,
         }
@@ -146,8 +164,10 @@ impl Wire {
 
     fn book(&mut self, now: Instant, bytes: usize, urgency: Urgency) -> Booking {
         if urgency == Urgency::Background {
-            let earliest = if now < self.turns_until {
-                // Take only time that is about to be lost.
+            // Behind a turn, take only time that is about to be lost.
+            let earliest = if self.holds > 0 {
+                self.booked_until + self.credit
+            } else if now < self.turns_until {
                 (self.booked_until + self.credit).min(self.turns_until)
             } else {
                 self.booked_until
@@ -178,7 +198,7 @@ impl Wire {
     /// Gives background bytes the next free time, if that is `within` reach and no turn is under way.
     fn book_ahead(&mut self, now: Instant, bytes: usize, within: Duration) -> Booking {
         let start = self.booked_until;
-        if now < self.turns_until || start.saturating_duration_since(now) > within {
+        if self.holds > 0 || now < self.turns_until || start.saturating_duration_since(now) > within {
             return self.book(now, bytes, Urgency::Background);
         }
         self.booked_until = self.extend(start, now, bytes);
@@ -297,6 +317,18 @@ mod tests {
 
         wire.book(now, piece, Urgency::Turn);
         assert!(matches!(wire.book_ahead(now, piece, Duration::MAX), Booking::RetryAt(_)));
+    }
+
+    #[test]
+    fn behind_a_turn_that_is_slow_between_pieces_the_background_gets_only_what_would_be_lost() {
+        let mut wire = Wire::new(1_000_000, Instant::now());
+        let (now, piece) = (Instant::now() + Duration::from_secs(60), wire.piece_bytes);
+        wire.holds = 1;
+        wire.book(now, piece, Urgency::Turn);
+        let (soon, lost) = (wire.booked_until + 2 * TURN_LINGER, wire.booked_until + wire.credit);
+
+        assert!(matches!(wire.book_ahead(soon, piece, Duration::MAX), Booking::RetryAt(at) if at == lost));
+        assert!(matches!(wire.book_ahead(lost, piece, Duration::MAX), Booking::Ends(_)));
     }
 
     #[test]

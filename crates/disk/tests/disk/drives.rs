@@ -94,3 +94,26 @@ fn a_turn_reads_before_the_background() {
         assert!(read(turn, Urgency::Turn) < background_ended.join().unwrap());
     });
 }
+
+/// The first delay is shorter than the time that a piece takes at this rate, and the second longer.
+#[test]
+fn a_turn_keeps_its_precedence_while_a_busy_drive_answers() {
+    for delay in [5, 50].map(std::time::Duration::from_millis) {
+        let mut host = Host::new(1, 4 * MIB);
+        let (turn, background) = (Item(0, 600 * KIB), Item(1, 400 * KIB));
+        write(&host.open().0, &[turn, background]).unwrap();
+        host.options.bytes_per_s = Some(1_000_000);
+        let (drives, _) = host.open();
+        drives.inject(None, Some(Fault::Slow(delay)));
+        let read = |item: Item, urgency| drives.read(item.id(), urgency).map(|_| Instant::now()).unwrap();
+        let read_bytes = drives.usage().read_bytes;
+        std::thread::scope(|scope| {
+            let turn_ended = scope.spawn(|| read(turn, Urgency::Turn));
+            while drives.usage().read_bytes == read_bytes {
+                std::thread::yield_now();
+            }
+            let background_ended = read(background, Urgency::Background);
+            assert!(turn_ended.join().unwrap() < background_ended, "with {delay:?}");
+        });
+    }
+}
