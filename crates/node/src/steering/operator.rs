@@ -13,6 +13,7 @@ use tensorkeel_core::{
     Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, Slot,
 };
 use tensorkeel_memory::Arena;
+use tensorkeel_protocol::state::Command;
 use tokio::time::{Instant, sleep};
 
 use crate::directory::Directory;
@@ -93,7 +94,11 @@ impl Operator {
 
     async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<OperatorResponse> {
         match question {
-            Question::Sessions(config, namespace) => self.list_here(&config, namespace.as_ref()),
+            Question::Sessions(config, namespace) => {
+                // A deposed owner cannot commit this entry, which changes nothing. If its successor does, it hears of that.
+                self.directory.commit(config.shard.0, Command::Cancel(None), deadline, drop).await?;
+                self.list_here(&config, namespace.as_ref())
+            }
             Question::Retain(session, retention) => {
                 self.sessions.retain(&session, retention, deadline).await.map(|()| OperatorResponse::Done)
             }
@@ -154,7 +159,8 @@ impl Operator {
                 .filter(|member| member.id == node)
                 .map(|member| &member.name)
         };
-        let (state, owner) = (directory.state_of(config), name(config.owner));
+        let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
+        let (state, owner) = (directory.state_at(config.shard.0).filter(|_| is_current), name(config.owner));
         let (state, owner) =
             state.zip(owner).ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
         let sessions =

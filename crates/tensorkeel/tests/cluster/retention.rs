@@ -125,3 +125,22 @@ async fn a_dead_hosts_sessions_are_forgotten_unless_a_copy_is_left() -> Result<(
     assert_eq!(cluster.caches[2].home("reopened").await?.as_str(), "host-2");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_deposed_owner_does_not_list_from_its_old_state() -> Result<()> {
+    let cluster = small(4).await?;
+    let name = cluster.name_owned_by(0, "late").await?;
+    cluster.isolate(0).await?;
+    eventually("another host has the shard", async || Ok(cluster.caches[1].open(&name).await.is_ok()))
+        .await?;
+
+    // The calls begin while host 0 still takes itself for the owner.
+    let rejoined = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster.heal().await
+    };
+    let (listed, rejoined) = tokio::join!(cluster.caches[0].sessions(), rejoined);
+    rejoined?;
+    assert_eq!(listed?.len(), 1);
+    Ok(())
+}
