@@ -55,6 +55,10 @@ pub(super) struct Migration {
     moving: Vec<(Arc<SessionId>, NodeId, Time)>,
     /// When the last round that has been planned began, and whether it found nothing to move.
     planned: Option<(Time, bool)>,
+    /// That round withheld all sessions, because only chains seemed to be at stake.
+    withheld_sessions: bool,
+    /// Those that it passed over only because their reservations were waiting.
+    growing: Vec<Arc<SessionId>>,
     /// The sessions that have just been moved here, and when.
     arrived: VecDeque<(SessionId, Time)>,
     /// When a move from or to this node last ended.
@@ -87,6 +91,8 @@ impl Migration {
             has_progressed: false,
             moving: Vec::new(),
             planned: None,
+            withheld_sessions: false,
+            growing: Vec::new(),
             arrived: VecDeque::new(),
             last_move: None,
             was_awaited: false,
@@ -111,7 +117,9 @@ impl Migration {
         match self.planned {
             _ if !self.is_enabled => false,
             Some((began, _)) if peers_are_full && since.since(began) <= FRESH => false,
-            Some((began, true)) => began < since || !self.was_awaited,
+            Some((began, true)) => {
+                began < since || !self.was_awaited || self.withheld_sessions && !only_chains
+            }
             _ => true,
         }
     }
@@ -171,20 +179,25 @@ impl Migration {
         self.peers_have_capacity = most >= self.capacity_bytes / AMPLE_DIVISOR;
         self.peers_take_chains = most >= self.capacity_bytes / CHAINS_DIVISOR;
         let is_needed = wanted_bytes > 0 && self.moving.is_empty();
-        let may_move = |it: &Candidate| {
+        self.withheld_sessions = only_chains && !self.peers_take_chains && most > margin;
+        let could_move = |it: &Candidate| {
             // One that has been used here since it was tried has come back.
             let was_tried =
                 || self.refused.iter().any(|(id, then)| *id == it.session && it.last_use <= *then);
             let is_new =
                 || self.arrived.iter().any(|(id, when)| *id == *it.session && began.since(*when) < REST);
             (!(it.is_chain || only_chains) || self.peers_take_chains)
-                && !(it.is_pinned || was_tried() || is_growing(&it.session) || is_new())
+                && !(it.is_pinned || was_tried() || is_new())
         };
+        let may_move = |it: &Candidate| could_move(it) && !is_growing(&it.session);
         let (mut idle, mut busy) = if most > margin {
             candidates(table, self.capacity_bytes / CANDIDATES_DIVISOR, may_move)
         } else {
             Default::default()
         };
+        let is_passed_over =
+            |it: &&Candidate| is_growing(&it.session) && could_move(it) && most >= it.bytes + margin;
+        self.growing = idle.iter().chain(&busy).filter(is_passed_over).map(|it| it.session.clone()).collect();
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
         busy.retain(|it| is_awaited && self.moving.is_empty() && self.peers_have_capacity && may_move(it));
         idle.retain(may_move);
@@ -216,6 +229,13 @@ impl Migration {
             self.refused.clear();
         }
         moves
+    }
+
+    /// A reservation for `session` has been answered. A round that had to pass it over no longer shows that nothing can move.
+    pub(super) fn has_grown(&mut self, session: &SessionId) {
+        if let Some((_, was_in_vain)) = &mut self.planned {
+            *was_in_vain &= !self.growing.iter().any(|growing| **growing == *session);
+        }
     }
 
     pub(super) fn ended(&mut self, now: Time, session: Arc<SessionId>, last_use: u64) {

@@ -58,6 +58,8 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     compaction: Compaction,
     /// The only copies that have lately been evicted, and when the last was.
     losses: (u64, Time),
+    /// When one last went for a reservation that could not count on chains alone.
+    last_dear_loss: Option<Time>,
     /// Nothing migrates before this.
     paused_until: Time,
     evicted_bytes: u64,
@@ -162,6 +164,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             leaving,
             compaction,
             losses,
+            last_dear_loss: None,
             paused_until: Time::default(),
             evicted_bytes: 0,
             actions,
@@ -313,6 +316,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if waiter.claim.is_urgent && !matches!(attempt, Attempt::Granted(_)) {
             self.admission.last_shortage = now;
         }
+        if let (Some(session), Attempt::Granted(_) | Attempt::Refused) = (&waiter.claim.session, &attempt) {
+            self.migration.has_grown(session);
+        }
         match attempt {
             Attempt::Granted(grant) => self.outcomes.push_back((waiter.request, Some(grant))),
             Attempt::Refused => self.outcomes.push_back((waiter.request, None)),
@@ -369,6 +375,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             let bytes = self.evict(victim);
             if is_loss {
                 self.losses = (self.recent_loss_bytes(now) + bytes, now);
+                self.last_dear_loss = may_lose_sessions.then_some(now).or(self.last_dear_loss);
             }
             if self.allocator.free_bytes() >= claim.bytes
                 && let Some(grant) = self.allocator.allocate(request)
@@ -414,7 +421,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
         let may_migrate = now >= self.paused_until;
         // Only the first loss is put off by retries, so a cluster that is really full pays for them once.
-        let is_first_loss = !only_chains && self.recent_loss_bytes(now) == 0;
+        let is_first_loss = !only_chains && self.last_dear_loss.is_none_or(|last| now.since(last) >= CALM);
         let retries = self.migration.retries(now, since).filter(|_| may_migrate && is_first_loss);
         let asked = retries.map_or(since, |(last, _)| last);
         if may_migrate && self.migration.may_help(asked, overflows, only_chains) {

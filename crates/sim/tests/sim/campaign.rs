@@ -22,6 +22,11 @@ fn a_session_that_an_eviction_has_made_small_enough_migrates() {
     assert_eq!(run_memory_seed(4_008_479, false).failures, []);
 }
 
+#[test]
+fn a_session_that_was_passed_over_while_it_grew_migrates_once_it_has_its_memory() {
+    assert_eq!(run_memory_seed(38_220_263, false).failures, []);
+}
+
 /// About one seed in 750 breaks a promise if chains never migrate, and these were the first.
 #[test]
 fn chains_migrate_to_a_peer_that_is_far_from_full() {
