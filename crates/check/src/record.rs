@@ -153,6 +153,7 @@ pub enum FaultKind {
     OneWayPartition,
     CutPair,
     DeadLinks,
+    FlappingLinks,
     ShardMoves,
     SessionMoves,
     FullDisk,
@@ -175,8 +176,12 @@ pub enum FaultKind {
     FailingCache,
     ForeignCache,
     StopAll,
-    // Not injected: a node was seen to stand still.
+    // Not injected: a node was seen to stand still, for want of a processor.
     Stall,
+    // Not injected: a node was seen to stand still, although it could have run.
+    Hang,
+    // Not injected: the process that makes the calls was seen to stand still.
+    CallerStall,
     // Not injected: etcd was seen to stand still.
     EtcdStall,
 }
@@ -397,7 +402,7 @@ impl FaultKind {
     }
 
     pub(crate) fn is_injected(self) -> bool {
-        !matches!(self, Self::Stall | Self::EtcdStall)
+        !matches!(self, Self::Stall | Self::Hang | Self::CallerStall | Self::EtcdStall)
     }
 
     pub(crate) fn strikes_etcd(self) -> bool {

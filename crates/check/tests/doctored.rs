@@ -576,3 +576,80 @@ fn only_a_caller_with_a_limit_is_shed() {
     story.record.calls[2].is_limited = true;
     story.breaks(&[]);
 }
+
+#[test]
+fn a_handover_that_ended_before_an_outage_of_etcd_excuses_no_fallback() {
+    let later = |seconds: u64, story: Story| Story { now: story.now + seconds * 1_000_000, ..story };
+    let handed_over = later(5, Story::begun().token(0, 1, [1, 2, 3])).token(0, 2, [2, 3, 4]);
+    let outage = later(1, handed_over).fault(FaultKind::EtcdPause, &[0, 1, 2]);
+    assert!(later(1, outage).fall_back().says("fell back although"));
+}
+
+#[test]
+fn a_move_that_was_refused_has_not_happened() {
+    let moved = |answer| {
+        let story = Story::begun().call(0, Op::Move { session: S, to: 3 }, answer);
+        story.call(1, Op::Home { session: S }, Answer::Home(3))
+    };
+    moved(unconfirmed()).breaks(&[]);
+    moved(Answer::Refused("Full".into())).breaks(&[RightBytes]);
+    moved(miss()).breaks(&[RightBytes]);
+}
+
+#[test]
+fn a_call_is_late_only_by_as_long_as_its_caller_stood_still() {
+    let is_late = |stall: Option<(FaultKind, u64, u64)>| {
+        let mut story = Story::begun();
+        let call = &mut story.record.calls[1];
+        (call.deadline, call.end) = (Some(2_000_000), 4_000_000);
+        story.record.faults.extend(stall.map(|(kind, start, end)| lasting(kind, &[0], start, end)));
+        story.says("long after its timeout")
+    };
+    assert!(is_late(None));
+    assert!(!is_late(Some((FaultKind::CallerStall, 1_900_000, 3_900_000))));
+    assert!(is_late(Some((FaultKind::CallerStall, 2_000_000, 2_300_000))));
+    assert!(is_late(Some((FaultKind::CallerStall, 4_000_000, 9_000_000))));
+    assert!(is_late(Some((FaultKind::Pause, 1_900_000, 3_900_000))));
+}
+
+#[test]
+fn a_miss_is_not_excused_by_a_link_that_has_a_way_around_nor_by_a_node_that_hangs() {
+    use FaultKind::*;
+    let missed = |kind, targets: &[Host], since| {
+        let mut story = Story::default();
+        story.record.faults.push(lasting(kind, targets, 0, 10_000_000));
+        let (at, failure) = (since + 100, Some("no".into()));
+        story.record.expectations.push(Expectation { since, at, failure, ..Expectation::default() });
+        story
+    };
+    missed(CutPair, &[0, 1], 0).breaks(&[]);
+    missed(CutPair, &[0, 1], 5_000_000).breaks(&[NoMiss]);
+    missed(DeadLinks, &[0, 1, 2], 5_000_000).breaks(&[NoMiss]);
+    missed(FlappingLinks, &[0, 1, 2], 5_000_000).breaks(&[]);
+    missed(Partition, &[0, 1], 5_000_000).breaks(&[]);
+    missed(Stall, &[0], 0).breaks(&[]);
+    missed(Hang, &[0], 0).breaks(&[NoMiss]);
+}
+
+#[test]
+fn a_partition_excuses_a_handles_miss_only_if_it_divides_those_concerned() {
+    let missed = |side: &[Host], holders: &[Host]| {
+        let mut story = Story::default().token(0, 1, [0, 1, 2]).fault(FaultKind::Partition, side);
+        let (holders, handle, failure) = (holders.into(), Some((S, stamp(1))), Some("no".into()));
+        story.record.expectations.push(Expectation {
+            holders,
+            handle,
+            at: 100,
+            failure,
+            ..Default::default()
+        });
+        story
+    };
+    missed(&[3, 4], &[0, 1]).breaks(&[NoMiss]);
+    missed(&[3, 4], &[0, 3]).breaks(&[]);
+    missed(&[2, 4], &[0, 1]).breaks(&[]);
+}
+
+fn lasting(kind: FaultKind, targets: &[Host], start: u64, end: u64) -> Fault {
+    Fault { kind, targets: targets.into(), start, in_force: start..=end, end }
+}

@@ -8,7 +8,7 @@ use crate::record::{Answer, Call, Fault, FaultKind, Host, Micros, Op, Record};
 const SILENCE: Micros = 850_000;
 /// Links are made again, and a stranded shard gets its next token, within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
-/// A stall is dated from the last answer before it, which may be this much older.
+/// A stall is dated from the last answer before it, which may be this much older. An answer may be cut off this long after its commit.
 const ETCD_GAP: Micros = 100_000;
 
 pub(super) fn check(verdict: &mut Verdict<'_>) {
@@ -44,7 +44,7 @@ fn has_cause(record: &Record, call: &Call) -> bool {
     let tokens = || record.tokens.iter().filter(|issue| issue.slots.contains(&slot));
     // A shard that is sealed for a handover is silent until etcd is back. Every other one must go on without etcd.
     let holds_up_handover = |fault: &Fault| {
-        let around = fault.start.saturating_sub(RECOVERY)..=fault.end + RECOVERY;
+        let around = fault.start.saturating_sub(ETCD_GAP)..=fault.end + RECOVERY;
         is_outage_of_etcd(record, fault) && tokens().any(|issue| around.contains(&issue.seen))
     };
     if faults.iter().any(|fault| fault.start + SILENCE <= call.end && holds_up_handover(fault)) {
@@ -77,10 +77,10 @@ fn is_outage_of_etcd(record: &Record, fault: &Fault) -> bool {
 fn may_hide(fault: &Fault, member: Host, caller: Host) -> bool {
     use FaultKind::*;
     match fault.kind {
-        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall => {
+        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall | Hang => {
             fault.targets.contains(&member) || fault.targets.contains(&caller)
         }
-        Partition | OneWayPartition | CutPair | DeadLinks | StopAll => true,
+        Partition | OneWayPartition | CutPair | DeadLinks | FlappingLinks | StopAll => true,
         _ => false,
     }
 }

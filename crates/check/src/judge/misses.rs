@@ -31,18 +31,45 @@ fn is_excused(record: &Record, expected: &Expectation) -> bool {
     let strikes_holder = |fault: &Fault| fault.targets.iter().any(|host| expected.holders.contains(host));
     let may_be_anywhere =
         expected.holders.is_empty() || faults.iter().any(|it| it.kind.hands_over() && strikes_holder(it));
-    faults.iter().any(|fault| match fault.kind {
+    // If the caller stood still too, so did the whole machine.
+    let is_machine = |hang: &Fault| {
+        record.faults.iter().any(|it| it.kind == CallerStall && it.start <= hang.end && hang.start <= it.end)
+    };
+    let silences = |fault: &Fault| match fault.kind {
         Kill | EmptyDisk if is_planned(record, fault) => false,
-        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall => {
-            may_be_anywhere || strikes_holder(fault)
+        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall => true,
+        Hang => is_machine(fault),
+        _ => false,
+    };
+    faults.iter().any(|fault| match fault.kind {
+        Kill | OldDisk | EmptyDisk | Forget | Pause | LongPause | Isolate | Stall | Hang => {
+            silences(fault) && (may_be_anywhere || strikes_holder(fault))
+        }
+        Partition | OneWayPartition => may_be_anywhere || divides(record, fault, expected),
+        // Once a way around has been found, it holds for as long as the host that it leads through.
+        CutPair | DeadLinks => {
+            expected.since <= fault.start + RECOVERY
+                || faults.iter().any(|it| silences(it) || it.kind == Terminate)
         }
         // Filling one host sends its sessions to the others. After a stop, only what the disks took is left.
-        Partition | OneWayPartition | CutPair | DeadLinks | FullMemory | EnginePause | StopAll => true,
+        FlappingLinks | FullMemory | EnginePause | StopAll => true,
         Terminate | Drain | ShardMoves | SessionMoves | Overfill | Quota => false,
-        WrongClock | EngineKill | CorruptMemory => false,
+        WrongClock | EngineKill | CorruptMemory | CallerStall => false,
         FullDisk | CorruptDisk | CorruptCache | FailingCache | ForeignCache => false,
         EtcdKill | EtcdPause | EtcdOldDisk | EtcdEmptyDisk | EtcdFullDisk | EtcdCutOff | EtcdStall => false,
     })
+}
+
+/// Whether the hosts that held or asked for the blocks, and those that kept their list, were on different sides.
+fn divides(record: &Record, partition: &Fault, expected: &Expectation) -> bool {
+    let Some((session, _)) = expected.handle else { return true };
+    let (slot, since) = (session.slot(), partition.start.min(expected.since));
+    let tokens = || record.tokens.iter().filter(|issue| issue.slots.contains(&slot));
+    let later = tokens().filter(|issue| (since..=expected.at + RECOVERY).contains(&issue.seen));
+    let groups = tokens().rfind(|issue| issue.seen < since).into_iter().chain(later);
+    let hosts = groups.flat_map(|issue| &issue.group).map(|(host, _)| host).chain(&expected.holders);
+    let sides = Vec::from_iter(hosts.map(|host| partition.targets.contains(host)));
+    sides.contains(&true) && sides.contains(&false)
 }
 
 /// Whether the handle's session had gone with its shard, after deaths that allow that.

@@ -2,10 +2,10 @@
 
 use super::Verdict;
 use crate::Promise;
-use crate::record::Micros;
+use crate::record::{Call, FaultKind, Micros, Record};
 
-/// What a busy machine may add to a call's timeout.
-const LATE: Micros = 10_000_000;
+/// What a busy machine may add to a call's timeout, in delays that are each too short to be recorded.
+const LATE: Micros = 1_000_000;
 /// In a shorter run, a kind of call may have been drawn too seldom to say anything.
 const THOROUGH_SECONDS: f64 = 15.0;
 const ENOUGH_CALLS: u64 = 20;
@@ -39,7 +39,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
             verdict.add(demand.promise, demand.at, None, format!("needed {}, but: {failure}", demand.what));
         }
     }
-    for call in record.calls.iter().filter(|call| call.deadline.is_some_and(|by| call.end > by + LATE)) {
+    for call in record.calls.iter().filter(|call| is_late(record, call)) {
         verdict.blame(Promise::Progress, call, "a call went on long after its timeout");
     }
 
@@ -59,4 +59,13 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
         };
         verdict.add(Promise::Progress, 0, None, summary);
     }
+}
+
+/// A call ends by its timeout whatever its node does, so only a stall of the caller itself excuses it.
+fn is_late(record: &Record, call: &Call) -> bool {
+    let Some(deadline) = call.deadline.filter(|by| call.end > by.saturating_add(LATE)) else { return false };
+    let stalls = record.faults.iter().filter(|fault| fault.kind == FaultKind::CallerStall);
+    let stalled: Micros =
+        stalls.map(|it| it.end.min(call.end).saturating_sub(it.start.max(call.start))).sum();
+    call.end > deadline + LATE + stalled
 }

@@ -137,10 +137,6 @@ impl<'a> Histories<'a> {
             }
             (Op::Home { .. }, Answer::Home(home)) if migrates => Step::HomeOrMigrated(*home),
             (Op::Home { .. }, Answer::Home(home)) => Step::Home(*home),
-            // A move can fail after its commit, if the target is lost before it is done.
-            (Op::Move { to, .. }, Answer::Refused(_) | Answer::Miss(_)) => {
-                return self.push(session, call, Some(call.end), Claim::Possible(Step::Move(*to)));
-            }
             (_, Answer::Refused(_) | Answer::Miss(_)) => return,
             (Op::Move { to, .. }, _) => Step::Move(*to),
             (Op::Free { .. }, _) => Step::Free { ended: call.end },

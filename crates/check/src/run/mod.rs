@@ -130,6 +130,7 @@ pub async fn run(options: Options) -> Result<Record> {
         load.spawn(stalls::watch_node(stage.clone(), host));
     }
     load.spawn(stalls::watch_etcd(stage.clone()));
+    let caller_watcher = tokio::spawn(stalls::watch_caller(stage.clone()));
 
     let faults = nemesis.run().await;
     stage.end_load();
@@ -142,6 +143,7 @@ pub async fn run(options: Options) -> Result<Record> {
         finale::finish(&stage).await;
     }
     watcher.abort();
+    caller_watcher.abort();
     stage.cluster.close();
     Ok(std::mem::take(&mut *stage.record.lock()))
 }

@@ -298,7 +298,7 @@ impl<'a> Nemesis<'a> {
             FailingCache => disk_faults::fail_reads(stage, host, &mut self.rng).await,
             ForeignCache => disk_faults::swap_drive(stage, hosts, &mut self.rng).await,
             StopAll => disk_faults::stop_all(stage, hosts, &mut self.rng).await,
-            Stall | EtcdStall => unreachable!("no deck has it"),
+            FlappingLinks | Stall | Hang | CallerStall | EtcdStall => unreachable!("no deck has it"),
             ShardMoves => operator::shuffle_shards(stage, host, &mut self.rng).await,
             SessionMoves => {
                 let (kind, mut rng) = (self.brief_fault(), SmallRng::seed_from_u64(self.rng.random()));
@@ -391,7 +391,7 @@ impl<'a> Nemesis<'a> {
     /// One host's links to some others go down and up, faster than a lease or slower.
     async fn flap(&mut self, hosts: &[Host]) -> Result<()> {
         let ends = &hosts[..self.rng.random_range(2..=HOSTS)];
-        let _fault = self.stage.inject(FaultKind::DeadLinks, ends);
+        let _fault = self.stage.inject(FaultKind::FlappingLinks, ends);
         for _ in 0..8 {
             self.stage
                 .cluster

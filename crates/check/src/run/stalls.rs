@@ -1,6 +1,6 @@
 //! Notes when a node or etcd stands still although nothing was done to it, as on a busy machine.
 //!
-//! Such a node is a silent holder. Such an etcd keeps a shard that is changing hands sealed.
+//! Such a node is a silent holder, unless it has only itself to blame. Such an etcd keeps a shard that is changing hands sealed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,31 +17,59 @@ const NODE_STALL: Micros = 200_000;
 const ETCD_STALL: Micros = 700_000;
 
 pub(super) async fn watch_node(stage: Arc<Stage>, host: Host) {
-    let answers = || async { stage.on(host).client().status().await.is_ok() };
-    watch(&stage, FaultKind::Stall, &[host], NODE_STALL, answers).await;
-}
-
-pub(super) async fn watch_etcd(stage: Arc<Stage>) {
-    let name = Name::new("nobody").expect("it is valid");
-    let answers = || async { stage.catalog.member(&name).await.is_ok() };
-    watch(&stage, FaultKind::EtcdStall, &[], ETCD_STALL, answers).await;
-}
-
-async fn watch<F: Future<Output = bool>>(
-    stage: &Stage,
-    kind: FaultKind,
-    targets: &[usize],
-    longest: Micros,
-    answers: impl Fn() -> F,
-) {
-    let mut answered = None;
+    let mut answered: Option<(Micros, Option<Micros>)> = None;
     while !stage.is_ending() {
         tokio::time::sleep(GAP).await;
-        let now = answers().await.then(|| stage.now());
-        if let Some((start, end)) = answered.zip(now).filter(|(start, end)| end - start > longest) {
-            let stall = Fault { kind, targets: targets.into(), start, in_force: start..=end, end };
-            stage.record.lock().faults.push(stall);
+        let is_answer = stage.on(host).client().status().await.is_ok();
+        let now = is_answer.then(|| (stage.now(), time_without_processor(&stage, host)));
+        if let Some(((start, before), (end, after))) = answered.zip(now)
+            && end - start > NODE_STALL
+        {
+            let starved = before.zip(after).and_then(|(before, after)| after.checked_sub(before));
+            let is_hang = starved.is_some_and(|starved| starved < (end - start) / 4);
+            note(&stage, if is_hang { FaultKind::Hang } else { FaultKind::Stall }, &[host], start, end);
         }
         answered = now;
     }
+}
+
+pub(super) async fn watch_etcd(stage: Arc<Stage>) {
+    let (name, mut answered) = (Name::new("nobody").expect("it is valid"), None);
+    while !stage.is_ending() {
+        tokio::time::sleep(GAP).await;
+        let now = stage.catalog.member(&name).await.is_ok().then(|| stage.now());
+        if let Some((start, end)) = answered.zip(now).filter(|(start, end)| end - start > ETCD_STALL) {
+            note(&stage, FaultKind::EtcdStall, &[], start, end);
+        }
+        answered = now;
+    }
+}
+
+/// Runs until it is aborted, since the last calls come after the load.
+pub(super) async fn watch_caller(stage: Arc<Stage>) {
+    loop {
+        let start = stage.now();
+        tokio::time::sleep(GAP).await;
+        if stage.now() - start > NODE_STALL {
+            note(&stage, FaultKind::CallerStall, &[], start, stage.now());
+        }
+    }
+}
+
+/// For how long the node's first thread, which is its control thread, has ever been kept waiting, if the kernel tells.
+fn time_without_processor(stage: &Stage, host: Host) -> Option<Micros> {
+    let figures =
+        std::fs::read_to_string(format!("/proc/{}/schedstat", stage.cluster.pid(host).ok()?)).ok()?;
+    let nanos: u64 = figures.split_whitespace().nth(1)?.parse().ok()?;
+    (nanos > 0).then_some(nanos / 1000)
+}
+
+fn note(stage: &Stage, kind: FaultKind, targets: &[usize], start: Micros, end: Micros) {
+    stage.record.lock().faults.push(Fault {
+        kind,
+        targets: targets.into(),
+        start,
+        in_force: start..=end,
+        end,
+    });
 }
