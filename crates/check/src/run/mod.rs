@@ -126,11 +126,7 @@ pub async fn run(options: Options) -> Result<Record> {
     for _ in 0..turn_agent::AGENTS {
         load.spawn(turn_agent::converse(stage.clone(), seeds.random()));
     }
-    for host in 0..HOSTS {
-        load.spawn(stalls::watch_node(stage.clone(), host));
-    }
-    load.spawn(stalls::watch_etcd(stage.clone()));
-    let caller_watcher = tokio::spawn(stalls::watch_caller(stage.clone()));
+    let stalls = stalls::Watchers::start(&stage);
 
     let faults = nemesis.run().await;
     stage.end_load();
@@ -142,8 +138,8 @@ pub async fn run(options: Options) -> Result<Record> {
     if stage.demand(Promise::Progress, "every process to run until it was killed, and to come back", faults) {
         finale::finish(&stage).await;
     }
+    stalls.finish(&stage).await;
     watcher.abort();
-    caller_watcher.abort();
     stage.cluster.close();
     Ok(std::mem::take(&mut *stage.record.lock()))
 }

@@ -40,6 +40,7 @@ pub(super) struct Stage {
     blocks: Counter,
     chains: Counter,
     ending: AtomicBool,
+    over: AtomicBool,
     began: Instant,
 }
 
@@ -76,6 +77,7 @@ impl Stage {
             blocks: Counter::default(),
             chains: Counter::default(),
             ending: false.into(),
+            over: false.into(),
             began: Instant::now(),
         })
     }
@@ -90,6 +92,15 @@ impl Stage {
 
     pub(super) fn is_ending(&self) -> bool {
         self.ending.load(Relaxed)
+    }
+
+    /// The last call has ended.
+    pub(super) fn end(&self) {
+        self.over.store(true, Relaxed);
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.over.load(Relaxed)
     }
 
     pub(super) fn new_session(&self) -> SessionNo {

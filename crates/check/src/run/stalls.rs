@@ -5,9 +5,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use tensorkeel_core::Name;
+use tokio::task::JoinSet;
 
-use super::stage::Stage;
+use super::stage::{HOSTS, Stage};
+use crate::Promise;
 use crate::record::{Fault, FaultKind, Host, Micros};
 
 const GAP: Duration = Duration::from_millis(25);
@@ -16,9 +19,32 @@ const NODE_STALL: Micros = 200_000;
 /// Most of the second after which a turn falls back.
 const ETCD_STALL: Micros = 700_000;
 
-pub(super) async fn watch_node(stage: Arc<Stage>, host: Host) {
+/// They go on after the load has been told to end, since its last calls may take seconds.
+pub(super) struct Watchers(JoinSet<()>);
+
+impl Watchers {
+    pub(super) fn start(stage: &Arc<Stage>) -> Self {
+        let mut watchers = JoinSet::from_iter((0..HOSTS).map(|host| watch_node(stage.clone(), host)));
+        watchers.spawn(watch_etcd(stage.clone()));
+        watchers.spawn(watch_caller(stage.clone()));
+        Self(watchers)
+    }
+
+    /// Call this after the last call. A stall that is under way is still noted.
+    pub(super) async fn finish(mut self, stage: &Stage) {
+        let outcome = match self.0.try_join_next() {
+            Some(ended) => Err(anyhow!("a watcher had ended: {ended:?}")),
+            None => Ok(()),
+        };
+        stage.demand(Promise::Progress, "stalls to be watched for as long as calls were made", outcome);
+        stage.end();
+        while self.0.join_next().await.is_some() {}
+    }
+}
+
+async fn watch_node(stage: Arc<Stage>, host: Host) {
     let mut answered: Option<(Micros, Option<Micros>)> = None;
-    while !stage.is_ending() {
+    while !stage.is_over() {
         tokio::time::sleep(GAP).await;
         let is_answer = stage.on(host).client().status().await.is_ok();
         let now = is_answer.then(|| (stage.now(), time_without_processor(&stage, host)));
@@ -33,9 +59,9 @@ pub(super) async fn watch_node(stage: Arc<Stage>, host: Host) {
     }
 }
 
-pub(super) async fn watch_etcd(stage: Arc<Stage>) {
+async fn watch_etcd(stage: Arc<Stage>) {
     let (name, mut answered) = (Name::new("nobody").expect("it is valid"), None);
-    while !stage.is_ending() {
+    while !stage.is_over() {
         tokio::time::sleep(GAP).await;
         let now = stage.catalog.member(&name).await.is_ok().then(|| stage.now());
         if let Some((start, end)) = answered.zip(now).filter(|(start, end)| end - start > ETCD_STALL) {
@@ -45,9 +71,8 @@ pub(super) async fn watch_etcd(stage: Arc<Stage>) {
     }
 }
 
-/// Runs until it is aborted, since the last calls come after the load.
-pub(super) async fn watch_caller(stage: Arc<Stage>) {
-    loop {
+async fn watch_caller(stage: Arc<Stage>) {
+    while !stage.is_over() {
         let start = stage.now();
         tokio::time::sleep(GAP).await;
         if stage.now() - start > NODE_STALL {
