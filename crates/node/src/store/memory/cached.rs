@@ -18,6 +18,8 @@ pub struct Cached {
     entry: EntryId,
     class: Cell<Class>,
     is_announced: Cell<bool>,
+    /// A chain lists the chunk, so that it is found by its keys for as long as this lives.
+    is_keyed: bool,
 }
 
 impl Memory {
@@ -30,14 +32,27 @@ impl Memory {
             table.insert(Tag::of(Some(chunk.id)), Some(session.clone()), origin)
         });
         table.refer(entry, class, chunk.stripe.is_some());
-        if keyed_in.is_some() && table.get(entry).tag.keyed_in.is_none() {
-            table.update(entry, |tag, content| {
-                tag.keyed_in = keyed_in;
-                let chunk = content.take().and_then(|content| content.chunk().cloned());
-                *content = chunk.map(|chunk| Content::of(chunk, entry, tag, &self.keys));
-            });
+        // A write may outlast the chain in whose name it is made.
+        let is_keyed = keyed_in.is_some() && class != Class::Unwritten;
+        table.tag_mut(entry).keyed += u32::from(is_keyed);
+        if is_keyed && table.get(entry).tag.keyed == 1 {
+            table.update(entry, |tag, content| self.set_keyed_in(entry, tag, content, keyed_in));
         }
-        Cached { memory: self.clone(), entry, class: Cell::new(class), is_announced: Cell::new(false) }
+        let (class, is_announced) = (Cell::new(class), Cell::new(false));
+        Cached { memory: self.clone(), entry, class, is_announced, is_keyed }
+    }
+
+    /// Enters a chunk's keys in the index of a namespace, or takes them out.
+    fn set_keyed_in(
+        &self,
+        entry: EntryId,
+        tag: &mut Tag,
+        content: &mut Option<Content>,
+        to: Option<Namespace>,
+    ) {
+        tag.keyed_in = to;
+        let chunk = content.take().and_then(|content| content.chunk().cloned());
+        *content = chunk.map(|chunk| Content::of(chunk, entry, tag, &self.keys));
     }
 
     /// Keeps `chunk`, if anything refers to it.
@@ -69,7 +84,8 @@ impl Memory {
         table.touch([entry], Use::Session, None);
         table.update(entry, |_, content| *content = Some(Content::Weights(Box::new((shard, bytes)))));
         self.wake();
-        Cached { memory: self.clone(), entry, class: Cell::new(Class::Spare), is_announced: Cell::new(false) }
+        let (class, is_announced) = (Cell::new(Class::Spare), Cell::new(false));
+        Cached { memory: self.clone(), entry, class, is_announced, is_keyed: false }
     }
 
     /// The chunk, if it is here and will stay until it is evicted.
@@ -187,7 +203,14 @@ impl Cached {
 
 impl Drop for Cached {
     fn drop(&mut self) {
-        let Self { memory, entry, class, is_announced } = self;
+        let Self { memory, entry, class, is_announced, is_keyed } = self;
+        if *is_keyed {
+            let table = &mut memory.residency.borrow_mut().table;
+            table.tag_mut(*entry).keyed -= 1;
+            if table.get(*entry).tag.keyed == 0 && table.get(*entry).references() > 1 {
+                table.update(*entry, |tag, content| memory.set_keyed_in(*entry, tag, content, None));
+            }
+        }
         if is_announced.get() {
             let table = &mut memory.residency.borrow_mut().table;
             table.tag_mut(*entry).announced -= 1;

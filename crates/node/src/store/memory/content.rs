@@ -17,8 +17,10 @@ pub(super) type KeyIndex = RefCell<KeyMap<EntryId>>;
 /// What an entry is for. Weights have no id.
 pub(super) struct Tag {
     pub(super) chunk: Option<ChunkId>,
-    /// A chain has listed it, so its keys are in the index while it is resident.
+    /// A chain lists it, so its keys are in the index while it is resident.
     pub(super) keyed_in: Option<Namespace>,
+    /// How many of its references are of chains that list it.
+    pub(super) keyed: u32,
     /// How many of its references are of chains to which the hints of its keys lead.
     pub(super) announced: u32,
 }
@@ -41,7 +43,7 @@ pub(super) struct Indexed {
 
 impl Tag {
     pub(super) fn of(chunk: Option<ChunkId>) -> Self {
-        Self { chunk, keyed_in: None, announced: 0 }
+        Self { chunk, keyed_in: None, keyed: 0, announced: 0 }
     }
 
     pub(super) fn is_unannounced(&self) -> bool {
