@@ -23,7 +23,7 @@ use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
 use crate::store::Need;
 
-/// Consecutive blocks of one call, none of whose keys is repeated.
+/// Consecutive blocks of one call. Those that are stored together have no key that is repeated, or that is in memory here.
 struct Piece<'a> {
     namespace: &'a Namespace,
     after: Option<&'a Key>,
@@ -44,22 +44,29 @@ impl Prefixes {
             if self.find_winners_here(&namespace, &blocks[start..], &mut versions) {
                 continue;
             }
-            let end = (start..blocks.len()).find(|&at| repeats[at].is_some_and(|earlier| earlier >= start));
-            let range = start..end.unwrap_or(blocks.len());
             let after = start.checked_sub(1).map_or(after.as_ref(), |last| Some(&blocks[last].key));
-            let piece = Piece { namespace: &namespace, after, blocks: &blocks[range.clone()], deadline };
+            let rest = Piece { namespace: &namespace, after, blocks: &blocks[start..], deadline };
             let outcome = async {
-                let (_lock, mut winners) = (self.lock_first_key(&piece).await, Vec::new());
-                if self.find_winners_here(&namespace, piece.blocks, &mut winners) {
-                    return Ok(Some(winners));
+                let (_lock, mut winners) = (self.lock_first_key(&rest).await, Vec::new());
+                if self.find_winners_here(&namespace, rest.blocks, &mut winners) {
+                    return Ok((winners, false));
                 }
-                self.contend(&piece, &self.slice(&piece, &chunks, range).await?).await
+                let ends_piece = |&at: &usize| {
+                    repeats[at].is_some_and(|earlier| earlier >= start)
+                        || self.is_here(&namespace, &blocks[at])
+                };
+                let range = start..(start + 1..blocks.len()).find(ends_piece).unwrap_or(blocks.len());
+                let piece = Piece { blocks: &blocks[range.clone()], ..rest };
+                Ok(match self.contend(&piece, &self.slice(&piece, &chunks, range).await?).await? {
+                    Some(winners) => (winners, false),
+                    None => (piece.blocks.iter().map(|block| block.version).collect(), true),
+                })
             };
-            match outcome.await {
-                Ok(Some(winners)) => versions.extend(winners),
-                Ok(None) => {
-                    versions.extend(piece.blocks.iter().map(|block| block.version));
-                    has_stored = true;
+            let outcome: Result<_> = outcome.await;
+            match outcome {
+                Ok((winners, is_stored)) => {
+                    versions.extend(winners);
+                    has_stored |= is_stored;
                 }
                 Err(error) if has_stored && error.is_retryable() => {
                     return Err(Error::Unconfirmed(error.to_string()));
@@ -102,7 +109,13 @@ impl Prefixes {
         found.map(add).is_some()
     }
 
+    fn is_here(&self, namespace: &Namespace, block: &BlockInfo) -> bool {
+        self.store.memory().find_key(namespace, block.key.as_bytes(), |_, _| 1).is_some()
+    }
+
     /// Stores `new`, or else gives the versions that a rival has for its first keys.
+    ///
+    /// It gives none if later keys have turned out to have versions, so that the piece must be cut anew.
     async fn contend(&self, piece: &Piece<'_>, new: &[Chunk]) -> Result<Option<Vec<Version>>> {
         let &Piece { namespace, deadline, .. } = piece;
         let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
@@ -150,6 +163,9 @@ impl Prefixes {
                     sessions.await_requests(&chain(head), deadline).await?;
                     let winners = self.probe(&chain(head), piece.blocks).await;
                     if winners.is_empty() {
+                        if piece.blocks[1..].iter().any(|block| self.is_here(namespace, block)) {
+                            return Ok(Some(winners));
+                        }
                         step = putting.unavailable();
                         continue;
                     }
