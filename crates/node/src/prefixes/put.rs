@@ -120,7 +120,8 @@ impl Prefixes {
         let &Piece { namespace, deadline, .. } = piece;
         let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
         let key = first_key.within(namespace);
-        let Lineage { predecessor, chunks: before, home } = self.lineage(piece, key, &new[0]);
+        let Lineage { predecessor, chunks: mut before, chain: mut unconfirmed, home } =
+            self.lineage(piece, key, &new[0]);
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
         let mut displaced = Vec::new();
@@ -137,7 +138,12 @@ impl Prefixes {
                 _ if Instant::now() >= deadline => {
                     return Err(Error::Unavailable("other puts of these keys kept coming between".into()));
                 }
-                PutStep::Create(head) => sessions.create_chain(&chain(head), &before, new, deadline).await?,
+                PutStep::Create(head) => {
+                    if let Some(origin) = unconfirmed.take() {
+                        sessions.keep_listed(&origin, &mut before, deadline).await;
+                    }
+                    sessions.create_chain(&chain(head), &before, new, deadline).await?
+                }
                 PutStep::Open(head) => sessions.open_chain(&chain(head), deadline).await?,
                 PutStep::Link(op) => {
                     self.directory
@@ -190,7 +196,12 @@ impl Prefixes {
             let last = *chunks.last()?;
             self.sessions.lineage(&*memory.last_user(last)?, (last, last_block), &chunks, first)
         });
-        lineage.unwrap_or(Lineage { predecessor: Predecessor::None, chunks: Vec::new(), home: None })
+        lineage.unwrap_or(Lineage {
+            predecessor: Predecessor::None,
+            chunks: Vec::new(),
+            chain: None,
+            home: None,
+        })
     }
 
     /// The versions that `chain` can give for the first of `blocks`.

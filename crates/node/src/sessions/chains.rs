@@ -22,6 +22,8 @@ use crate::store::{Arrival, Cached, Purpose, Want};
 pub(crate) struct Lineage {
     pub(crate) predecessor: Predecessor,
     pub(crate) chunks: Vec<ChunkRef>,
+    /// The chain whose local copy lists them. That may be out of date.
+    pub(crate) chain: Option<SessionId>,
     /// The other node at which they are at home, if any.
     pub(crate) home: Option<NodeId>,
 }
@@ -51,7 +53,20 @@ impl Sessions {
         chunks.retain(|chunk| chunk.first_key != first_key);
         let predecessor = Predecessor::of(&chain.namespace, head, copy, live, first_key);
         let home = copy.holders().first().filter(|_| copy.role() != Role::Home).map(|holder| holder.node);
-        Some(Lineage { predecessor, chunks, home })
+        Some(Lineage { predecessor, chunks, chain: Some(chain.clone()), home })
+    }
+
+    /// Keeps those of `chunks` that the directory lists for `chain` now, and none if it does not say.
+    ///
+    /// A node that has not heard of a drop would otherwise bring the dropped blocks back, in a chain that inherits them.
+    pub(crate) async fn keep_listed(&self, chain: &SessionId, chunks: &mut Vec<ChunkRef>, deadline: Instant) {
+        let until = self.wait_limit(chain, deadline).filter(|_| !self.directory.is_down(chain.slot()));
+        let record = match until.filter(|_| !chunks.is_empty()) {
+            Some(until) => self.peek_record(chain, until).await.ok(),
+            None => None,
+        };
+        let listed: HashSet<_> = record.iter().flat_map(|it| &it.chunks).map(|chunk| chunk.id).collect();
+        chunks.retain(|chunk| listed.contains(&chunk.id));
     }
 
     /// Creates `chain`, which inherits some chunks and then has `new`.

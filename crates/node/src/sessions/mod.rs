@@ -263,11 +263,14 @@ impl Sessions {
         }
     }
 
-    /// It leaves the local copy alone, and so takes no lock, with which the session would count as in use.
-    pub(crate) async fn home(&self, session: &SessionId, deadline: Instant) -> Result<Name> {
+    /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.
+    pub(crate) async fn peek_record(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
         let read = Command::Session(session.clone(), SessionOp::Read { hold: false });
-        let home =
-            record(session, self.directory.commit(session.slot(), read, deadline, identity).await?)?.home;
+        record(session, self.directory.commit(session.slot(), read, deadline, identity).await?)
+    }
+
+    pub(crate) async fn home(&self, session: &SessionId, deadline: Instant) -> Result<Name> {
+        let home = self.peek_record(session, deadline).await?.home;
         let name = self.directory.machine().topology().member(home.key).map(|member| member.name.clone());
         name.ok_or_else(|| Error::Miss(format!("the home of {session} has left the cluster")))
     }

@@ -90,7 +90,7 @@ impl Sessions {
     }
 
     /// Until when the directory is waited for, if at all.
-    fn wait_limit(&self, session: &SessionId, deadline: Instant) -> Option<Instant> {
+    pub(super) fn wait_limit(&self, session: &SessionId, deadline: Instant) -> Option<Instant> {
         let timeout =
             TIMEOUT.saturating_sub(self.directory.machine().stalled_for(self.now(), session.slot()));
         let now = Instant::now();
