@@ -138,6 +138,7 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
         .with(link)
         .with((Channel::Prefixes, 0u8, Some(0u64)))
         .with(ask(Channel::Manifests))
+        .with(ask(Channel::Possession))
         .with(ask(Channel::Chains))
         .with(ask(Channel::Sweeps))
         .with(ask(Channel::Orders))

@@ -38,6 +38,8 @@ pub(super) struct Followed {
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
     /// Chunks that could not be had from a chain, or were not what the query accepts.
     failed: HashSet<(KeyId, ChunkId)>,
+    /// Those for which all of the chain's holders have been asked.
+    sought: HashSet<(KeyId, ChunkId)>,
     /// The positions that chunks elsewhere have, if nothing is fetched.
     described: HashSet<usize>,
 }
@@ -90,7 +92,14 @@ impl Search<'_> {
         }
         // What was asked for at the place where it has ended is of no use, but another chain's chunk may be.
         let stuck = self.followed.requested.remove(&self.len).map(|(chunk, _)| chunk);
-        let failed = tried.into_iter().filter(|(_, chunk)| Some(*chunk) == stuck);
+        let failed = Vec::from_iter(tried.into_iter().filter(|(_, chunk)| Some(*chunk) == stuck));
+        for &(head, chunk) in failed.iter().filter(|_| !self.is_shed) {
+            if self.followed.sought.insert((head, chunk))
+                && self.prefixes.sessions.find_further_source(&chain(head), &[chunk]).await
+            {
+                return true;
+            }
+        }
         let known_failures = self.followed.failed.len();
         self.followed.failed.extend(failed);
         self.len > start || self.followed.failed.len() > known_failures

@@ -125,6 +125,8 @@ impl Prefixes {
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
         let mut displaced = Vec::new();
+        // An append drops the chunks that follow a rival, unless they are here.
+        let mut _recovered;
         loop {
             let reply = match step {
                 PutStep::Stored(head) => {
@@ -164,7 +166,7 @@ impl Prefixes {
                 }
                 PutStep::Probe(head) | PutStep::Recover(head, _) => {
                     if let PutStep::Recover(_, first) = step {
-                        sessions.recover_chain(&chain(head), first, deadline).await?;
+                        _recovered = Some(sessions.recover_chain(&chain(head), first, deadline).await?);
                     }
                     sessions.await_requests(&chain(head), deadline).await?;
                     let winners = self.probe(&chain(head), piece.blocks).await;

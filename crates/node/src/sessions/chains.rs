@@ -1,22 +1,30 @@
 //! The sessions that hold blocks which were put. [`tensorkeel_protocol::chains`] says what they are.
 //!
 //! A chain is not read by position, and may list chunks that nobody needs any more. So a chunk that cannot be had
-//! makes no other useless, and a chain has arrived on a node once all that could be fetched has.
+//! makes no other useless, and a chain has arrived on a node once its former homes have said that they lack the rest.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use foldhash::HashSet;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::{Held, Role};
 use tensorkeel_protocol::sessions::Appending;
 use tensorkeel_protocol::state::{Reply, SessionOp};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
 use super::holdings::{Bytes, Tiers, first_own_chunk, is_resident, resident, want};
-use crate::store::{Arrival, Cached, Purpose, Want};
+use super::prefix::Prefix;
+use crate::store::{Arrival, Cached, Patience, Possession, Purpose, Want};
+
+/// For how long a put goes on asking drives that may have a chunk, before it drops that.
+const DRIVES_PATIENCE: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// How often in a row a put fetches in vain what a holder says that it has.
+const MAX_FRUITLESS_FETCHES: u32 = 6;
 
 /// What comes before a put in its conversation.
 pub(crate) struct Lineage {
@@ -97,16 +105,55 @@ impl Sessions {
         Ok(reply)
     }
 
-    /// Waits for whatever can be had of `chain`, from the chunk at index `first` on.
+    /// Waits for whatever can be had of `chain`, from the chunk at index `first` on, and pins it.
+    ///
+    /// A put is about to drop the rest. So each holder has denied having that, or has been asked in vain for half a second.
     pub(crate) async fn recover_chain(
         &self,
         chain: &SessionId,
         first: usize,
         deadline: Instant,
-    ) -> Result<()> {
-        let gathered =
-            self.holdings.fetch(chain, u32::MAX, |index, _| index >= first, Purpose::Turn, Tiers::All);
-        gathered.wait_for_any(chain, deadline).await.map(drop)
+    ) -> Result<Prefix> {
+        let (mut fewest, mut fruitless, mut failed_at) = (usize::MAX, 0, None);
+        let unsure =
+            || Error::Unavailable(format!("the holders of {chain} neither give its blocks nor lack them"));
+        while fruitless < MAX_FRUITLESS_FETCHES && Instant::now() < deadline {
+            let gathered =
+                self.holdings.fetch(chain, u32::MAX, |index, _| index >= first, Purpose::Turn, Tiers::All);
+            let pinned = gathered.wait_for_any(chain, deadline).await?;
+            let absent = self.absent(chain, first);
+            if absent.is_empty() {
+                return Ok(pinned);
+            }
+            let is_early = failed_at.get_or_insert_with(Instant::now).elapsed() < DRIVES_PATIENCE;
+            if is_early && self.holdings.store.disks().may_have_any(&absent).await {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            let ids = Vec::from_iter(absent.iter().map(|chunk| chunk.id));
+            match timeout_at(deadline, self.census(chain, &ids, |_| true, Patience::Full)).await {
+                Ok(Some(Possession::Has)) => {}
+                Ok(Some(Possession::Lacks | Possession::Unknown)) => return Ok(pinned),
+                Ok(None) | Err(_) => break,
+            }
+            fruitless = if absent.len() < fewest { 0 } else { fruitless + 1 };
+            fewest = fewest.min(absent.len());
+            sleep(RETRY_PAUSE * fruitless).await;
+        }
+        Err(unsure())
+    }
+
+    /// The chunks of the local copy that are not here, from the one at index `first` on.
+    pub(super) fn absent(&self, session: &SessionId, first: usize) -> Vec<ChunkRef> {
+        let absent = self.holdings.with_copy(session, |copy| {
+            copy.chunks()
+                .iter()
+                .skip(first)
+                .filter(|held| !is_resident(held))
+                .map(|held| held.chunk)
+                .collect()
+        });
+        absent.unwrap_or_default()
     }
 
     /// Waits until the copy of `chain` shows the outcome of this node's earlier requests about it.
@@ -114,17 +161,31 @@ impl Sessions {
         self.lock(chain, deadline).await.map(drop)
     }
 
-    /// Asks for what is absent of a chain whose former homes are to be released. Returns whether it is still in that
-    /// epoch. The put that made this node its home may have given up before it could ask.
+    /// Fetches what the former homes of `chain` still have. Returns whether they have nothing more, if they are to be released.
+    ///
+    /// The put that made this node its home may have given up before it could ask, or found them silent.
     pub(super) async fn complete_chain(&self, chain: &SessionId) -> bool {
         let unsettled =
             || self.holdings.with_copy(chain, |copy| copy.owes_settlement().then(|| copy.handle().epoch));
         let Some(Some(epoch)) = unsettled() else { return true };
-        self.holdings
-            .fetch(chain, u32::MAX, |_, _| true, Purpose::Background, Tiers::Memory)
-            .unpinned()
-            .await;
-        unsettled().flatten().is_none_or(|now| now == epoch)
+        let mut fewest = usize::MAX;
+        loop {
+            let absent = Vec::from_iter(self.absent(chain, 0).iter().map(|chunk| chunk.id));
+            if absent.is_empty() {
+                return true;
+            }
+            match self.census(chain, &absent, |holder| holder.needed, Patience::Once).await {
+                Some(Possession::Lacks) => {
+                    let denied: HashSet<_> = absent.into_iter().collect();
+                    return unsettled().flatten().is_none_or(|now| now == epoch)
+                        && self.absent(chain, 0).iter().all(|chunk| denied.contains(&chunk.id));
+                }
+                Some(Possession::Has) if absent.len() < fewest => fewest = absent.len(),
+                _ => return false,
+            }
+            let fetch = self.holdings.fetch(chain, u32::MAX, |_, _| true, Purpose::Background, Tiers::Memory);
+            fetch.unpinned().await;
+        }
     }
 
     /// Appends `new` where `putting` says. If that has landed, returns the chunks that it has displaced and kept.

@@ -6,6 +6,7 @@
 mod admission;
 mod append;
 mod by_key;
+mod census;
 mod chains;
 mod comparing;
 mod fork;

@@ -185,11 +185,12 @@ impl Moves {
         if !memory.could_spare(lacking) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
-        let gathered = holdings.gather_from(id, 0, session.len, purpose, tiers);
-        match id.as_chain() {
-            Some(_) => gathered.wait_for_any(id, deadline).await,
-            None => gathered.wait(id, session.len, deadline).await,
+        let gather = || holdings.gather_from(id, 0, session.len, purpose, tiers);
+        if id.as_chain().is_some() {
+            return gather().wait_for_any(id, deadline).await;
         }
+        let attempt = async || Ok((gather().wait(id, session.len, deadline).await?, ()));
+        Ok(self.sessions.following_sources(id, deadline, attempt).await?.0)
     }
 
     async fn ask(&self, id: &SessionId, op: SessionOp, deadline: Instant) -> Result<Reply> {

@@ -43,23 +43,24 @@ impl Sessions {
         self.commit(lock, SessionOp::Expire(epoch), Vec::new(), deadline).await.map(drop)
     }
 
-    /// Ends lifetimes, and forgets the copies of which eviction has left nothing.
+    /// Ends lifetimes, completes chains, and forgets the copies of which eviction has left nothing.
     pub(super) async fn clear_away(self: Rc<Self>) {
         loop {
             sleep(EXPIRY_INTERVAL).await;
             let (now, holdings) = (self.now(), &self.holdings);
-            let (mut ended, mut emptied) = (Vec::new(), Vec::new());
+            let (mut due, mut emptied) = (Vec::new(), Vec::new());
             for (id, copy) in holdings.copies.borrow().iter() {
                 match copy.role() {
                     Role::Home if copy.has_outlived(now) || self.may_have_ended(now, id, copy) => {
-                        ended.push(id.clone())
+                        due.push(id.clone())
                     }
+                    Role::Home if may_settle(now, id, copy) => due.push(id.clone()),
                     Role::Home => {}
                     _ if now.since(copy.used()) < EXPIRY_INTERVAL || holdings.holds_any(id, copy) => {}
                     _ => emptied.push(id.clone()),
                 }
             }
-            self.doubt(ended.iter().filter(|id| !holdings.is_in_use(id)));
+            self.doubt(due.iter().filter(|id| !holdings.is_in_use(id)));
             emptied.iter().filter(|id| !holdings.is_in_use(id)).for_each(|id| holdings.remove(id));
         }
     }
@@ -109,4 +110,10 @@ impl Sessions {
         let is_on_disk = || copy.chunks().last().is_some_and(|held| held.chunk.stripe.is_some());
         id.as_chain().is_some() && is_due && !is_on_disk() && !self.holdings.holds_any(id, copy)
     }
+}
+
+/// Whether it is time to ask a chain's former homes again for what they did not give. They are asked less and less often.
+fn may_settle(now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
+    let is_due = now.since(copy.confirmed()) >= copy.confirmed().since(copy.used()).max(EXPIRY_INTERVAL);
+    id.as_chain().is_some() && copy.owes_settlement() && is_due
 }

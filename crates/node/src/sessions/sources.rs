@@ -39,7 +39,9 @@ impl Sessions {
             let (blocks, is_confirmed) = (*blocks, Box::pin(self.ask_for_sources(session, deadline)).await);
             // A new home says that it lacks what it is still fetching, so it deserves a second question.
             let spent = if is_confirmed && fruitless == 0 { &[] } else { &asked[..] };
-            if !self.has_source_besides(session, blocks, spent) {
+            if !self.has_source_besides(session, blocks, spent)
+                && !Box::pin(self.has_further_source(session, blocks, deadline)).await
+            {
                 break;
             }
             outcome = Box::pin(attempt()).await?;
@@ -82,6 +84,14 @@ impl Sessions {
             == Some(true)
     }
 
+    /// Whether the block at `position` is with one of the holders that are too many for a fetch to ask.
+    async fn has_further_source(&self, session: &SessionId, position: u32, deadline: Instant) -> bool {
+        let chunk = self.holdings.with_copy(session, |copy| copy.prefix(position + 1).last()).flatten();
+        let (chunks, now) = (Vec::from_iter(chunk.map(|chunk| chunk.id)), Instant::now());
+        let until = now + deadline.saturating_duration_since(now) / 2;
+        timeout_at(until, self.find_further_source(session, &chunks)).await == Ok(true)
+    }
+
     /// A handle can outlast its copy: a policy or a drain moves the session, and the spare is then evicted.
     pub(super) async fn list_again(&self, session: &SessionId, deadline: Instant) {
         if let Some(until) = self.wait_limit(session, deadline) {
@@ -98,7 +108,7 @@ impl Sessions {
     }
 
     /// It takes nothing but hints from the reply, and so need not wait for the session's lock.
-    fn refresh_sources(&self, session: SessionId) -> impl Future<Output = bool> + use<> {
+    pub(super) fn refresh_sources(&self, session: SessionId) -> impl Future<Output = bool> + use<> {
         let (me, directory, holdings) = (self.me, self.directory.clone(), self.holdings.clone());
         let (slot, read) =
             (session.slot(), Command::Session(session.clone(), SessionOp::Read { hold: false }));

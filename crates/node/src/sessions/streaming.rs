@@ -73,7 +73,13 @@ impl Sessions {
         let matching = match here {
             Some(chunk) => keys.zip(chunk.keys_from(0)).take_while(equal).count(),
             None => {
-                let blocks = self.holdings.store.describe(&[want]).await.pop().flatten().unwrap_or_default();
+                let (store, chunk) = (&self.holdings.store, want.chunk.id);
+                let mut blocks = store.describe(&[want]).await.pop().flatten();
+                if blocks.is_none() && self.find_further_source(session, &[chunk]).await {
+                    blocks =
+                        store.describe(&self.locate(session, |_, it| it.id == chunk)).await.pop().flatten();
+                }
+                let blocks = blocks.unwrap_or_default();
                 keys.zip(blocks.iter().map(|block| block.key.as_bytes())).take_while(equal).count()
             }
         };

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::Sessions;
 use super::holdings::{first_own_chunk, is_resident};
 use crate::directory::News;
-use crate::store::{Cached, Purpose};
+use crate::store::{Cached, Patience, Possession, Purpose};
 
 /// The most copies that are asked about at once.
 const MAX_CHECKERS: usize = 8;
@@ -124,14 +124,12 @@ impl Sessions {
 
     /// A home that has nothing left asks whether anybody else has, since the session may then be freed.
     async fn presence(&self, session: &SessionId) -> Option<Presence> {
-        if session.as_chain().is_some() && !self.complete_chain(session).await {
-            return Some(Presence::Partial);
-        }
+        let is_complete = session.as_chain().is_none() || self.complete_chain(session).await;
         let holdings = &self.holdings;
         let local = || {
             holdings.with_copy(session, |copy| {
                 match copy.chunks().is_empty() || holdings.holds_any(session, copy) {
-                    true if self.is_whole(session, copy) => Presence::Whole,
+                    true if is_complete && self.is_whole(session, copy) => Presence::Whole,
                     false if copy.role() == Role::Home => Presence::Lost,
                     _ => Presence::Partial,
                 }
@@ -140,12 +138,21 @@ impl Sessions {
         if local()? != Presence::Lost {
             return local();
         }
-        let first = holdings
-            .with_copy(session, |copy| first_own_chunk(session, copy).min(copy.chunks().len() - 1))?;
-        let own = self.locate(session, |index, _| index >= first);
-        let is_elsewhere = holdings.store.describe(own.get(..1)?).await.iter().any(Option::is_some)
-            || holdings.store.disks().may_have_any(&Vec::from_iter(own.iter().map(|want| want.chunk))).await;
-        if is_elsewhere { Some(Presence::Partial) } else { local() }
+        let own = || {
+            holdings.with_copy(session, |copy| {
+                let first = Some(first_own_chunk(session, copy)).filter(|first| *first < copy.chunks().len());
+                let chunks = copy.chunks()[first.unwrap_or(0)..].iter().map(|held| held.chunk);
+                (copy.handle(), Vec::from_iter(chunks))
+            })
+        };
+        let (handle, chunks) = own()?;
+        let ids = Vec::from_iter(chunks.iter().map(|chunk| chunk.id));
+        let is_elsewhere = self.census(session, &ids, |_| true, Patience::Once).await
+            != Some(Possession::Lacks)
+            || holdings.store.disks().may_have_any(&chunks).await;
+        // The answers say nothing of a copy that has changed meanwhile.
+        let is_lost = !is_elsewhere && own()? == (handle, chunks) && local()? == Presence::Lost;
+        Some(if is_lost { Presence::Lost } else { Presence::Partial })
     }
 
     pub(super) fn doubt<'a>(self: &Rc<Self>, sessions: impl IntoIterator<Item = &'a SessionId>) {

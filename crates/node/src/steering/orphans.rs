@@ -106,6 +106,9 @@ impl Orphans {
                 return true;
             }
         }
+        // A holder that has nothing may just have passed it on to one that was not asked.
+        let is_unchanged = |now: Arc<Session>| now.holders == session.holders;
         self.store.disks().may_have_any(&session.chunks).await
+            || !self.sessions.peek_record(id, Instant::now() + TIMEOUT).await.is_ok_and(is_unchanged)
     }
 }

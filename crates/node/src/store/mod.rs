@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::FetchLimit;
-use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace};
+use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace, NodeId};
 use tensorkeel_transport::{Transport, Urgency};
 use tokio::time::Instant;
 
@@ -33,7 +33,8 @@ pub(crate) use self::disk::Disks;
 pub use self::memory::{Allowance, Cached, Memory, Need};
 pub(crate) use self::memory::{Ticket, Watches};
 pub use self::peer::Want;
-use self::peer::{Fetcher, Manifests};
+use self::peer::{Fetcher, Manifests, Possessions};
+pub(crate) use self::peer::{Patience, Possession};
 use self::promises::Promises;
 use crate::Config;
 use crate::clock::Clock;
@@ -44,6 +45,7 @@ pub(crate) struct Store {
     memory: Rc<Memory>,
     fetcher: Rc<Fetcher>,
     manifests: Manifests,
+    possessions: Possessions,
     disks: Rc<Disks>,
     promises: Rc<Promises>,
 }
@@ -76,9 +78,10 @@ impl Store {
         let known = directory.clone();
         fetcher.recognise_deposed(move |node| known.machine().topology().is_deposed(node));
         let manifests = Manifests::start(transport.links.clone(), memory.clone(), fetcher.clone());
+        let possessions = Possessions::start(transport.links.clone(), memory.clone(), fetcher.clone());
         let disks =
             Disks::start(config, cluster, clock, transport, directory, memory.clone(), promises.clone())?;
-        Ok(Rc::new(Self { memory, fetcher, manifests, disks, promises }))
+        Ok(Rc::new(Self { memory, fetcher, manifests, possessions, disks, promises }))
     }
 
     pub(crate) fn disks(&self) -> &Disks {
@@ -140,6 +143,16 @@ impl Store {
         let on_disk = self.disks.describe(&Vec::from_iter(absent.map(|(want, _)| want.chunk))).await;
         found.iter_mut().filter(|blocks| blocks.is_none()).zip(on_disk).for_each(|(blocks, it)| *blocks = it);
         found
+    }
+
+    /// What `node` has of `chunks` in its memory.
+    pub(crate) async fn possession(
+        &self,
+        node: NodeId,
+        chunks: &[ChunkId],
+        patience: Patience,
+    ) -> Possession {
+        self.possessions.ask(node, chunks, patience).await
     }
 
     /// How much more this node could take without evicting more than spares and replicas.

@@ -175,6 +175,14 @@ impl<B> SessionCopy<B> {
         self.sources.sort_by_key(|holder| !holder.needed);
     }
 
+    /// Puts `node` before its other holders, for all of its blocks.
+    pub fn prefer_source(&mut self, node: NodeId) {
+        if let Some(place) = self.sources.iter().position(|holder| holder.node == node) {
+            self.sources[..=place].rotate_right(1);
+            self.sources[0].blocks = self.len;
+        }
+    }
+
     /// Gives the chunk at `index` its bytes, or takes them away.
     pub fn set_bytes(&mut self, index: usize, bytes: Option<B>) {
         self.chunks[index].bytes = bytes;

@@ -114,6 +114,8 @@ pub enum Channel {
     Chains,
     /// What a node lists for a session whose shard is down.
     Lists,
+    /// Whether a node has any of some chunks.
+    Possession,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

@@ -17,6 +17,7 @@
 mod forwarding;
 mod manifests;
 mod plan;
+mod possession;
 mod preconnect;
 mod referrals;
 mod serve;
@@ -45,6 +46,8 @@ use tracing::warn;
 use self::forwarding::{Forwarding, Offers};
 pub(super) use self::manifests::Manifests;
 use self::plan::{Action, Failure, Limits, Order, Plan, TICK, TransferId, WIDE_BYTES};
+pub(super) use self::possession::Possessions;
+pub(crate) use self::possession::{Patience, Possession};
 use self::preconnect::Preconnector;
 use self::referrals::Referrals;
 use self::wire::{Description, Message, Question};
@@ -195,6 +198,11 @@ impl Fetcher {
                 chunks.into_iter().for_each(|chunk| self.take_description(from, chunk))
             }
             Message::Pong => {}
+            Message::Corrupt(chunk) => {
+                // If it has rotted here, this node must stop saying that it has it, or others would wait for it for ever.
+                let chunk = self.memory.arena().get(chunk);
+                chunk.into_iter().for_each(|chunk| drop(spawn_blocking(move || chunk.verify())));
+            }
         }
         self.plan.borrow_mut().heard(from);
         self.act();
@@ -258,6 +266,7 @@ impl Fetcher {
             Outcome::Lacking => self.plan.borrow_mut().rule_out(source, chunk),
             Outcome::Corrupt => {
                 warn!(?source, ?chunk, "a chunk arrived with the wrong bytes");
+                self.links.send(source, Channel::Fetch, &Message::Corrupt(chunk));
                 self.plan.borrow_mut().rule_out(source, chunk);
             }
         }

@@ -24,6 +24,8 @@ pub(super) enum Message {
     Pong,
     /// Answers [`Question::Forward`].
     Forwarding(Vec<Description>),
+    /// This chunk came from you with the wrong bytes.
+    Corrupt(ChunkId),
 }
 
 /// What a receiver wants besides a description.

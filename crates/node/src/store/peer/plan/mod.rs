@@ -117,6 +117,11 @@ impl Plan {
         self.sources.heard(source);
     }
 
+    /// `source` has answered elsewhere, so it is worth asking again.
+    pub(super) fn pardon(&mut self, source: NodeId) {
+        self.sources.pardon(source);
+    }
+
     /// Bytes have arrived on a transfer.
     pub(super) fn progressed(&mut self, transfer: TransferId) {
         self.schedule.source_of(transfer).into_iter().for_each(|source| self.heard(source));
