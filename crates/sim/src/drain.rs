@@ -52,10 +52,9 @@ impl Sim {
         let owned = self.store.shards().filter(|config| config.owner == host.id);
         let shards: Vec<_> = owned.map(|config| config.shard).collect();
         let copies = host.sessions.copies.iter().filter(|(_, copy)| copy.role() != Role::Spare);
-        let handoffs = Vec::from_iter(copies.map(|(id, copy)| {
-            let here = copy.chunks().iter().map_while(|held| held.bytes.map(|_| held.chunk.blocks)).sum();
-            (id.clone(), Handoff::of(host.id, copy, here))
-        }));
+        let handoffs = Vec::from_iter(
+            copies.map(|(id, copy)| (id.clone(), Handoff::of(host.id, copy, |held| held.bytes.is_some()))),
+        );
         for shard in shards {
             let target = *targets.choose(&mut self.rng).expect("there are some");
             self.input(target, Input::Adopt(shard));

@@ -101,8 +101,7 @@ impl Moves {
             Errand::IsArriving(id) => return Ok(self.arriving.borrow().contains(&id)),
             Errand::Prefetch(id) => {
                 let session = self.sessions.list(&id, deadline).await?;
-                let blocks =
-                    self.copy(&id, &session, Purpose::Background, Tiers::All, deadline).await?.blocks;
+                let blocks = self.copy(&id, &session, Purpose::Background, None, deadline).await?.blocks;
                 if blocks < session.len {
                     return Err(explain(MoveFailure::Lacking { blocks, of: session.len }, &id));
                 }
@@ -121,22 +120,14 @@ impl Moves {
 
     async fn receive(&self, id: &SessionId, handoff: Option<Handoff>, deadline: Instant) -> Result<()> {
         let mut moving = Moving::new(self.sessions.me, handoff, self.sessions.holdings.clock.time(deadline));
-        // A node that makes way for others hands over only what it has in memory.
-        let tiers = if handoff.is_some() { Tiers::Memory } else { Tiers::All };
-        let outcome = self.drive(id, &mut moving, tiers, deadline).await;
+        let outcome = self.drive(id, &mut moving, deadline).await;
         if let Some(abort) = moving.abort() {
             drop(self.ask(id, abort, Instant::now() + ABORT_TIMEOUT).await);
         }
         outcome
     }
 
-    async fn drive(
-        &self,
-        id: &SessionId,
-        moving: &mut Moving,
-        tiers: Tiers,
-        deadline: Instant,
-    ) -> Result<()> {
+    async fn drive(&self, id: &SessionId, moving: &mut Moving, deadline: Instant) -> Result<()> {
         let (mut step, mut held) = (MoveStep::Ask(SessionOp::BeginMove), None);
         loop {
             step = match step {
@@ -149,7 +140,13 @@ impl Moves {
                 }
                 MoveStep::Copy { session, is_urgent } => {
                     let purpose = if is_urgent { Purpose::Handover } else { Purpose::Background };
-                    let blocks = held.insert(self.copy(id, &session, purpose, tiers, deadline).await?).blocks;
+                    let copied =
+                        held.insert(self.copy(id, &session, purpose, moving.handoff(), deadline).await?);
+                    let here: HashSet<_> = copied.chunks.iter().map(|(chunk, _)| chunk.id).collect();
+                    let blocks = match moving.handoff() {
+                        Some(_) => moving.accounted_for(&session.chunks, |chunk| here.contains(&chunk)),
+                        None => copied.blocks,
+                    };
                     moving.copied(self.sessions.now(), blocks)
                 }
                 MoveStep::Moved(from) => {
@@ -164,17 +161,19 @@ impl Moves {
         }
     }
 
-    /// Gets the longest prefix of `session` that can be had. That evicts no session's only copy.
+    /// Gets the longest prefix of `session` that can be had, or all that can of a chain or a handoff. That evicts no session's only copy.
     async fn copy(
         &self,
         id: &SessionId,
         session: &Session,
         purpose: Purpose,
-        tiers: Tiers,
+        handoff: Option<&Handoff>,
         deadline: Instant,
     ) -> Result<Prefix> {
         let holdings = &self.sessions.holdings;
         let memory = holdings.store.memory();
+        // A node that makes way for others hands over only what it has in memory.
+        let tiers = if handoff.is_some() { Tiers::Memory } else { Tiers::All };
         let may_come = |chunk: &&ChunkRef| tiers == Tiers::All || chunk.stripe.is_none();
         // What an open here is fetching already will get its memory as a turn does.
         let is_lacking = |chunk: &&ChunkRef| {
@@ -186,7 +185,10 @@ impl Moves {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
         let gather = || holdings.gather_from(id, 0, session.len, purpose, tiers);
-        if id.as_chain().is_some() {
+        if let Some(handoff) = handoff {
+            holdings.copies.borrow_mut().edit(id, |copy| copy.prefer_source(handoff.from));
+        }
+        if handoff.is_some() || id.as_chain().is_some() {
             return gather().wait_for_any(id, deadline).await;
         }
         let attempt = async || Ok((gather().wait(id, session.len, deadline).await?, ()));

@@ -1,6 +1,7 @@
 //! Sessions that outstay or leave before the others: pinned ones, those with an idle lifetime, and those of a node
 //! that is being drained.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sessions;
+use super::holdings::is_resident;
 use crate::store::Cached;
 
 /// How much later than its lifetime says a session may be freed.
@@ -78,13 +80,12 @@ impl Sessions {
 
     /// The terms on which this node can hand `session` over.
     pub(crate) fn handoff(&self, session: &SessionId) -> Handoff {
-        let handoff = self.holdings.with_copy(session, |copy| {
-            let here = copy.chunks().iter().take_while(|held| self.holdings.may_have(held));
-            Handoff::of(self.me, copy, here.map(|held| held.chunk.blocks).sum())
-        });
+        let has = |held: &_| self.holdings.may_have(held);
+        let handoff = self.holdings.with_copy(session, |copy| Handoff::of(self.me, copy, has));
         handoff.unwrap_or(Handoff {
             from: self.me,
             enough: u32::MAX,
+            holes: BTreeSet::new(),
             epoch: Stamp::default(),
             was_home: true,
         })
@@ -99,7 +100,7 @@ impl Sessions {
             }
         };
         drop(timeout(SETTLEMENT_TIMEOUT, released).await);
-        if self.holdings.with_copy(session, |copy| handoff.covers(copy)) == Some(true) {
+        if self.holdings.with_copy(session, |copy| handoff.covers(copy, is_resident)) == Some(true) {
             self.holdings.remove(session);
         }
     }

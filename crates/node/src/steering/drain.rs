@@ -218,7 +218,7 @@ impl Drain {
         if session.home == self.me {
             self.prefer_capacity(&mut targets, self.sessions.bytes(&id)).await;
         }
-        self.offer(targets, || Order::TakeOver(id.clone(), handoff)).await?;
+        self.offer(targets, || Order::TakeOver(id.clone(), handoff.clone())).await?;
         self.sessions.relinquish(&id, handoff).await;
         Ok(())
     }

@@ -37,7 +37,7 @@ async fn send(memory: Rc<Memory>, orders: Rc<Orders>, session: Arc<SessionId>, t
     let sessions = &orders.sessions;
     if sessions.role(&session) == Some(Role::Home) {
         let handoff = sessions.handoff(&session);
-        let order = Order::TakeOver((*session).clone(), handoff);
+        let order = Order::TakeOver((*session).clone(), handoff.clone());
         if orders.give(to, order, Instant::now() + MOVE_TIMEOUT).await == Some(Ok(())) {
             sessions.relinquish(&session, handoff).await;
         }

@@ -288,7 +288,7 @@ mod tests {
     use tensorkeel_core::{ChunkId, Digest, Incarnation, NodeKey};
 
     use super::*;
-    use crate::sessions::Handoff;
+    use crate::sessions::{Handoff, Moving};
 
     #[test]
     fn a_handoff_does_not_cover_a_copy_that_has_been_opened_again() {
@@ -296,26 +296,30 @@ mod tests {
             (NodeId { key: NodeKey(1), incarnation: Incarnation(1) }, |index| Stamp { generation: 1, index });
         let copy = |epoch, role| SessionCopy::<()> { epoch: stamp(epoch), role, ..SessionCopy::empty() };
 
-        let handoff = Handoff::of(me, &copy(1, Role::Home), 0);
+        let handoff = Handoff::of(me, &copy(1, Role::Home), |_| true);
 
-        assert!(handoff.covers(&copy(1, Role::Needed)));
-        assert!(!handoff.covers(&copy(3, Role::Needed)));
+        assert!(handoff.covers(&copy(1, Role::Needed), |_| true));
+        assert!(!handoff.covers(&copy(3, Role::Needed), |_| true));
     }
 
     #[test]
-    fn a_home_that_has_evicted_its_tail_still_hands_off_as_the_home() {
+    fn a_handoff_owes_every_chunk_that_its_sender_has_and_no_other() {
         let me = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
         let mut copy = SessionCopy { role: Role::Home, ..SessionCopy::empty() };
-        let chunk = ChunkRef::bare(ChunkId(Digest::from(1)), 6, 6);
-        copy.append(Time::default(), copy.epoch, 0, &[chunk], vec![()]);
-        let terms = |copy: &SessionCopy<()>, here| {
-            let handoff = Handoff::of(me, copy, here);
-            (handoff.was_home, handoff.enough)
-        };
+        let chunks = [1, 2, 3].map(|id| ChunkRef::bare(ChunkId(Digest::from(id)), 2, 2));
+        copy.append(Time::default(), copy.epoch, 0, &chunks, vec![(); 3]);
+        let has_middle = |held: &Held<()>| held.chunk == chunks[1];
 
-        assert_eq!([terms(&copy, 6), terms(&copy, 4)], [(true, u32::MAX), (true, 4)]);
+        let handoff = Handoff::of(me, &copy, has_middle);
+        let moving = Moving::new(me, Some(handoff.clone()), Time::default());
+
+        assert_eq!((handoff.was_home, handoff.enough), (true, u32::MAX));
+        assert_eq!(moving.accounted_for(&chunks, |_| false), 2);
+        assert_eq!(moving.accounted_for(&chunks, |id| id == chunks[1].id), 6);
         copy.role = Role::Needed;
-        assert_eq!(terms(&copy, 6), (false, 6));
+        assert!(handoff.covers(&copy, has_middle) && !handoff.covers(&copy, |_| true));
+        let handoff = Handoff::of(me, &copy, |_| true);
+        assert_eq!((handoff.was_home, handoff.enough), (false, 6));
     }
 
     #[test]

@@ -4,13 +4,14 @@
 //! that holds the bytes is the one that commits and acknowledges, so no acknowledgement can outlive them: a
 //! target that restarts has forgotten the move. The source keeps its copy until the new home has settled.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{NodeId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stamp};
 
-use crate::copies::{Role, SessionCopy};
+use crate::copies::{Held, Role, SessionCopy};
 use crate::state::{Move, Reply, Session, SessionOp, Verdict};
 use crate::{Safeguard, Time};
 
@@ -31,12 +32,16 @@ pub struct Moving {
 }
 
 /// The terms on which a node that is leaving hands a session over.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+///
+/// It lets go of a chunk only once the target has had that chunk, so the target may lack only what the sender lacks too.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handoff {
     /// A session that has another home stays there, and is only copied.
     pub from: NodeId,
     /// So many of its blocks will do, if the rest cannot be had.
     pub enough: u32,
+    /// The chunks among those that the sender does not have.
+    pub holes: BTreeSet<ChunkId>,
     /// That of the copy which is handed over.
     pub epoch: Stamp,
     /// Whether the sender took itself for the home. If not, it knew of the new one and has asked that first.
@@ -162,9 +167,20 @@ impl Moving {
         }
     }
 
-    /// The first `blocks` blocks are here, and the next, if any, cannot be had.
+    /// How many of the first blocks of `chunks` are here, or are not owed because the sender of the handoff lacks them.
+    pub fn accounted_for(&self, chunks: &[ChunkRef], is_here: impl Fn(ChunkId) -> bool) -> u32 {
+        let is_hole = |chunk| self.handoff.as_ref().is_some_and(|handoff| handoff.holes.contains(&chunk));
+        chunks.iter().take_while(|it| is_here(it.id) || is_hole(it.id)).map(|chunk| chunk.blocks).sum()
+    }
+
+    /// The terms of the handoff, if it is one.
+    pub fn handoff(&self) -> Option<&Handoff> {
+        self.handoff.as_ref()
+    }
+
+    /// The first `blocks` blocks are [accounted for](Self::accounted_for), and the next, if any, cannot be had.
     pub fn copied(&mut self, now: Time, blocks: u32) -> MoveStep {
-        let enough = self.handoff.map_or(u32::MAX, |handoff| handoff.enough);
+        let enough = self.handoff().map_or(u32::MAX, |handoff| handoff.enough);
         let Phase::Begun { id, from, task } = &mut self.phase else { unreachable!("nothing was copied") };
         match *task {
             Task::Copy(of) | Task::LastCopy(of)
@@ -203,13 +219,13 @@ impl Moving {
         match session.moving {
             Some(Move { id, target, .. }) if target == self.me && verdict == Verdict::Applied => {
                 let from = session.home;
-                let stays = from == self.me || self.handoff.is_some_and(|handoff| handoff.from != from);
+                let stays = from == self.me || self.handoff().is_some_and(|handoff| handoff.from != from);
                 let task =
                     if stays { Task::Copy(session.len) } else { Task::Round { number: 0, began: now } };
                 self.phase = Phase::Begun { id, from, task };
                 // The new home is fetching from the sender, and should be asked first.
-                let is_outdated = |handoff: Handoff| handoff.was_home && from != self.me;
-                if stays && self.handoff.is_some_and(is_outdated) {
+                let is_outdated = |handoff: &Handoff| handoff.was_home && from != self.me;
+                if stays && self.handoff().is_some_and(is_outdated) {
                     return MoveStep::Failed(MoveFailure::Overtaken);
                 }
                 MoveStep::Copy { session, is_urgent: false }
@@ -231,16 +247,21 @@ impl Moving {
 }
 
 impl Handoff {
-    /// The terms for a copy on `from` whose first `here` blocks can be had. A whole home gives all, however it grows.
-    pub fn of<B>(from: NodeId, copy: &SessionCopy<B>, here: u32) -> Self {
+    /// The terms for a copy on `from`. A home gives all that it `has`, however that grows.
+    pub fn of<B>(from: NodeId, copy: &SessionCopy<B>, has: impl Fn(&Held<B>) -> bool) -> Self {
         let was_home = copy.role() == Role::Home;
-        let enough = if was_home && here == copy.handle().len { u32::MAX } else { here };
-        Self { from, enough, epoch: copy.handle().epoch, was_home }
+        let enough = if was_home { u32::MAX } else { copy.handle().len };
+        let mut holes = BTreeSet::from_iter(copy.chunks().iter().map(|held| held.chunk.id));
+        copy.chunks().iter().filter(|held| has(held)).for_each(|held| _ = holes.remove(&held.chunk.id));
+        Self { from, enough, holes, epoch: copy.handle().epoch, was_home }
     }
 
-    /// Whether the sender may drop `copy` once the target has agreed. One that was opened again since may have grown.
-    pub fn covers<B>(&self, copy: &SessionCopy<B>) -> bool {
-        copy.role() == Role::Needed && copy.handle().epoch == self.epoch
+    /// Whether the sender may drop `copy` once the target has agreed. One that was opened again since may have grown, and
+    /// a hole may have been filled.
+    pub fn covers<B>(&self, copy: &SessionCopy<B>, has: impl Fn(&Held<B>) -> bool) -> bool {
+        copy.role() == Role::Needed
+            && copy.handle().epoch == self.epoch
+            && !copy.chunks().iter().any(|held| self.holes.contains(&held.chunk.id) && has(held))
     }
 }
 
@@ -259,7 +280,7 @@ mod tests {
         let first_step = |home, enough, was_home| {
             let moving = Some(Move { id, target: me, frozen: false });
             let session = Session { moving, ..Session::new(id, home, Vec::new()) };
-            let handoff = Handoff { from: sender, enough, epoch: id, was_home };
+            let handoff = Handoff { from: sender, enough, holes: BTreeSet::new(), epoch: id, was_home };
             let mut moving = Moving::new(me, Some(handoff), Time::default());
             (moving.begin(Time::default(), Applied, session.into()), moving.abort())
         };

@@ -50,7 +50,7 @@ pub enum Call {
 
 impl Call {
     pub(super) fn handoff(&self) -> Option<Handoff> {
-        if let Self::Inherit(handoff) = self { Some(*handoff) } else { None }
+        if let Self::Inherit(handoff) = self { Some(handoff.clone()) } else { None }
     }
 }
 

@@ -259,7 +259,8 @@ impl Sessions {
         let winner = seeking.wanted.iter().find(|chunk| seeking.found.contains(chunk));
         match (&mut job.machine, seeking.seek, winner) {
             (Machine::Move(moving), ..) => {
-                let step = moving.copied(now, job.listed.iter().map(|chunk| chunk.blocks).sum());
+                let will_do = |chunk| moving.handoff().is_none() || seeking.found.contains(&chunk);
+                let step = moving.copied(now, moving.accounted_for(&job.listed, will_do));
                 job.follow_move(step, out);
             }
             (Machine::Put(put), Seek::Bytes, _) => {

@@ -351,8 +351,10 @@ impl Sessions {
         if let Some(session) = reply.session.as_ref().filter(|session| session.home == self.me) {
             job.listed.clone_from(&session.chunks);
         }
-        let enough = job.call.handoff().map_or(u32::MAX, |handoff| handoff.enough);
+        let (enough, holes) =
+            job.call.handoff().map_or((u32::MAX, BTreeSet::new()), |it| (it.enough, it.holes));
         let due = prefix(job.listed.iter().copied(), enough).map(|chunk| chunk.id);
+        let due = due.filter(|chunk| !holes.contains(chunk));
         let lacking = due.filter(|chunk| !job.pins.contains(chunk) && !self.holds(*chunk)).collect();
         out.reports.push(Report::Moved { session: job.session.clone(), lacking });
     }
@@ -369,8 +371,8 @@ impl Sessions {
             out.effects.extend(sources.iter().map(fetch));
             job.stage = Stage::Fetching(sources);
         } else if let Machine::Move(moving) = &mut job.machine {
-            let here = job.listed.iter().take_while(|chunk| job.pins.contains(&chunk.id));
-            let step = moving.copied(now, here.map(|chunk| chunk.blocks).sum());
+            let step =
+                moving.copied(now, moving.accounted_for(&job.listed, |chunk| job.pins.contains(&chunk)));
             job.follow_move(step, out);
         } else {
             job.succeed(out);
