@@ -49,7 +49,7 @@ impl Sessions {
         };
         let (prefix, ()) = self.following_sources(session, deadline, attempt).await?;
         self.holdings.changed(session);
-        Ok((prefix.in_use, prefix.is_shed.then_some(prefix.blocks)))
+        Ok((prefix.in_use.for_view(), prefix.is_shed.then_some(prefix.blocks)))
     }
 }
 

@@ -64,6 +64,8 @@ pub(crate) enum Tiers {
 pub(crate) struct InUse {
     holdings: Rc<Holdings>,
     session: SessionId,
+    /// An engine holds it, so the session has been idle only since its end.
+    is_view: bool,
 }
 
 /// Some chunks of a copy as it stood at one moment. Those that are here are pinned.
@@ -271,7 +273,13 @@ impl Holdings {
 impl InUse {
     pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
         holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
-        Self { holdings: holdings.clone(), session: session.clone() }
+        Self { holdings: holdings.clone(), session: session.clone(), is_view: false }
+    }
+
+    /// The same, to last as long as an engine's view.
+    pub(super) fn for_view(mut self) -> Self {
+        self.is_view = true;
+        self
     }
 
     /// The session's latest ticket. If those that it has do not cover `demand`, that is a new one for the rest.
@@ -295,6 +303,12 @@ impl InUse {
 
 impl Drop for InUse {
     fn drop(&mut self) {
+        if self.is_view {
+            self.holdings
+                .copies
+                .borrow_mut()
+                .edit(&self.session, |copy| copy.touch(self.holdings.clock.now()));
+        }
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
             Some(Users { count: count @ 2.., .. }) => *count -= 1,

@@ -120,7 +120,7 @@ impl Prefix {
         let rest = wanted.saturating_sub(self.blocks);
         let (missed, arriving) = if self.continues { (0, rest) } else { (rest, 0) };
         let parts = self.chunks.into_iter().map(|(part, chunk)| (chunk, 0..part.blocks));
-        Ok(View { missed, arriving, shed: self.is_shed, ..engine.view(parts, self.in_use)? })
+        Ok(View { missed, arriving, shed: self.is_shed, ..engine.view(parts, self.in_use.for_view())? })
     }
 }
 

@@ -41,7 +41,7 @@ impl Sessions {
             pushed.feed.end(outcome.map(|(prefix, wanted)| {
                 let missed = wanted.saturating_sub(pushed.blocks);
                 this.note_miss(&session, pushed.blocks, missed);
-                (Missed::new(missed, prefix.is_shed), prefix.in_use)
+                (Missed::new(missed, prefix.is_shed), prefix.in_use.for_view())
             }));
         };
         engine.stream(handle.len.min(limit), fetch).await
