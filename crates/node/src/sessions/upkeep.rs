@@ -3,36 +3,69 @@
 //! Notices are sent once and may be lost. Whenever that may have happened, and now and then regardless, the
 //! node asks the directory about the copies concerned.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tensorkeel_core::{Result, SessionId};
+use foldhash::{HashMap, HashSet};
+use tensorkeel_core::{Result, SessionId, ShardId};
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
 use tensorkeel_protocol::state::{Change, Command};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Sessions;
 use super::holdings::{first_own_chunk, is_resident};
 use crate::directory::News;
 use crate::store::{Cached, Patience, Possession, Purpose};
 
-/// The most copies that are asked about at once.
-const MAX_CHECKERS: usize = 8;
+/// The most copies that are asked about at once, apart from those whose answers are late.
+const MAX_CHECKS: usize = 8;
+const LATE: Duration = Duration::from_millis(50);
+/// The most of one shard, including those. So a shard that is down holds up no other.
+const MAX_CHECKERS_PER_SHARD: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a settlement waits for an append, with which it shares every message on the way to its commit.
 const SETTLEMENT_LINGER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The copies that have to be asked about.
-#[derive(Default)]
 pub(super) struct Doubts {
-    sessions: RefCell<BTreeSet<SessionId>>,
-    checkers: Cell<usize>,
+    /// Those that are in a queue.
+    sessions: RefCell<HashSet<SessionId>>,
+    queues: RefCell<HashMap<Option<ShardId>, Queue>>,
+    checks: Semaphore,
+}
+
+/// Those of one shard, the oldest first.
+#[derive(Default)]
+struct Queue {
+    sessions: VecDeque<SessionId>,
+    checkers: usize,
+}
+
+impl Default for Doubts {
+    fn default() -> Self {
+        Self { sessions: RefCell::default(), queues: RefCell::default(), checks: Semaphore::new(MAX_CHECKS) }
+    }
+}
+
+impl Doubts {
+    /// The next session for a checker of `shard`. If there is none, that checker has ended.
+    fn next(&self, shard: Option<ShardId>) -> Option<SessionId> {
+        let mut queues = self.queues.borrow_mut();
+        let queue = queues.get_mut(&shard).expect("a queue outlives its checkers");
+        let next = queue.sessions.pop_front();
+        queue.checkers -= usize::from(next.is_none());
+        if queue.checkers == 0 {
+            queues.remove(&shard);
+        }
+        next.inspect(|session| _ = self.sessions.borrow_mut().remove(session))
+    }
 }
 
 impl Sessions {
@@ -156,22 +189,36 @@ impl Sessions {
     }
 
     pub(super) fn doubt<'a>(self: &Rc<Self>, sessions: impl IntoIterator<Item = &'a SessionId>) {
-        let Doubts { sessions: doubted, checkers } = &self.doubts;
-        doubted.borrow_mut().extend(sessions.into_iter().cloned());
-        while checkers.get() < MAX_CHECKERS.min(doubted.borrow().len()) {
-            checkers.update(|count| count + 1);
-            spawn_local(self.clone().check_doubted());
+        let mut queues = self.doubts.queues.borrow_mut();
+        for session in sessions {
+            if !self.doubts.sessions.borrow_mut().insert(session.clone()) {
+                continue;
+            }
+            let shard = self.directory.machine().topology().shard_at(session.slot()).map(|it| it.shard);
+            let queue = queues.entry(shard).or_default();
+            queue.sessions.push_back(session.clone());
+            if queue.checkers < MAX_CHECKERS_PER_SHARD {
+                queue.checkers += 1;
+                spawn_local(self.clone().check_doubted(shard));
+            }
         }
     }
 
-    async fn check_doubted(self: Rc<Self>) {
-        while let Some(session) = { self.doubts.sessions.borrow_mut().pop_first() } {
-            if self.check(&session).await.ok() != Some(Finding::Resolved) {
+    async fn check_doubted(self: Rc<Self>, shard: Option<ShardId>) {
+        while let Some(session) = self.doubts.next(shard) {
+            let permit = self.doubts.checks.acquire().await;
+            let mut check = Box::pin(self.check(&session));
+            let prompt = timeout(LATE, &mut check).await;
+            drop(permit);
+            let finding = match prompt {
+                Ok(finding) => finding,
+                Err(_) => check.await,
+            };
+            if finding.ok() != Some(Finding::Resolved) {
                 sleep(RETRY_PAUSE).await;
-                self.doubts.sessions.borrow_mut().insert(session);
+                self.doubt([&session]);
             }
         }
-        self.doubts.checkers.update(|count| count - 1);
     }
 
     async fn check(&self, session: &SessionId) -> Result<Finding> {
