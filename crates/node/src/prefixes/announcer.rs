@@ -6,13 +6,14 @@
 //! its put, while the node has a copy of that. Otherwise it is one that has inherited the chunk.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, ShardId, Slot, Token};
 use tensorkeel_memory::Chunk;
+use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -44,6 +45,9 @@ pub(super) struct Announcer {
     /// The keys whose hints have to be said again.
     outdated: RefCell<KeyRanges>,
     is_repeating: Cell<bool>,
+    /// The chains for which inherited chunks have been announced lately.
+    heirs: RefCell<BTreeSet<SessionId>>,
+    has_heirs: Notify,
 }
 
 impl Announcer {
@@ -53,8 +57,8 @@ impl Announcer {
         peers: Rc<Peers>,
         forwarding: Rc<Forwarding>,
     ) -> Rc<Self> {
-        let (shards, outdated, is_repeating) = Default::default();
-        Rc::new(Self { index, sessions, peers, forwarding, shards, outdated, is_repeating })
+        let (shards, outdated, is_repeating, heirs, has_heirs) = Default::default();
+        Rc::new(Self { index, sessions, peers, forwarding, shards, outdated, is_repeating, heirs, has_heirs })
     }
 
     /// Makes the keys of `chunks` known within a second. They stand in `chain` from `first_index` on.
@@ -79,10 +83,18 @@ impl Announcer {
             {
                 for (chain, index, chunk) in chunks {
                     self.forwarding.enqueue(&chain.namespace, hints_of(&chain, index, &chunk));
+                    self.heirs.borrow_mut().insert(chain);
                 }
+                self.has_heirs.notify_one();
                 sleep(SCAN_PAUSE).await;
             }
         }
+    }
+
+    /// Waits until inherited chunks have been announced, and says for which chains.
+    pub(super) async fn new_heirs(&self) -> BTreeSet<SessionId> {
+        self.has_heirs.notified().await;
+        self.heirs.take()
     }
 
     /// `shard` has a new configuration, or the link to its owner has lost messages.

@@ -3,6 +3,7 @@
 //! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
 //! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
 //! on. The `announcer` and `disk_keys` fill that index, and `sweep` removes links and hints once their chains have ended.
+//! `heirs` keeps a chain from serving what it has inherited, once that has been replaced.
 //!
 //! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
 //! their keys, and `matching` on the node that looks.
@@ -11,6 +12,7 @@ mod announcer;
 mod disk_keys;
 mod follow;
 mod forwarding;
+mod heirs;
 mod hint_table;
 mod index_entries;
 mod key_index;
@@ -114,6 +116,8 @@ impl Prefixes {
             lookups,
         });
 
+        spawn_local(this.clone().check_new_heirs());
+        spawn_local(this.clone().check_all_heirs());
         let prefixes = this.clone();
         this.peers.serve(move |from, question| prefixes.answer(from, question));
         let prefixes = this.clone();

@@ -258,6 +258,37 @@ impl Sessions {
         taken
     }
 
+    /// All that `chain` has inherited, if the hints of any of it that is here lead to this chain.
+    pub(crate) fn inheritance(&self, chain: &SessionId) -> Vec<ChunkRef> {
+        let is_served =
+            |held: &Held<Cached>| held.bytes.as_ref().is_some_and(Cached::is_announced) && is_resident(held);
+        let chunks = self.holdings.with_copy(chain, |copy| {
+            let inherited = &copy.chunks()[..first_own_chunk(chain, copy)];
+            inherited.iter().any(is_served).then(|| inherited.iter().map(|held| held.chunk).collect())
+        });
+        chunks.flatten().unwrap_or_default()
+    }
+
+    /// The chains that have inherited these chunks let go of them, and fetch them for no engine again.
+    pub(crate) fn disinherit(&self, replaced: &HashSet<ChunkId>) {
+        for chain in self.chains() {
+            self.holdings.copies.borrow_mut().edit(&chain, |copy| {
+                for index in 0..first_own_chunk(&chain, copy) {
+                    let chunk = copy.chunks()[index].chunk.id;
+                    if replaced.contains(&chunk) {
+                        copy.set_bytes(index, None);
+                        self.holdings
+                            .disinherited
+                            .borrow_mut()
+                            .entry(chain.clone())
+                            .or_default()
+                            .insert((index, chunk));
+                    }
+                }
+            });
+        }
+    }
+
     /// Whether the copy of `chain` lists a chunk that is `wanted`.
     pub(crate) fn lists(&self, chain: &SessionId, wanted: impl Fn(&ChunkRef) -> bool) -> bool {
         self.holdings.with_copy(chain, |copy| copy.chunks().iter().any(|held| wanted(&held.chunk)))
@@ -268,9 +299,11 @@ impl Sessions {
     pub(crate) fn take_chunks(
         &self,
         chain: &SessionId,
-        wanted: impl FnMut(usize, &ChunkRef) -> bool,
+        mut wanted: impl FnMut(usize, &ChunkRef) -> bool,
         purpose: Purpose,
     ) -> Vec<(ChunkRef, Arrival)> {
+        let replaced = self.holdings.disinherited.borrow().get(chain).cloned().unwrap_or_default();
+        let wanted = |index, chunk: &ChunkRef| !replaced.contains(&(index, chunk.id)) && wanted(index, chunk);
         let gathered = self.holdings.fetch(chain, u32::MAX, wanted, purpose, Tiers::All);
         let arrival = |bytes| match bytes {
             Bytes::Here(chunk) => Arrival::ready(Ok(chunk)),
