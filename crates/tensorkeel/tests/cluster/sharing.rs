@@ -21,7 +21,7 @@ pub(crate) fn keys(numbers: Range<u32>) -> Vec<Key> {
 }
 
 /// The same keys with bytes that tell who wrote them.
-fn signed(numbers: Range<u32>, writer: usize) -> Vec<(Key, Bytes)> {
+pub(crate) fn signed(numbers: Range<u32>, writer: usize) -> Vec<(Key, Bytes)> {
     keys(numbers).into_iter().map(|key| (key, vec![writer as u8; 5000].into())).collect()
 }
 
