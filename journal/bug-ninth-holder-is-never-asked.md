@@ -1,0 +1,11 @@
+# The ninth holder was never asked
+
+**How it showed.** A session was opened on nine hosts that shed its fetch. All of it was then missed, although its first home had every block.
+
+**Cause.** A fetch asks the first eight holders, and so did each repetition.
+
+**Fix.** After a miss, a copy with more holders asks them all who has the chunk, and fetches from the first that does. That holds for resolves, reads, forks, moves, `prefix_len` and chains. A handoff fetches from its sender first.
+
+**Test.** `the_only_holder_that_has_the_blocks_is_asked_however_many_have_none` in `cluster/holders.rs`.
+
+**Cost.** A miss of a session with over eight holders takes a question to each, and up to half a second more if one is silent. A move that misses asks the directory before it fails.
