@@ -1,9 +1,11 @@
 //! A cluster with an engine on each host, and blocks whose contents can be told from their keys.
 
+use std::fs::{self, OpenOptions};
 use std::ops::{Deref, Range};
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tensorkeel_client::{Blocks, Bytes, Cache, Client, Key, NodeStatus};
 use tensorkeel_cluster::{ClusterOptions, LocalCluster};
 use tensorkeel_core::engine::SOCKET_VARIABLE;
@@ -84,6 +86,17 @@ impl Fixture {
             }
         }
         anyhow::bail!("host {owner} owns no shard")
+    }
+
+    /// Flips a bit of `bytes` in a node's arena, as rot or a stray write would.
+    pub(crate) fn damage_memory(&self, host: usize, bytes: &[u8]) -> Result<()> {
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.pid(host)?))?.flatten();
+        let is_arena =
+            |path: &_| fs::read_link(path).is_ok_and(|to| to.to_string_lossy().contains("tensorkeel-arena"));
+        let path = descriptors.map(|entry| entry.path()).find(is_arena).context("no arena")?;
+        let offset =
+            fs::read(&path)?.windows(32).position(|it| it == &bytes[..32]).context("not in the arena")?;
+        Ok(OpenOptions::new().write(true).open(path)?.write_all_at(&[bytes[0] ^ 1], offset as u64)?)
     }
 
     /// Waits until no node holds a byte, a copy or a directory entry.

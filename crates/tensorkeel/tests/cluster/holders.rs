@@ -136,6 +136,19 @@ async fn a_drain_that_stalls_hands_no_chain_over_without_its_blocks() -> Result<
 }
 
 #[tokio::test]
+async fn a_drain_does_not_wait_for_a_chunk_that_has_rotted() -> Result<()> {
+    let (cluster, rotten) = (small(3).await?, blocks(8..9, MIB));
+    cluster.caches[0].put(blocks(0..8, 4096)).await?;
+    cluster.caches[0].put_after(keys(7..8).pop(), rotten.clone()).await?;
+    cluster.damage_memory(0, &rotten[0].1)?;
+
+    drain_and_kill(&cluster).await?;
+
+    assert_eq!(numbers(&cluster.caches[1].resolve(&keys(0..9)).await?), Vec::from_iter(0..8));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_chains_new_home_releases_the_former_only_once_it_has_its_blocks() -> Result<()> {
     let cluster = small(4).await?;
     cluster.caches[0].put(blocks(0..192, 4096)).await?;

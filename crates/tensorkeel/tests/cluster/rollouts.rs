@@ -1,11 +1,9 @@
 //! Weights on their way into memory: sharing, eviction, fan-out under faults, and declared replicas.
 
-use std::fs::{self, OpenOptions};
 use std::ops::Deref;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::try_join_all;
 use rand::RngCore;
 use serde_json::Value;
@@ -63,17 +61,6 @@ impl Fleet {
     async fn rollout(&self, args: &[&str]) -> Result<Value> {
         let mut command = tensorkeel(&[&["rollout", "model"], args].concat());
         report(command.env("TENSORKEEL_SOCKET", self.socket(0)?).output().await?)
-    }
-
-    /// Flips a bit of `bytes` in a node's arena, as rot or a stray write would.
-    fn damage_memory(&self, host: usize, bytes: &[u8]) -> Result<()> {
-        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.pid(host)?))?.flatten();
-        let is_arena =
-            |path: &_| fs::read_link(path).is_ok_and(|to| to.to_string_lossy().contains("tensorkeel-arena"));
-        let path = descriptors.map(|entry| entry.path()).find(is_arena).context("no arena")?;
-        let offset =
-            fs::read(&path)?.windows(32).position(|it| it == &bytes[..32]).context("not in the arena")?;
-        Ok(OpenOptions::new().write(true).open(path)?.write_all_at(&[bytes[0] ^ 1], offset as u64)?)
     }
 }
 
