@@ -3,6 +3,7 @@
 //! | key under the prefix | value | watched by every node |
 //! |---|---|---|
 //! | `cluster` | the founding record | no |
+//! | `refusal/all` | why a node has found that the store went backwards | no |
 //! | `map/m/<node key>` | a member | yes |
 //! | `map/s/<first slot>` | a shard's configuration | yes |
 //! | `map/r/all` | the operators' rules | yes |
@@ -48,12 +49,16 @@ impl Keys {
     }
 
     /// The prefixes of everything but the founding record.
-    pub(crate) fn contents(&self) -> [Bytes; 3] {
-        ["map", "intent", "weights"].map(|part| self.key(format_args!("{part}/")))
+    pub(crate) fn contents(&self) -> [Bytes; 4] {
+        ["map", "intent", "weights", "refusal"].map(|part| self.key(format_args!("{part}/")))
     }
 
     pub(crate) fn cluster(&self) -> Bytes {
         self.key(format_args!("cluster"))
+    }
+
+    pub(crate) fn refusal(&self) -> Bytes {
+        self.key(format_args!("refusal/all"))
     }
 
     /// The common prefix of members and shards, so that one watch sees both in order.

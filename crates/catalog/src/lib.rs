@@ -91,10 +91,15 @@ impl Catalog {
     ///
     /// They may be applied more than once and after this returns, so each write needs its own comparison.
     async fn transact(&self, ops: Vec<Op>) -> Result<Reply> {
-        let compare = self.guard.founding().map(|record| Compare::value(self.keys.cluster(), record));
-        let response = self.submit(Txn::when(compare, ops, [])).await?;
+        let (cluster, refusal) = (self.keys.cluster(), self.keys.refusal());
+        let is_sound = |record| [Compare::value(cluster, record), Compare::modified_at(refusal.clone(), 0)];
+        let compare = self.guard.founding().map(is_sound).into_iter().flatten();
+        let response = self.submit(Txn::when(compare, ops, [Op::get(refusal)])).await?;
         if !response.succeeded {
-            return Err(self.guard.refuse("it no longer holds this cluster".into()));
+            return Err(self.guard.refuse(match response.into_records().pop() {
+                Some(reason) => format!("a node has found that \"{}\"", reason.value.escape_ascii()),
+                None => "it no longer holds this cluster".into(),
+            }));
         }
         Ok(Reply { revision: response.revision(), records: response.into_records() })
     }
@@ -108,8 +113,14 @@ impl Catalog {
         let admitted = async {
             // Taken before the request, since calls that overlap may be answered in any order.
             let floor = self.guard.floor()?;
-            let response = self.etcd.call(txn).await?;
-            self.guard.admit(floor, response.revision()).map(|()| response)
+            let response = self.etcd.call(txn.through_quorum(self.keys.all())).await?;
+            let revision = response.revision();
+            if revision < floor {
+                let reason = format!("it is at revision {revision}, but this node has seen {floor}");
+                return Err(self.condemn(reason).await);
+            }
+            self.guard.observe(revision);
+            Ok(response)
         };
         admitted.await.inspect_err(|_| _ = self.failures.fetch_add(1, Ordering::Relaxed))
     }

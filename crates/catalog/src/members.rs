@@ -5,7 +5,7 @@ use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey, Pro
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::keys::{decode, decode_member, encode, encode_member};
-use crate::{Catalog, CatalogError, Reply, Result, Watermark};
+use crate::{Catalog, CatalogError, Result, Watermark};
 
 /// Raised whenever a key or a record changes its meaning.
 pub(crate) const FORMAT: u16 = 1;
@@ -118,8 +118,7 @@ impl Catalog {
 
     async fn find_or_found(&self, applicant: &Applicant) -> Result<Founding> {
         let key = self.keys.cluster();
-        let Reply { revision, mut records } = self.transact(vec![Op::get(key.clone())]).await?;
-        let mut record = records.pop();
+        let mut record = self.get(key.clone()).await?;
         if record.is_none() && applicant.remembered.is_none() {
             let id = ClusterId::first(rand::random());
             let founding = Founding { format: FORMAT, id, initial_hosts: applicant.initial_hosts };
@@ -130,8 +129,11 @@ impl Catalog {
         let record = record.ok_or_else(|| self.guard.refuse("it holds no cluster".into()))?;
 
         let founding = Founding::read(&record)?;
-        match applicant.remembered {
-            Some(mark) if mark.cluster == founding.id => self.guard.admit(mark.revision, revision)?,
+        match &applicant.remembered {
+            Some(mark) if mark.cluster == founding.id => {
+                self.guard.bind(founding.id, &record.value);
+                self.resume(mark).await?;
+            }
             // An operator has restored the store, so its revisions have nothing to do with the mark.
             Some(mark) if founding.id.succeeds(mark.cluster) => {}
             Some(mark) if founding.id.in_generation(mark.cluster.generation()) == mark.cluster => {

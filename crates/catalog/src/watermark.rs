@@ -2,34 +2,50 @@
 //!
 //! An etcd that was restored from a snapshot, or whose member came back with an old disk, forgets
 //! acknowledged writes and then issues their tokens a second time. A node notices when an answer carries
-//! a lower revision than one it has seen, or another cluster's id. From then on it refuses the store for
-//! good, because the store's revision soon passes the mark again, with a different history.
+//! a lower revision than one it has seen, or another cluster's id, or a model that cannot have come from the one it knows.
 //!
-//! This is a tripwire and not a proof: a store that passes the mark before a node asks is not noticed.
+//! The store's revision soon passes the mark again, with a different history. So the node writes its refusal into the
+//! store, where every node finds it from then on. It goes with that history: a restore clears it, and the store's latest
+//! state never had it. If the write fails, the node's disk keeps the refusal until a later life can make it.
+//!
+//! The revision is a tripwire and not a proof: a store may pass the mark before a node asks. Models have no such gap,
+//! because a name that was saved keeps its meaning in every true history.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tensorkeel_core::ClusterId;
+use tensorkeel_core::weights::{Model, ModelName};
+use tensorkeel_core::{ClusterId, Digest};
 use tokio::sync::watch;
 
+use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
+use crate::keys::{decode, encode};
 use crate::{Catalog, CatalogError, Result};
 
 const FILE_NAME: &str = "watermark";
-/// A burst of changes costs one write to disk.
+/// A burst of changes costs one write to disk. News of a model waits less, since files may depend on it.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+const URGENT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
+/// etcd allows 128 operations in a request.
+const MODELS_PER_TXN: usize = 100;
 
 /// The furthest that a node has seen the store get.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Watermark {
     /// The cluster that the store held.
     pub cluster: ClusterId,
     /// etcd's revision.
     pub revision: i64,
+    /// The node has refused the store, and could not write that into it.
+    pub has_refused: bool,
+    /// The latest record of each model that the node has read.
+    models: BTreeMap<ModelName, Bytes>,
 }
 
 impl Watermark {
@@ -50,41 +66,143 @@ impl Watermark {
 
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
+        let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
+        let body = [line.as_bytes(), &encode(&(self.has_refused, &self.models))].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(format!("{:016x} {}\n", self.cluster.0, self.revision).as_bytes())?;
+        file.write_all(&[&body[..], &Digest::of(&body).0].concat())?;
         file.sync_data()?;
-        std::fs::rename(draft, data_dir.join(FILE_NAME))
+        std::fs::rename(draft, data_dir.join(FILE_NAME))?;
+        File::open(data_dir)?.sync_all()
     }
 
-    fn parse(text: &[u8]) -> Option<Self> {
-        let (cluster, revision) = str::from_utf8(text).ok()?.strip_suffix('\n')?.split_once(' ')?;
+    /// A line, the rest of the fields and a digest of both. Earlier releases wrote only the line.
+    fn parse(file: &[u8]) -> Option<Self> {
+        let end = file.iter().position(|&byte| byte == b'\n')?;
+        let (cluster, revision) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-        Some(Self { cluster, revision: revision.parse().ok()? })
+        let (has_refused, models) = if file.len() == end + 1 {
+            Default::default()
+        } else {
+            let (body, _) =
+                file.split_last_chunk().filter(|(body, digest)| Digest::of(body).0 == **digest)?;
+            postcard::from_bytes(body.get(end + 1..)?).ok()?
+        };
+        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models })
     }
 }
 
 impl Catalog {
-    /// The furthest that this process has seen the store get. `None` before it has joined.
+    /// The furthest that this process has seen the store get. `None` before it has found its cluster there.
     pub fn watermark(&self) -> Option<Watermark> {
-        let &(cluster, _) = self.guard.cluster.get()?;
-        Some(Watermark { cluster, revision: *self.guard.revision.borrow() })
+        let guard = &self.guard;
+        Some(Watermark {
+            cluster: guard.cluster.get()?.0,
+            revision: *guard.revision.borrow(),
+            has_refused: guard.owes_refusal.load(Ordering::Relaxed),
+            models: guard.models.borrow().clone(),
+        })
     }
 
     /// Saves the watermark in `data_dir` now and soon after each rise, off this thread. Never returns.
     pub async fn keep_watermark(self, data_dir: PathBuf) {
-        let mut rises = self.guard.revision.subscribe();
+        let (mut rises, mut news) = (self.guard.revision.subscribe(), self.guard.models.subscribe());
         loop {
             rises.mark_unchanged();
-            if let Some(mark) = self.watermark() {
-                let data_dir = data_dir.clone();
-                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mark.save(&data_dir)).await {
-                    tracing::warn!(%error, "could not save the watermark");
-                }
+            news.mark_unchanged();
+            self.save_watermark(&data_dir).await;
+            tokio::time::sleep(URGENT_SAVE_INTERVAL).await;
+            let rise = async {
+                tokio::time::sleep(SAVE_INTERVAL).await;
+                rises.changed().await
+            };
+            tokio::select! {
+                _ = rise => {}
+                _ = news.changed() => {}
             }
-            tokio::time::sleep(SAVE_INTERVAL).await;
-            rises.changed().await.expect("the sender lives in self");
         }
+    }
+
+    /// Saves the watermark in `data_dir` once, off this thread.
+    pub async fn save_watermark(&self, data_dir: &Path) {
+        let (Some(mark), data_dir) = (self.watermark(), data_dir.to_owned()) else { return };
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mark.save(&data_dir)).await {
+            tracing::warn!(%error, "could not save the watermark");
+        }
+    }
+
+    /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
+    pub(crate) async fn resume(&self, mark: &Watermark) -> Result<()> {
+        self.guard.observe(mark.revision);
+        self.guard.models.send_modify(|known| known.clone_from(&mark.models));
+        if mark.has_refused {
+            self.guard.owes_refusal.store(true, Ordering::Relaxed);
+            return Err(self.condemn("this node has refused it before".into()).await);
+        }
+        // The revision is checked even if there is no model, and before anything is written.
+        self.get(self.keys.cluster()).await?;
+        for models in Vec::from_iter(&mark.models).chunks(MODELS_PER_TXN) {
+            let reads = models.iter().map(|(name, _)| Op::get(self.keys.model(name)));
+            let records = self.transact(reads.collect()).await?.records;
+            for &(name, known) in models {
+                let key = self.keys.model(name);
+                self.admit_model(name, Some(known), records.iter().find(|it| it.key == key)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies `ops` as [`Self::transact`] does, and returns the record of the model `name` afterwards.
+    pub(crate) async fn transact_on_model(&self, name: &ModelName, mut ops: Vec<Op>) -> Result<Model> {
+        // Taken before the request, since calls that overlap may be answered in any order.
+        let floor = self.guard.models.borrow().get(name).cloned();
+        ops.push(Op::get(self.keys.model(name)));
+        let record = self.transact(ops).await?.records.pop();
+        self.admit_model(name, floor.as_ref(), record.as_ref()).await
+    }
+
+    async fn admit_model(
+        &self,
+        name: &ModelName,
+        floor: Option<&Bytes>,
+        record: Option<&KeyValue>,
+    ) -> Result<Model> {
+        let model = record.map_or(Ok(Model::default()), decode)?;
+        if floor == record.map(|record| &record.value) {
+            return Ok(model);
+        }
+        let read = |known: &Bytes| postcard::from_bytes::<Model>(known).unwrap_or_default();
+        if floor.is_some_and(|floor| !model.follows(&read(floor))) {
+            return Err(self
+                .condemn(format!("it has lost a change of {name} that this node has seen"))
+                .await);
+        }
+        self.guard.models.send_if_modified(|known| {
+            let is_news = model.generation > known.get(name).map_or(0, |known| read(known).generation);
+            if is_news {
+                known.insert(name.clone(), encode(&model));
+            }
+            is_news
+        });
+        Ok(model)
+    }
+
+    /// Refuses the store, which holds this cluster but has lost some of its writes, and has all other nodes do so.
+    pub(crate) async fn condemn(&self, reason: String) -> CatalogError {
+        let is_first = self.guard.refusal.get().is_none();
+        let refusal = self.guard.refuse(reason.clone());
+        let Some(founding) = self.guard.founding().filter(|_| is_first) else { return refusal };
+        let ours = Compare::value(self.keys.cluster(), founding);
+        let (this, write) =
+            (self.clone(), Txn::when([ours], [Op::put(self.keys.refusal(), reason.into())], []));
+        // In a task, because the caller may give up. Retries could reach the store's latest state, and spoil it.
+        let record = tokio::spawn(async move {
+            let is_recorded = this.etcd.call(write).await.is_ok();
+            this.guard.owes_refusal.store(!is_recorded, Ordering::Relaxed);
+            this.guard.models.send_modify(|_| {});
+        });
+        drop(record.await);
+        refusal
     }
 }
 
@@ -93,7 +211,10 @@ impl Catalog {
 pub(crate) struct Guard {
     cluster: OnceLock<(ClusterId, Bytes)>,
     revision: watch::Sender<i64>,
+    /// Its receivers are also told when `owes_refusal` has changed.
+    models: watch::Sender<BTreeMap<ModelName, Bytes>>,
     refusal: OnceLock<CatalogError>,
+    owes_refusal: AtomicBool,
 }
 
 impl Guard {
@@ -111,14 +232,6 @@ impl Guard {
         self.refusal.get().cloned().map_or_else(|| Ok(*self.revision.borrow()), Err)
     }
 
-    pub(crate) fn admit(&self, floor: i64, revision: i64) -> Result<()> {
-        if revision < floor {
-            return Err(self.refuse(format!("it is at revision {revision}, but this node has seen {floor}")));
-        }
-        self.observe(revision);
-        Ok(())
-    }
-
     pub(crate) fn observe(&self, revision: i64) {
         self.revision.send_if_modified(|highest| {
             let rose = revision > *highest;
@@ -127,6 +240,7 @@ impl Guard {
         });
     }
 
+    /// Refuses the store for the life of this process.
     pub(crate) fn refuse(&self, reason: String) -> CatalogError {
         let refusal = self.refusal.get_or_init(|| {
             let error = CatalogError::Regressed(reason);
@@ -134,5 +248,26 @@ impl Guard {
             error
         });
         refusal.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_of_an_earlier_release_is_read_and_one_with_a_flipped_bit_is_not() {
+        let (dir, old) = (tempfile::tempdir().unwrap(), Watermark::parse(b"0000000700000001 42\n").unwrap());
+        let mark =
+            Watermark { has_refused: true, models: [("m".parse().unwrap(), "x".into())].into(), ..old };
+        mark.save(dir.path()).unwrap();
+        let file = std::fs::read(dir.path().join(FILE_NAME)).unwrap();
+        assert_eq!((mark.revision, Watermark::parse(&file)), (42, Some(mark)));
+
+        for at in 0..file.len() {
+            let mut changed = file.clone();
+            changed[at] ^= 1;
+            assert_eq!(Watermark::parse(&changed), None, "byte {at}");
+        }
     }
 }

@@ -40,7 +40,7 @@ pub enum Touched {
 impl Catalog {
     /// The record of the model `name`, which is empty if there never was one.
     pub async fn model(&self, name: &ModelName) -> Result<Model> {
-        self.get(self.keys.model(name)).await?.as_ref().map_or(Ok(Model::default()), decode)
+        self.transact_on_model(name, Vec::new()).await
     }
 
     /// Every model that has had a version or an upload.
@@ -94,12 +94,11 @@ impl Catalog {
             }
         }
         let same = match before.generation {
-            0 => Compare::modified_at(key.clone(), 0),
-            _ => Compare::value(key.clone(), encode(before)),
+            0 => Compare::modified_at(key, 0),
+            _ => Compare::value(key, encode(before)),
         };
         let swap = Txn::when(self.unchanged(last).chain([same]), writes, []);
-        let reply = self.transact(vec![swap.into(), Op::get(key)]).await?;
-        reply.records.last().map_or(Ok(Model::default()), decode)
+        self.transact_on_model(name, vec![swap.into()]).await
     }
 
     /// Records `holders` as the holders of `placement_group`. This is the moment at which its shards are saved.

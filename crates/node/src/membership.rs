@@ -1,6 +1,7 @@
 //! Joins the cluster, and follows its members and shard records from then on.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,8 +24,12 @@ const JOIN_RETRY: Duration = Duration::from_millis(250);
 /// never run at once, even if the old one is only paused.
 pub(crate) fn lock(data_dir: &Path) -> Result<File, NodeError> {
     let failed = NodeError::doing(format!("use {}", data_dir.display()));
+    // Whoever can open the file, even to read it, can keep the node from starting.
+    let open =
+        || File::options().write(true).create(true).truncate(true).mode(0o600).open(data_dir.join("lock"));
     let file = std::fs::create_dir_all(data_dir)
-        .and_then(|()| File::create(data_dir.join("lock")))
+        .and_then(|()| open())
+        .inspect(|file| drop(file.set_permissions(Permissions::from_mode(0o600))))
         .map_err(failed)?;
     file.try_lock().map_err(|_| NodeError::AlreadyRunning(data_dir.to_owned()))?;
     Ok(file)
@@ -44,7 +49,12 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
     loop {
         match catalog.join(&applicant).await {
             Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for the metadata store"),
-            joined => return Ok(joined?),
+            Err(error) => {
+                // It says whether a later life must still write a refusal into the store.
+                catalog.save_watermark(&config.data_dir).await;
+                return Err(error.into());
+            }
+            Ok(joined) => return Ok(joined),
         }
         sleep(JOIN_RETRY).await;
     }

@@ -28,6 +28,14 @@ impl Txn {
             failure: otherwise.into_iter().collect(),
         }
     }
+
+    /// A member answers mere comparisons from its own state, however old. A read of the `absent` key prevents that.
+    pub(crate) fn through_quorum(mut self, absent: Bytes) -> Self {
+        if self.success.is_empty() && self.failure.is_empty() {
+            self.success.push(Op::get(absent));
+        }
+        self
+    }
 }
 
 impl Rpc for Txn {

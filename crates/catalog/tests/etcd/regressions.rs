@@ -2,6 +2,7 @@
 
 use tensorkeel_catalog::Watermark;
 use tensorkeel_cluster::{Disk, Members};
+use tensorkeel_core::weights::{Blob, Model, Upload, UploadId, UploadState};
 
 use crate::*;
 
@@ -87,5 +88,94 @@ async fn nothing_is_written_to_another_cluster_that_took_the_place_of_ours() -> 
     assert!(is_refusal(connect(&etcd.endpoints()).join(&returning).await));
     let everything = next(&mut new.watch()).await;
     assert_eq!((everything.members.len(), everything.shards.len()), (3, 0));
+    Ok(())
+}
+
+/// Raises the revision, as others who share the store do.
+fn write_elsewhere(etcd: &Metadata) -> Result<()> {
+    (0..20).try_for_each(|_| post(&etcd.endpoints()[0], "put", r#"{"key":"eA=="}"#).map(drop))
+}
+
+/// Makes an upload of `contents` the one version of a model.
+async fn write_version(catalog: &Catalog, contents: &[u8], state: UploadState) -> Result<()> {
+    let (model, version, manifest) = ("smol".parse()?, "1".parse()?, Blob::of(contents));
+    let upload = Upload { id: UploadId(manifest.len), model, version, manifest, shards: 0, bytes: 0, state };
+    let before = persist(async || catalog.model(&upload.model).await).await?;
+    let versions = [(upload.version.clone(), upload.clone())].into();
+    let after = Model { generation: before.generation + 1, versions, ..Model::default() };
+    Ok(catalog.swap_model(&upload.model, &before, &after, &[], &[]).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_store_that_was_refused_once_is_refused_by_all_until_its_latest_state_is_back() -> Result<()> {
+    let etcd = start_etcd(1).await?;
+    let [witness, unaware] = [(); 2].map(|()| connect(&etcd.endpoints()));
+    let join =
+        async |applicant| persist(async || connect(&etcd.endpoints()).join(applicant).await).await.map(drop);
+    witness.join(&applicant("a")).await?;
+    unaware.join(&applicant("b")).await?;
+    etcd.snapshot(Members::All).await?;
+    witness.swap(&[create(&config(0, 1, 1))]).await?;
+    let (returning, new) = (Applicant { remembered: witness.watermark(), ..applicant("a") }, applicant("c"));
+    let (dir, latest) = (etcd.peer_url_and_dir(0)?.1, etcd.peer_url_and_dir(0)?.1.with_extension("latest"));
+    etcd.kill(Members::All).await?;
+    std::fs::rename(dir, &latest)?;
+    etcd.restart(Members::All, Disk::Old).await?;
+    assert!(is_refusal(join(&returning).await));
+
+    write_elsewhere(&etcd)?;
+
+    assert!(is_refusal(join(&returning).await) && is_refusal(join(&new).await));
+    assert!(is_refusal(persist(async || unaware.swap(&[create(&config(0, 1, 2))]).await).await));
+    etcd.kill(Members::All).await?;
+    std::fs::remove_dir_all(dir)?;
+    std::fs::rename(latest, dir)?;
+    etcd.restart(Members::All, Disk::Same).await?;
+    Ok(join(&returning).await?)
+}
+
+#[tokio::test]
+async fn a_store_that_has_forgotten_a_version_is_refused_although_its_revision_has_caught_up() -> Result<()> {
+    for (has_restarted, is_name_reused) in [(true, false), (true, true), (false, false)] {
+        let (etcd, data_dir) = (start_etcd(1).await?, tempfile::tempdir()?);
+        let holder = connect(&etcd.endpoints());
+        holder.join(&applicant("a")).await?;
+        write_version(&holder, b"first", UploadState::Open).await?;
+        etcd.snapshot(Members::All).await?;
+        write_version(&holder, b"first", UploadState::Saved).await?;
+        holder.watermark().unwrap().save(data_dir.path())?;
+
+        etcd.restart(Members::All, Disk::Old).await?;
+        write_elsewhere(&etcd)?;
+        if is_name_reused {
+            for state in [UploadState::Open, UploadState::Saved] {
+                write_version(&connect(&etcd.endpoints()), b"second", state).await?;
+            }
+        }
+
+        if has_restarted {
+            let returning = Applicant { remembered: Watermark::load(data_dir.path())?, ..applicant("a") };
+            assert!(is_refusal(connect(&etcd.endpoints()).join(&returning).await));
+        } else {
+            assert!(is_refusal(persist(async || holder.model(&"smol".parse().unwrap()).await).await));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lagging_member_without_a_quorum_is_not_taken_for_a_store_that_went_backwards() -> Result<()> {
+    // To a caller, what is left of another etcd is a member that is cut off and behind.
+    let (etcd, lagging) = tokio::try_join!(start_etcd(1), start_etcd(3))?;
+    tokio::try_join!(lagging.kill(Members::One(1)), lagging.kill(Members::One(2)))?;
+    let catalog = connect(&[etcd.endpoints().remove(0), lagging.endpoints().remove(0)]);
+    let holders = vec![persist(async || catalog.join(&applicant("a")).await).await?.member; 101];
+    etcd.kill(Members::All).await?;
+
+    let (name, model) = ("smol".parse()?, Model::default());
+    let commit = catalog.swap_model(&name, &model, &model, &[], &holders);
+    let outcome = tokio::time::timeout(Duration::from_secs(2), commit).await;
+
+    assert!(!outcome.is_ok_and(is_refusal));
     Ok(())
 }

@@ -28,6 +28,21 @@ impl Model {
         self.versions.get(version).filter(|upload| upload.state == UploadState::Saved)
     }
 
+    /// Whether this can be what has become of `earlier`. If not, the store has forgotten a write.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        let keeps = |name| self.meaning_of(name) == earlier.meaning_of(name);
+        let mut names = earlier.versions.keys().chain(earlier.retired.keys());
+        self == earlier
+            || self.generation > earlier.generation
+                && names.all(|name| earlier.meaning_of(name).is_none() || keeps(name))
+    }
+
+    /// The manifest that `version` means for ever, once it has been saved.
+    fn meaning_of(&self, version: &VersionName) -> Option<Blob> {
+        let saved = self.versions.get(version).filter(|upload| upload.state == UploadState::Saved);
+        saved.map(|upload| upload.manifest).or(self.retired.get(version).copied())
+    }
+
     /// The aliases that name `version`.
     pub fn aliases_of(&self, version: &VersionName) -> impl Iterator<Item = &VersionName> {
         self.aliases.iter().filter(move |(_, target)| *target == version).map(|(alias, _)| alias)

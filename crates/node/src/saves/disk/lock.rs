@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -57,7 +58,8 @@ impl PlacementGroupLock {
         if !self.disk.calls.make(|| self.disk.root.exists()) {
             self.disk.is_root_durable.store(false, Ordering::SeqCst);
         }
-        self.disk.calls.make(|| fs::create_dir_all(self.disk.dir(self.placement_group)))
+        let dir = self.disk.dir(self.placement_group);
+        self.disk.calls.make(|| fs::DirBuilder::new().recursive(true).mode(super::MODE).create(dir))
     }
 
     /// Whether `blob` is intact in this directory, or now is because another placement group had it. `read` is told of each chunk.

@@ -10,7 +10,7 @@ mod lock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -39,6 +39,8 @@ const STALL: Duration = Duration::from_secs(1);
 const MAX_HUNG_CALLS: usize = 32;
 /// The most that the page cache keeps in one piece.
 const PROBE_BYTES: u64 = 2 << 20;
+/// Other users get weights through the node, or not at all.
+const MODE: u32 = 0o700;
 
 /// The saved weights on this node.
 pub(crate) struct Disk {
@@ -85,6 +87,12 @@ impl Disk {
                     "the weights in {dir} have format {format}, but this version of tensorkeel reads {FORMAT}"
                 )));
             }
+        }
+
+        if root.is_dir()
+            && let Err(error) = fs::set_permissions(&root, fs::Permissions::from_mode(MODE))
+        {
+            tracing::warn!(dir = %root.display(), %error, "cannot close the saved weights to other users");
         }
 
         let (is_root_durable, index, changed, calls, hung_after) = Default::default();

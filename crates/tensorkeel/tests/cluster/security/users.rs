@@ -1,4 +1,4 @@
-//! Other users of a node's machine. Becoming one takes root, so these tests run only when they are asked
+//! Other users of a node's machine. Becoming one takes root, so the tests that do run only when they are asked
 //! for, as `make test` does for root. They fail for anybody else.
 
 use std::fs::{self, Permissions};
@@ -110,4 +110,20 @@ async fn an_engine_does_not_trust_a_default_directory_that_a_stranger_made() -> 
 
     chown(&dir, Some(NOBODY), None)?;
     Ok(connect()??)
+}
+
+#[tokio::test]
+async fn saved_weights_and_the_lock_are_closed_to_other_users_also_where_they_were_open() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    cluster.clients[0].publish("smol", "1", model()).await?;
+    let dir = cluster.data_dir(0)?;
+    let paths = ["weights-1", "lock"].map(|name| dir.join(name));
+    let modes = || paths.each_ref().map(|path| path.metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(modes(), [0o700, 0o600]);
+
+    paths.iter().try_for_each(|path| set_mode(path, 0o755))?;
+    cluster.restart(0, tensorkeel_cluster::Disk::Same).await?;
+
+    assert_eq!(modes(), [0o700, 0o600]);
+    Ok(())
 }
