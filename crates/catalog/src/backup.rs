@@ -53,6 +53,12 @@ impl Backup {
         self.uploads.iter().filter(|upload| upload.state == UploadState::Saved).count()
     }
 
+    /// A model of which `earlier` knows a change that this one has lost, if there is one.
+    pub fn forgets<'a>(&self, earlier: &'a Self) -> Option<&'a ModelName> {
+        let follows = |name, known| self.models.get(name).is_some_and(|model| model.follows(known));
+        earlier.models.iter().find(|(name, known)| !follows(*name, known)).map(|(name, _)| name)
+    }
+
     /// The contents of a file: a magic line, the format, a digest and the records.
     pub fn encode(&self) -> Vec<u8> {
         let body = encode(self);

@@ -2,8 +2,8 @@
 
 use std::fmt;
 use std::fs::{self, File};
-use std::io::Write;
-use std::path::PathBuf;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
@@ -14,7 +14,7 @@ use crate::target::{CatalogTarget, listening};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct BackupArgs {
-    /// The file to write. One that is there is replaced only by a complete backup of the same cluster
+    /// The file to write. One that is there is replaced only by a complete, later backup of the same cluster
     file: PathBuf,
     #[command(flatten)]
     catalog: CatalogTarget,
@@ -42,16 +42,8 @@ pub(super) struct RestoreArgs {
 
 pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<()> {
     let backup = args.catalog.connect()?.back_up().await?;
-    // A new node founds a cluster in an etcd that was lost, and a regular backup would then destroy the last good one.
-    if let Some(old) = fs::read(&args.file).ok().and_then(|file| Backup::decode(&file).ok()) {
-        let (old, new) = (old.census.cluster, backup.census.cluster);
-        let file = args.file.display();
-        ensure!(
-            new == old || new.succeeds(old),
-            "{file} is of another cluster than etcd holds: name a new file"
-        );
-    }
     let (file, draft) = (std::path::absolute(&args.file)?, args.file.with_added_extension("new"));
+    let kept = protect(&file, &backup)?;
     let write = || {
         let mut out = File::create(&draft)?;
         out.write_all(&backup.encode())?;
@@ -60,8 +52,33 @@ pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<
         file.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
     };
     write().with_context(|| format!("cannot write {}", file.display()))?;
-    output.print(&Saved { file, versions: backup.versions() });
+    output.print(&Saved { file, versions: backup.versions(), kept });
     Ok(())
+}
+
+/// Sees to it that a regular backup does not destroy the last good one. Returns the name under which that is kept.
+fn protect(file: &Path, backup: &Backup) -> anyhow::Result<Option<PathBuf>> {
+    let bytes = match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
+    };
+    let Ok(earlier) = Backup::decode(&bytes) else { return Ok(None) };
+    let (old, new, shown) = (earlier.census.cluster, backup.census.cluster, file.display());
+    // A new node founds a cluster in an etcd that was lost.
+    ensure!(
+        new == old || new.succeeds(old),
+        "{shown} is of another cluster than etcd holds: name a new file"
+    );
+    let Some(model) = backup.forgets(&earlier) else { return Ok(None) };
+    ensure!(
+        new != old,
+        "etcd has gone backwards: {shown} has a change of {model} that etcd has lost. Restore it, or name a new file"
+    );
+    // An operator has restored an older backup, perhaps by mistake.
+    let kept = file.with_added_extension(format!("generation-{}", old.generation()));
+    let keep = || File::create(&kept).and_then(|mut out| out.write_all(&bytes).and(out.sync_all()));
+    keep().with_context(|| format!("cannot write {}", kept.display()))?;
+    Ok(Some(kept))
 }
 
 pub(super) async fn restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
@@ -95,11 +112,21 @@ pub(super) async fn restore(args: RestoreArgs, output: Output) -> anyhow::Result
 struct Saved {
     file: PathBuf,
     versions: usize,
+    /// The earlier file, if it knew what the restored catalog does not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kept: Option<PathBuf>,
 }
 
 impl fmt::Display for Saved {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Wrote the records of {} to {}.", counted(self.versions, "version"), self.file.display())
+        writeln!(
+            f,
+            "Wrote the records of {} to {}.",
+            counted(self.versions, "version"),
+            self.file.display()
+        )?;
+        let note = "The earlier backup has changes that the restored catalog lacks. It is kept as";
+        self.kept.iter().try_for_each(|kept| writeln!(f, "{note} {}.", kept.display()))
     }
 }
 

@@ -214,3 +214,25 @@ async fn a_backup_is_not_overwritten_by_that_of_a_cluster_founded_in_an_empty_et
     assert!(std::fs::read(&file)? == good);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    cluster.metadata().snapshot(Members::All).await?;
+    publish(&cluster, "2").await?;
+    let file = back_up(&cluster).await?;
+    let (good, older) = (std::fs::read(&file)?, format!("{file}.older"));
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
+
+    assert!(refusal(&cluster, &["metadata", "backup", &file]).await?.contains("gone backwards"));
+    assert!(std::fs::read(&file)? == good);
+
+    // Once an operator has accepted the loss, backups must go on.
+    succeed(&cluster, &["metadata", "backup", &older]).await?;
+    succeed(&cluster, &["metadata", "restore", &older, "--replace"]).await?;
+    let report = succeed(&cluster, &["metadata", "backup", &file]).await?;
+    assert!(std::fs::read(report["kept"].as_str().unwrap())? == good);
+    Ok(())
+}
