@@ -99,6 +99,20 @@ def test_a_checkout_keeps_its_version_when_the_alias_moves(client: tk.Client, fo
     assert checkout(client, "checked-out", "1") == old
 
 
+def test_a_checkout_without_etcd_is_served_with_a_warning(
+    folder: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    with tk.LocalCluster(hosts=2, memory="16MiB", metadata_members=1) as cluster:
+        client = cluster.connect(0)
+        client.publish("stale", "1", folder)
+        client.alias("stale", "latest", "1")
+        cluster.metadata.kill()
+
+        assert bytes(open_weights(client, checkout(client, "stale")).shards["weights.bin"]) == b"first"
+
+    assert caplog.text.count("etcd did not answer") == 2
+
+
 @pytest.mark.parametrize("session", [None, "chat"])
 def test_a_context_finds_what_another_host_saved_and_leaves_no_gap(
     shared_cluster: tk.LocalCluster, namespace: str, session: str | None

@@ -11,17 +11,19 @@ const RACES: usize = 8;
 
 impl Catalog {
     /// Applies `change` by compare-and-swap until it changes nothing more, and returns the rules.
+    ///
+    /// Even a change that is in effect already writes them once, so that an earlier one cannot land after it.
     pub async fn change_rules(&self, change: impl Fn(&mut Rules)) -> Result<Rules> {
         let key = self.keys.rules();
         let mut record = self.get(key.clone()).await?;
-        for _ in 0..RACES {
+        for race in 0..RACES {
             let before = rules_in(record.as_ref())?;
             let mut after = before.clone();
             change(&mut after);
-            if after == before {
+            if after == before && race > 0 {
                 return Ok(after);
             }
-            after.version += 1;
+            after.version += u64::from(after != before);
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
             let write = Txn::when([unchanged], [Op::put(key.clone(), encode(&after))], []);
             record = self.transact(vec![write.into(), Op::get(key.clone())]).await?.records.pop();

@@ -6,6 +6,7 @@ the checkout is made, so the ranks of one engine cannot load different versions.
 
 import argparse
 import json
+import logging
 import shutil
 import sys
 import tempfile
@@ -22,6 +23,7 @@ SHARD_TIMEOUT_S = 600
 def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
     """Returns the folder of a version, and has all of that version brought into this node's memory."""
     with client.weights(model, version, wait=False, timeout=SHARD_TIMEOUT_S) as weights:
+        _warn_if_stale(model, weights)
         files = {
             name: bytes(weights.shards[name])
             for name in weights.shards
@@ -50,6 +52,7 @@ def open_weights(client: tk.Client, folder: StrPath) -> tk.Weights:
         raise ValueError(
             f"{marker['model']}@{weights.version} has other contents than {folder}: check it out again"
         )
+    _warn_if_stale(marker["model"], weights)
     return weights
 
 
@@ -63,6 +66,16 @@ def main() -> None:
         print(checkout(tk.connect(arguments.socket), model, version or "latest"))
     except (tk.Error, ValueError) as error:
         sys.exit(f"error: {error}")
+
+
+def _warn_if_stale(model: str, weights: tk.Weights) -> None:
+    if weights.stale:
+        logging.getLogger("tensorkeel").warning(
+            "tensorkeel: etcd did not answer, so %s@%s is what the node last knew. "
+            "It may have been deleted, and an alias may have moved on.",
+            model,
+            weights.version,
+        )
 
 
 def _write_whole(folder: Path, files: dict[str, bytes]) -> None:

@@ -112,3 +112,18 @@ async fn clusters_under_different_prefixes_do_not_meet() -> Result<()> {
     assert_eq!(next(&mut ours.watch()).await.members, [a.member]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_change_of_the_rules_that_is_in_effect_already_voids_those_that_are_still_on_their_way()
+-> Result<()> {
+    let etcd = start_etcd(1).await?;
+    let catalog = connect(&etcd.endpoints());
+    catalog.join(&applicant("a")).await?;
+    let revision = || catalog.watermark().unwrap().revision;
+    let before = revision();
+
+    let rules = catalog.change_rules(|_| {}).await?;
+
+    assert_eq!((rules, revision()), (Default::default(), before + 1));
+    Ok(())
+}

@@ -60,6 +60,8 @@ pub struct Opened {
 pub struct Rollout {
     /// The version's own name, even if an alias was asked for.
     pub version: VersionName,
+    /// etcd did not answer, so the version may have been deleted, and an alias may have moved on.
+    pub stale: bool,
     /// One for each node that was named, in that order.
     pub replicas: Vec<(Name, Result<LoadProgress, Error>)>,
 }

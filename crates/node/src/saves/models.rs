@@ -2,7 +2,7 @@
 //!
 //! The memory starts empty in every life of the node, so an old disk can never make it name a deleted version.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,15 +17,13 @@ use tokio::time::{Instant, timeout_at};
 
 /// How often an edit or a lookup may lose a race before it gives up.
 const RACES: usize = 16;
-/// How long a lookup that has an answer from memory waits for a better one, and how long once etcd has failed it.
+/// How long a lookup that has an answer from memory waits for each of etcd's, however earlier lookups have fared.
 const TIMEOUT: Duration = Duration::from_secs(2);
-const TIMEOUT_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// The models of the cluster.
 pub(super) struct Models {
     pub(super) catalog: Catalog,
     known: RefCell<BTreeMap<ModelName, Known>>,
-    unreachable: Cell<bool>,
 }
 
 #[derive(Default)]
@@ -36,7 +34,7 @@ struct Known {
 
 impl Models {
     pub(super) fn new(catalog: Catalog) -> Self {
-        Self { catalog, known: RefCell::default(), unreachable: Cell::new(false) }
+        Self { catalog, known: RefCell::default() }
     }
 
     pub(super) async fn serve(&self, request: ModelsRequest, deadline: Instant) -> Result<Response> {
@@ -59,8 +57,13 @@ impl Models {
                 (model, Edit::Delete(upload))
             }
         };
-        let edited = timeout_at(deadline, self.edit(&name, || Ok(edit.clone()), &[])).await;
-        edited.map_err(|_| Error::Unconfirmed("etcd did not answer in time".into()))?.map(|_| Response::Done)
+        let late = || Error::Unconfirmed("etcd did not answer in time".into());
+        // Each write rests on a reading from before the deadline, so whatever the caller does next voids it.
+        let in_time = || (Instant::now() < deadline).then(|| edit.clone()).ok_or_else(late);
+        timeout_at(deadline, self.edit(&name, in_time, &[]))
+            .await
+            .map_err(|_| late())?
+            .map(|_| Response::Done)
     }
 
     pub(super) async fn locate(
@@ -69,35 +72,35 @@ impl Models {
         version: &VersionName,
         by: Instant,
     ) -> Result<Located> {
-        let now = Instant::now();
-        let timeout = if self.unreachable.get() { TIMEOUT_AFTER_FAILURE } else { TIMEOUT };
-        let by = if self.recall(name, version).is_some() { now + timeout.min((by - now) / 2) } else { by };
-
-        let outcome = within(by, self.look_up(name, version)).await.flatten();
-        self.unreachable.set(matches!(outcome, Err(Error::Unavailable(_))));
-        match outcome {
-            Err(error @ Error::Unavailable(_)) => self.recall(name, version).ok_or(error),
+        match self.look_up(name, version, by).await {
+            Err(error @ Error::Unavailable(_)) => {
+                let located = self.recall(name, version).ok_or_else(|| error.clone())?;
+                tracing::warn!(model = %name, %version, %error, "answered a lookup from memory");
+                Ok(located)
+            }
             outcome => outcome,
         }
     }
 
     /// Applies the edit that `edit` gives after each reading of the record, and returns the record afterwards.
     ///
-    /// Nothing is written if one of `holders` has changed; the record then shows that.
+    /// `None` means that nothing was written, because one of `holders` has changed.
     pub(super) async fn edit(
         &self,
         name: &ModelName,
         edit: impl Fn() -> Result<Edit>,
         holders: &[Member],
-    ) -> Result<Model> {
+    ) -> Result<Option<Model>> {
         let mut before = self.read(name).await?;
-        for _ in 0..RACES {
-            let Some(next) = edit()?.apply(name, &before)? else { return Ok(before) };
+        for race in 0..RACES {
+            let edit = edit()?;
+            let next = edit.apply(name, &before)?.or_else(|| edit.fence(&before).filter(|_| race == 0));
+            let Some(next) = next else { return Ok(Some(before)) };
             let swap = self.catalog.swap_model(name, &before, &next.model, &next.uploads, holders);
             let after = swap.await.map_err(|error| Error::Unconfirmed(error.to_string()))?;
             self.remember(name, &after);
             if after == before {
-                return Ok(after);
+                return Ok(None);
             }
             before = after;
         }
@@ -124,16 +127,19 @@ impl Models {
             .insert(upload.id, placement_groups.clone());
     }
 
-    async fn look_up(&self, name: &ModelName, version: &VersionName) -> Result<Located> {
+    async fn look_up(&self, name: &ModelName, version: &VersionName, by: Instant) -> Result<Located> {
+        // Half of the caller's time is left for loading what is recalled.
+        let halfway = by - (by - Instant::now()) / 2;
+        let patience =
+            || if self.recall(name, version).is_some() { halfway.min(Instant::now() + TIMEOUT) } else { by };
         for _ in 0..RACES {
-            let model = self.read(name).await?;
+            let model = within(patience(), self.read(name)).await??;
             let upload = model
                 .resolve(version)
                 .ok_or_else(|| Error::Miss(format!("{name}@{version} is not saved")))?;
             // Otherwise it was deleted between the two reads, and an alias may already name its successor.
-            if let Some(saved) =
-                self.shipment(upload.id).await?.filter(|it| it.upload.state == UploadState::Saved)
-            {
+            let shipment = within(patience(), self.shipment(upload.id)).await??;
+            if let Some(saved) = shipment.filter(|it| it.upload.state == UploadState::Saved) {
                 self.remember_placement_groups(&saved);
                 return Ok(Located {
                     upload: saved.upload,

@@ -116,7 +116,7 @@ impl<'a> Publish<'a> {
                 state: UploadState::Open,
             }))
         };
-        let mut model = saves.models.edit(&name, intent, &[]).await.map_err(invisible)?;
+        let mut model = saves.models.edit(&name, intent, &[]).await.map_err(invisible)?.unwrap_or_default();
         let upload = model.versions.remove(&version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
@@ -236,7 +236,7 @@ impl<'a> Publish<'a> {
         let model =
             self.saves.models.edit(&upload.model, || Ok(Edit::Commit(upload.clone())), &holders).await?;
         self.saves.models.remember_placement_groups(shipment);
-        Ok(model.resolve(&upload.version).cloned())
+        Ok(model.and_then(|model| model.resolve(&upload.version).cloned()))
     }
 
     fn hosts(&self) -> Hosts {

@@ -31,8 +31,9 @@ pub(super) async fn give(
     nodes: Vec<Name>,
     deadline: Instant,
 ) -> Result<Rollout> {
+    let mut stale = false;
     match weights.saves.locate(&selection.model, &selection.version, deadline).await {
-        Ok(located) => selection.version = located.upload.version,
+        Ok(located) => (selection.version, stale) = (located.upload.version, located.stale),
         // A version that has been deleted may still be declared.
         Err(Error::Miss(_)) if order == Order::Withdraw => {}
         Err(error) => return Err(error),
@@ -49,7 +50,7 @@ pub(super) async fn give(
         answer.unwrap_or_else(|| Err(Error::Unconfirmed("it did not answer".into())))
     };
     let outcomes = join_all(ids.into_iter().map(ask)).await;
-    Ok(Rollout { version: selection.version, replicas: nodes.into_iter().zip(outcomes).collect() })
+    Ok(Rollout { version: selection.version, stale, replicas: nodes.into_iter().zip(outcomes).collect() })
 }
 
 /// Carries out an order on this node.

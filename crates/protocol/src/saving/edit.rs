@@ -8,6 +8,8 @@ use tensorkeel_core::{Error, Result};
 
 /// The most versions, deleted versions and aliases of one model. It keeps the record under etcd's request limit.
 pub const MAX_MODEL_NAMES: usize = 4000;
+/// What loads get when they name no version.
+const DEFAULT_ALIAS: &str = "latest";
 
 /// One atomic change to a model.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -69,6 +71,15 @@ impl Edit {
         next.model.generation += 1;
         Ok(Some(next))
     }
+
+    /// What to write before telling a caller that the edit is in effect, when it was so in the first record read.
+    ///
+    /// An unconfirmed edit that would undo it may still be on its way, and lands unless the record has changed.
+    pub fn fence(&self, before: &Model) -> Option<Edited> {
+        let can_be_undone = matches!(self, Self::Commit(_) | Self::Alias { .. }) && before.generation > 0;
+        let next = || Model { generation: before.generation + 1, ..before.clone() };
+        can_be_undone.then(|| Edited { model: next(), uploads: Vec::new() })
+    }
 }
 
 impl Edited {
@@ -86,6 +97,10 @@ impl Edited {
             Some(held) if held.state == UploadState::Saved => return conflict("holds other contents"),
             Some(held) => self.delete(&held)?,
             None => {}
+        }
+        // Any engine may publish, and a version's name is spent for ever.
+        if version.as_str() == DEFAULT_ALIAS {
+            return conflict("is reserved for an alias; give the version another name");
         }
         self.set(upload, UploadState::Open);
         Ok(())
@@ -222,5 +237,12 @@ mod tests {
         assert_eq!(model.resolve(&"latest".parse().unwrap()).unwrap().id, first.id);
         apply(&mut model, alias("latest", None)).unwrap();
         apply(&mut model, Edit::Delete(first)).unwrap();
+    }
+
+    #[test]
+    fn no_version_can_take_the_name_of_the_default_alias() {
+        let refusal = apply(&mut Model::default(), Edit::Begin(upload(1, "latest", "a")));
+
+        assert!(matches!(refusal, Err(Error::Conflict(_))));
     }
 }

@@ -59,10 +59,17 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };
     let started = Instant::now();
-    let Rollout { version, replicas } = match args.withdraw {
+    let Rollout { version, stale, replicas } = match args.withdraw {
         true => client.withdraw(&args.model, args.version(), &nodes).await?,
         false => declare(&args, &client, &nodes, output).await?,
     };
+    if stale {
+        eprintln!(
+            "warning: etcd did not answer, so {}@{version} is what the node last knew. It may have been deleted, \
+             and an alias may have moved on.",
+            args.model
+        );
+    }
     let replicas = replicas.into_iter().map(|(node, outcome)| Replica {
         node,
         done: outcome.as_ref().is_ok_and(LoadProgress::is_complete),
@@ -72,6 +79,7 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let mut report = Report {
         model: args.model,
         version: version.to_string(),
+        stale,
         withdrawn: args.withdraw,
         seconds: started.elapsed().as_secs_f64(),
         replicas: replicas.collect(),
@@ -93,6 +101,8 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
         "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}",
     )?);
     let (mut version, mut advanced) = (args.version().to_owned(), Instant::now());
+    // An alias is looked up only once, so later answers do not make up for a stale one.
+    let mut stale = false;
     loop {
         let rollout = match client.declare(&args.model, &version, shards, nodes).await {
             Ok(rollout) => rollout,
@@ -103,6 +113,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
             Err(error) => bail!(error),
         };
         version = rollout.version.to_string();
+        stale |= rollout.stale;
         let progress = || rollout.replicas.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
         let loaded_bytes = progress().map(|progress| progress.loaded_bytes).sum();
         if loaded_bytes > bar.position() {
@@ -122,7 +133,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
         let pending = outcomes.any(|outcome| outcome.map_or_else(is_passing, |it| !it.is_complete()));
         if !pending || advanced.elapsed() >= args.stall_timeout {
             bar.finish_and_clear();
-            return Ok(rollout);
+            return Ok(Rollout { stale, ..rollout });
         }
         tokio::time::sleep(POLL_PERIOD).await;
     }
@@ -136,6 +147,7 @@ fn is_passing(error: &Error) -> bool {
 struct Report {
     model: String,
     version: String,
+    stale: bool,
     withdrawn: bool,
     seconds: f64,
     replicas: Vec<Replica>,

@@ -2,6 +2,7 @@
 
 mod catalog;
 pub(crate) mod crashes;
+mod lookups;
 pub(crate) mod publishing;
 mod repairs;
 pub(crate) mod upkeep;

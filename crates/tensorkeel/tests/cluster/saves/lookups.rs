@@ -1,0 +1,83 @@
+//! The catalog's answers when etcd is slow, and its edits when they arrive late.
+
+use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
+use tensorkeel_cluster::Members;
+use tensorkeel_protocol::saving::Edit;
+
+use super::*;
+use crate::command::{report, tensorkeel};
+
+/// Holds back the transaction of `edit`, as a dead link would, until `meanwhile` has been acknowledged.
+async fn land_late(
+    cluster: &LocalCluster,
+    edit: Edit,
+    meanwhile: impl AsyncFnOnce() -> Result<()>,
+) -> Result<()> {
+    let (catalog, name) =
+        (Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?, MODEL.parse()?);
+    let before = catalog.model(&name).await?;
+    let next = edit.apply(&name, &before)?.context("nothing to do")?;
+    meanwhile().await?;
+    Ok(catalog.swap_model(&name, &before, &next.model, &next.uploads, &[]).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn an_unconfirmed_delete_cannot_land_after_the_version_was_published_again() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    let (client, files) = (cluster.connect(0).await?, Files::new(0..2));
+    let upload = files.publish(&client, "1").await?.upload;
+
+    land_late(&cluster, Edit::Delete(upload), async || Ok(files.publish(&client, "1").await.map(drop)?))
+        .await?;
+
+    client.locate(MODEL, "1").await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_unconfirmed_move_of_an_alias_cannot_land_after_the_alias_was_set_back() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    let client = cluster.connect(0).await?;
+    for version in ["1", "2"] {
+        Files::new([0]).publish(&client, version).await?;
+    }
+    let set_back = async || Ok(client.alias(MODEL, "latest", Some("1")).await?);
+    set_back().await?;
+
+    land_late(&cluster, Edit::Alias { alias: "latest".parse()?, target: Some("2".parse()?) }, set_back)
+        .await?;
+
+    assert_eq!(client.locate(MODEL, "latest").await?.upload.version.as_str(), "1");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lookup_waits_for_a_slow_etcd_also_after_one_that_failed() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    let client = cluster.connect(0).await?;
+    Files::new([0]).publish(&client, "1").await?;
+    cluster.metadata().pause(Members::All)?;
+    assert!(client.with_timeout(Duration::from_secs(2)).locate(MODEL, "1").await?.stale);
+
+    let began = Instant::now();
+    let located = client.locate(MODEL, "1").await?;
+
+    assert!(located.stale && began.elapsed() >= Duration::from_secs(2), "it gave etcd {:?}", began.elapsed());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rollout_without_etcd_goes_ahead_and_says_that_its_version_may_be_stale() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    Files::new([0]).publish(&cluster.connect(0).await?, "1").await?;
+    let socket = cluster.socket(0)?;
+    let roll_out = || tensorkeel(&["rollout", MODEL, "1", "--to=host-0", "--socket"]).arg(&socket).output();
+
+    cluster.set_metadata_isolated(true).await?;
+    let output = roll_out().await?;
+
+    assert!(String::from_utf8_lossy(&output.stderr).contains("etcd did not answer"));
+    let report = report(output)?;
+    assert!(report["stale"] == true && report["replicas"][0]["done"] == true, "{report}");
+    Ok(())
+}
