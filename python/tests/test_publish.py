@@ -132,6 +132,36 @@ def test_an_interrupted_publish_is_invisible_and_resumes(client: tk.Client, mode
     assert client.publish(model, "1", files)["sent_bytes"] <= 16 * MIB
 
 
+def test_a_publish_whose_callback_raises_at_the_last_moment_stays_invisible(
+    client: tk.Client, model: str
+) -> None:
+    def veto(stage: str, done: int, total: int) -> None:
+        if stage == "committing":
+            raise RuntimeError
+
+    with pytest.raises(RuntimeError):
+        client.publish(model, "1", {"w": b"vetoed"}, progress=veto)
+
+    # Had the first been told to commit, it would have done so long before this one has saved its shard.
+    client.publish(model, "2", {"w": b"later"})
+    assert [it["version"] for it in client.models() if it["model"] == model and it["saved"]] == ["2"]
+
+
+def test_an_object_that_is_replaced_in_s3_is_not_saved_cut_short(
+    client: tk.Client, model: str, s3_endpoint: str
+) -> None:
+    s3 = boto3.client("s3", endpoint_url=s3_endpoint, region_name="us-east-1")
+    s3.create_bucket(Bucket="replaced")
+    for number in range(10):
+        s3.put_object(Bucket="replaced", Key=f"{number}.bin", Body=b"old")
+
+    def replace(*_: object) -> None:
+        s3.put_object(Bucket="replaced", Key="9.bin", Body=b"a longer one")
+
+    with pytest.raises(ValueError, match=r"9\.bin changed"):
+        client.publish(model, "1", "s3://replaced", progress=replace)
+
+
 def test_bad_sources_are_refused(client: tk.Client, model: str, tmp_path: Path) -> None:
     cut_short = {"model.safetensors": checkpoint()["model.safetensors"][:-1]}
     cases: list[tuple[dict[str, bytes] | Path, str]] = [

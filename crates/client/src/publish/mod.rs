@@ -185,6 +185,8 @@ impl<F: FnMut(Progress)> Publisher<'_, F> {
                 Step::Progress(bytes) => self.advance(Stage::Saving, |done| done.max(bytes)),
                 Step::Confirm => {
                     self.advance(Stage::Committing, |_| u64::MAX);
+                    // An observer stops a publish by having it dropped, which must come before the word to commit.
+                    tokio::task::yield_now().await;
                     *confirmed = true;
                     self.send(socket, offer.protocol, &()).await?;
                 }

@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, RetryConfig};
 use tensorkeel_core::weights::{MAX_SHARDS, ShardName};
 use tensorkeel_core::{Error, Result};
 
@@ -41,9 +41,23 @@ pub(super) struct Entry {
 
 #[derive(Clone)]
 enum Origin {
-    File(PathBuf),
-    Object(Arc<AmazonS3>, object_store::path::Path),
+    File(PathBuf, Stamp),
+    Object(Arc<AmazonS3>, Arc<ObjectMeta>),
     Memory(Bytes),
+}
+
+/// Tells a file from what it was before a write, and from another that has taken its name.
+#[derive(Clone, Copy, PartialEq)]
+struct Stamp {
+    inode: u64,
+    len: u64,
+    modified: (i64, i64),
+}
+
+impl Stamp {
+    fn of(file: &fs::Metadata) -> Self {
+        Self { inode: file.ino(), len: file.len(), modified: (file.mtime(), file.mtime_nsec()) }
+    }
 }
 
 impl Source {
@@ -74,27 +88,44 @@ impl Entry {
         stream::iter((0..self.len).step_by(PIECE_BYTES as usize)).map(read).buffered(ahead)
     }
 
-    /// Exactly the bytes in `range`, which lies within it.
+    /// Exactly the bytes in `range`, which lies within it, unless it is no longer what was listed.
     pub(super) async fn read(self, range: Range<u64>) -> Result<Bytes> {
         let len = (range.end - range.start) as usize;
         let bytes = match self.origin {
-            Origin::Memory(bytes) => bytes.slice(range.start as usize..range.end as usize),
-            Origin::Object(store, path) => store.get_range(&path, range).await.map_err(from_store)?,
-            Origin::File(path) => {
-                let read = move || {
-                    let mut bytes = vec![0; len];
-                    let filled =
-                        File::open(&path).and_then(|file| file.read_exact_at(&mut bytes, range.start));
-                    filled.map(|()| bytes.into()).map_err(|error| unreadable(&path, error))
-                };
+            Origin::Memory(bytes) => Some(bytes.slice(range.start as usize..range.end as usize)),
+            Origin::Object(store, listed) => read_object(&store, &listed, range).await?,
+            Origin::File(path, listed) => {
+                let read = move || read_file(&path, listed, range).map_err(|error| unreadable(&path, error));
                 blocking(read).await?
             }
         };
-        if bytes.len() != len {
-            return Err(Error::Invalid(format!("{} changed while it was being published", self.name)));
-        }
-        Ok(bytes)
+        let changed = || Error::Invalid(format!("{} changed while it was being published", self.name));
+        bytes.filter(|bytes| bytes.len() == len).ok_or_else(changed)
     }
+}
+
+/// `None` if the file has changed.
+fn read_file(path: &Path, listed: Stamp, range: Range<u64>) -> io::Result<Option<Bytes>> {
+    let (file, mut bytes) = (File::open(path)?, vec![0; (range.end - range.start) as usize]);
+    let filled = file.read_exact_at(&mut bytes, range.start);
+    // Afterwards, so that a write during the read is noticed too.
+    if Stamp::of(&file.metadata()?) != listed {
+        return Ok(None);
+    }
+    filled.map(|()| Some(bytes.into()))
+}
+
+/// `None` if the object has changed.
+async fn read_object(store: &AmazonS3, listed: &ObjectMeta, range: Range<u64>) -> Result<Option<Bytes>> {
+    let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+    let found = store.get_opts(&listed.location, options).await.map_err(from_store)?;
+    // Some stores quote a tag in their answers and not in their listings, and some give none.
+    let tags = found.meta.e_tag.as_ref().zip(listed.e_tag.as_ref());
+    let is_other = tags.is_some_and(|(now, then)| now.trim_matches('"') != then.trim_matches('"'));
+    if is_other || found.meta.size != listed.size {
+        return Ok(None);
+    }
+    found.bytes().await.map(Some).map_err(from_store)
 }
 
 fn list_path(root: &Path) -> Result<Vec<Entry>> {
@@ -107,7 +138,12 @@ fn list_path(root: &Path) -> Result<Vec<Entry>> {
         let name = path.strip_prefix(base).expect("the walk stays under its root");
         if metadata.is_file() {
             let name = name.to_str().ok_or_else(|| unreadable(io::Error::other("its name is not UTF-8")))?;
-            entries.push(Entry { name: name.parse()?, len: metadata.len(), origin: Origin::File(path) });
+            let name = name.parse()?;
+            entries.push(Entry {
+                name,
+                len: metadata.len(),
+                origin: Origin::File(path, Stamp::of(&metadata)),
+            });
         } else if !name.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".")) {
             for child in fs::read_dir(&path).map_err(unreadable)? {
                 pending.push(child.map_err(unreadable)?.path());
@@ -139,7 +175,7 @@ async fn list_url(url: &str) -> Result<Vec<Entry>> {
     files
         .map(|object| {
             let name = object.location.as_ref().strip_prefix(prefix.as_ref()).ok_or_else(invalid)?;
-            let origin = Origin::Object(store.clone(), object.location.clone());
+            let origin = Origin::Object(store.clone(), Arc::new(object.clone()));
             Ok(Entry { name: name.trim_start_matches('/').parse()?, len: object.size, origin })
         })
         .collect()
@@ -156,5 +192,29 @@ fn from_store(error: object_store::Error) -> Error {
             Error::Invalid(error.to_string())
         }
         _ => Error::Unavailable(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_that_has_grown_or_been_replaced_since_it_was_listed_is_not_read() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let (path, draft) = (dir.path().join("w.bin"), dir.path().join("draft"));
+        for (contents, is_replaced) in [("a longer one", true), ("a longer one", false), ("new", true)] {
+            fs::write(&path, "old")?;
+            let entry = list_path(&path).unwrap().remove(0);
+            assert_eq!(entry.clone().read(0..3).await, Ok("old".into()));
+
+            fs::write(if is_replaced { &draft } else { &path }, contents)?;
+            if is_replaced {
+                fs::rename(&draft, &path)?;
+            }
+
+            assert!(matches!(entry.read(0..3).await, Err(Error::Invalid(why)) if why.contains("changed")));
+        }
+        Ok(())
     }
 }
