@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_transport::Security;
@@ -14,9 +13,18 @@ use tokio::runtime::Handle;
 
 use crate::{Config, NodeError, reload};
 
-/// The credentials in use, by their directory. Clones share them.
+/// The credentials in use, with those for peers first. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Certificates(Arc<Mutex<HashMap<PathBuf, Credentials>>>);
+pub(crate) struct Certificates(Arc<Mutex<Vec<Followed>>>);
+
+struct Followed {
+    dir: PathBuf,
+    in_use: Credentials,
+    /// In order. What one refuses does not reach the next, and is not reported as in use.
+    uses: Vec<Use>,
+}
+
+type Use = Arc<dyn Fn(&Credentials) -> io::Result<()> + Send + Sync>;
 
 impl Certificates {
     /// Keeps the credentials of `security` and `catalog` as their files have them, from now on.
@@ -45,25 +53,33 @@ impl Certificates {
     pub(crate) fn keep(
         &self,
         dir: &Path,
-        apply: impl Fn(&Credentials) -> io::Result<()> + Send + 'static,
+        apply: impl Fn(&Credentials) -> io::Result<()> + Send + Sync + 'static,
     ) -> Result<(), NodeError> {
-        let (this, key) = (self.clone(), dir.to_owned());
-        let apply =
-            move |it: &Credentials| apply(it).map(|()| drop(this.0.lock().insert(key.clone(), it.clone())));
-        let first = Credentials::load(dir)?;
+        let failed = NodeError::doing(format!("use the certificates in {}", dir.display()));
+        let mut all = self.0.lock();
+        if let Some(followed) = all.iter_mut().find(|it| it.dir == dir) {
+            return apply(&followed.in_use).map(|()| followed.uses.push(Arc::new(apply))).map_err(failed);
+        }
+        let (this, place, first) = (self.clone(), all.len(), Credentials::load(dir)?);
+        let apply_all = move |it: &Credentials| {
+            let uses = this.0.lock()[place].uses.clone();
+            uses.iter().try_for_each(|apply| apply(it)).map(|()| this.0.lock()[place].in_use = it.clone())
+        };
         apply(&first)
-            .and_then(|()| reload::follow(dir, first, Credentials::load, apply))
-            .map_err(NodeError::doing(format!("use the certificates in {}", dir.display())))
+            .and_then(|()| reload::follow(dir, first.clone(), Credentials::load, apply_all))
+            .map_err(failed)?;
+        all.push(Followed { dir: dir.to_owned(), in_use: first, uses: vec![Arc::new(apply)] });
+        Ok(())
     }
 
     /// When the first of them expires.
     pub(crate) fn expiry(&self) -> Option<SystemTime> {
-        self.0.lock().values().map(Credentials::expiry).min()
+        self.0.lock().iter().map(|it| it.in_use.expiry()).min()
     }
 
-    /// The length of the longest list of revocations.
+    /// How many certificates are refused. Only peers are checked against a list.
     pub(crate) fn revoked(&self) -> usize {
-        self.0.lock().values().map(Credentials::revoked).max().unwrap_or(0)
+        self.0.lock().first().map_or(0, |it| it.in_use.revoked())
     }
 }
 

@@ -2,14 +2,18 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fmt, fs};
 
+use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::revocations::Revocations;
-use crate::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TrustError, at};
+use crate::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, ShortChains, TrustError, at};
 
 /// The contents of a directory of credentials. Each part is known to be well-formed PEM.
 #[derive(Clone, PartialEq, Eq)]
@@ -18,7 +22,7 @@ pub struct Credentials {
     chain: Vec<u8>,
     key: Vec<u8>,
     expiry: SystemTime,
-    revocations: Revocations,
+    revocations: Vec<Revocations>,
 }
 
 impl Credentials {
@@ -37,7 +41,7 @@ impl Credentials {
         if expiry <= SystemTime::now() {
             return Err(at(&path)("it has expired: renew it with `tensorkeel certs`"));
         }
-        let this = Self { authorities, chain, key, expiry, revocations: Revocations::load(dir)? };
+        let this = Self { authorities, chain, key, expiry, revocations: Revocations::load_all(dir)? };
         if this.revokes(&this.chain()) {
             return Err(at(&path)("it has been revoked: make a new one with `tensorkeel certs`"));
         }
@@ -46,12 +50,12 @@ impl Credentials {
 
     /// Whether any certificate of `chain` has been revoked.
     pub fn revokes(&self, chain: &[CertificateDer]) -> bool {
-        chain.iter().any(|certificate| self.revocations.lists(certificate))
+        chain.iter().any(|certificate| self.revocations.iter().any(|list| list.lists(certificate)))
     }
 
     /// How many certificates have been revoked.
     pub fn revoked(&self) -> usize {
-        self.revocations.serials.len()
+        self.revocations.iter().map(|list| list.serials.len()).sum()
     }
 
     /// When the first certificate of the chain expires. From then on nobody accepts a new connection from the holder.
@@ -67,6 +71,16 @@ impl Credentials {
     /// Those whose signature counts.
     pub fn authorities(&self) -> Vec<CertificateDer<'static>> {
         parse(&self.authorities).expect("it was checked")
+    }
+
+    /// Judges a server by those authorities.
+    pub fn server_verifier(&self) -> Result<Arc<dyn ServerCertVerifier>, rustls::Error> {
+        let mut roots = RootCertStore::empty();
+        self.authorities().into_iter().try_for_each(|authority| roots.add(authority))?;
+        #[allow(deprecated, reason = "aws-lc is far larger to build")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
+        Ok(Arc::new(ShortChains(verifier.map_err(|error| rustls::Error::General(error.to_string()))?)))
     }
 
     /// The holder's certificate, then any intermediate ones.
@@ -169,5 +183,34 @@ mod tests {
         let expected =
             format!("cannot use {}: it holds no unencrypted private key in PEM form", path.display());
         assert_eq!(Credentials::load(dir.path()).unwrap_err().to_string(), expected);
+    }
+
+    #[test]
+    fn every_list_in_a_file_of_several_counts() {
+        let pem = |der: &Vec<u8>| {
+            const DIGITS: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+            let mut text = b"-----BEGIN X509 CRL-----\n".to_vec();
+            for bytes in der.chunks(3) {
+                let bits =
+                    bytes.iter().fold(0, |bits, &it| bits << 8 | usize::from(it)) << (24 - 8 * bytes.len());
+                let digit =
+                    |at: usize| if at > bytes.len() { b'=' } else { DIGITS[bits >> (18 - 6 * at) & 63] };
+                text.extend((0..4).map(digit));
+            }
+            [&text[..], b"\n-----END X509 CRL-----\n"].concat()
+        };
+        let (holder, mut revoked, mut lists) = (issued(), Vec::new(), Vec::new());
+        for dir in [issued(), issued()] {
+            revoked.push(Credentials::load(dir.path()).unwrap().chain());
+            Authority::open(dir.path()).unwrap().revoke(&dir.path().join(CERTIFICATE_FILE)).unwrap();
+            lists.push(fs::read(dir.path().join(crate::REVOCATION_FILE)).unwrap());
+        }
+
+        for file in [lists.iter().flat_map(pem).collect(), lists.concat()] {
+            fs::write(holder.path().join(crate::REVOCATION_FILE), file).unwrap();
+
+            let credentials = Credentials::load(holder.path()).unwrap();
+            assert!(revoked.iter().all(|chain| credentials.revokes(chain)) && credentials.revoked() == 2);
+        }
     }
 }

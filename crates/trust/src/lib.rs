@@ -5,12 +5,14 @@
 //! No error and no `Debug` output here shows anything of a file's contents.
 
 mod authority;
+mod chains;
 mod credentials;
 mod revocations;
 
 use std::path::{Path, PathBuf};
 
 pub use authority::{Authority, ETCD_NAME, Role};
+pub use chains::ShortChains;
 pub use credentials::Credentials;
 
 /// The authorities whose signature counts. There are two while one replaces the other.

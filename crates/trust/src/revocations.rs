@@ -20,20 +20,40 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
-    /// Reads the list in `dir`, in DER or PEM. Without one, nothing is revoked.
+    /// Reads the one list that an authority keeps in its own `dir`.
     pub(crate) fn load(dir: &Path) -> Result<Self, TrustError> {
+        let mut lists = Self::load_all(dir)?;
+        let own = lists.pop().unwrap_or_default();
+        lists
+            .is_empty()
+            .then_some(own)
+            .ok_or_else(|| at(&dir.join(REVOCATION_FILE))("it holds several lists"))
+    }
+
+    /// Reads the lists in `dir`, in DER or PEM. Without a file, nothing is revoked.
+    pub(crate) fn load_all(dir: &Path) -> Result<Vec<Self>, TrustError> {
         let path = dir.join(REVOCATION_FILE);
         let file = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             file => file.map_err(at(&path))?,
         };
-        let der = CertificateRevocationListDer::from_pem_slice(&file).unwrap_or_else(|_| file.into());
-        let (_, list) = parse_x509_crl(&der).map_err(|_| at(&path)("it holds no revocation list"))?;
-        let serials = list.iter_revoked_certificates().map(|it| {
-            let since = Duration::from_secs(it.revocation_date.timestamp().try_into().unwrap_or(0));
-            (it.serial().to_bytes_be(), SystemTime::UNIX_EPOCH + since)
-        });
-        Ok(Self { issuer: list.issuer().as_raw().to_vec(), serials: serials.collect() })
+        let unreadable = || at(&path)("it holds no revocation list, or a damaged one");
+        let from_pem: Result<Vec<_>, _> = CertificateRevocationListDer::pem_slice_iter(&file).collect();
+        let der = match from_pem.map_err(|_| unreadable())? {
+            lists if lists.is_empty() => file,
+            lists => lists.iter().flat_map(|list| list.iter().copied()).collect(),
+        };
+        let (mut lists, mut rest) = (Vec::new(), &der[..]);
+        while lists.is_empty() || !rest.is_empty() {
+            let (after, list) = parse_x509_crl(rest).map_err(|_| unreadable())?;
+            let serials = list.iter_revoked_certificates().map(|it| {
+                let since = Duration::from_secs(it.revocation_date.timestamp().try_into().unwrap_or(0));
+                (it.serial().to_bytes_be(), SystemTime::UNIX_EPOCH + since)
+            });
+            lists.push(Self { issuer: list.issuer().as_raw().to_vec(), serials: serials.collect() });
+            rest = after;
+        }
+        Ok(lists)
     }
 
     pub(crate) fn lists(&self, certificate: &[u8]) -> bool {

@@ -20,7 +20,7 @@ use tensorkeel_trust::Credentials;
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep_until};
 use tonic::client::Grpc;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
@@ -202,16 +202,18 @@ fn channel(url: &str, credentials: Option<&Credentials>) -> Result<Channel> {
             endpoint
         }
         ("https", Some(credentials)) => {
-            let [authorities, chain, key] = credentials.pem();
+            let [_, chain, key] = credentials.pem();
+            let verifier = credentials
+                .server_verifier()
+                .map_err(|error| invalid(&format_args!("cannot use TLS: {error}")))?;
             let tls = ClientTlsConfig::new()
                 .domain_name(host.trim_matches(['[', ']']))
-                .ca_certificate(Certificate::from_pem(authorities))
                 .identity(Identity::from_pem(chain, key))
                 // A paused member never finishes its handshake, and no ping would find that out.
                 .timeout(CALL_TIMEOUT);
             let cause = |error: tonic::transport::Error| error.source().unwrap_or(&error).to_string();
             endpoint
-                .tls_config(tls)
+                .tls_config_with_verifier(tls, verifier)
                 .map_err(|error| invalid(&format_args!("cannot use TLS: {}", cause(error))))?
         }
         ("https", None) => return Err(invalid(&"needs certificates: give --etcd-certs")),

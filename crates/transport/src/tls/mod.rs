@@ -12,15 +12,14 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustls::client::danger::ServerCertVerifier;
-use rustls::client::{Resumption, UnbufferedClientConnection, WebPkiServerVerifier};
+use rustls::client::{Resumption, UnbufferedClientConnection};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, UnbufferedServerConnection, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tensorkeel_trust::{Credentials, MEMBER_NAME};
+use tensorkeel_trust::{Credentials, MEMBER_NAME, ShortChains};
 use tokio::sync::watch;
 
 pub(crate) use self::admissions::Admission;
@@ -146,15 +145,16 @@ impl Configs {
         let mut roots = RootCertStore::empty();
         credentials.authorities().into_iter().try_for_each(|authority| roots.add(authority))?;
         let (roots, chain) = (Arc::new(roots), credentials.chain());
-        let of_callees =
-            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let of_callees = credentials.server_verifier()?;
         let of_callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let of_callers = Arc::new(ShortChains(of_callers));
         of_callers.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
         of_callees.verify_server_cert(&chain[0], &chain[1..], &member_name(), &[], UnixTime::now())?;
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_webpki_verifier(of_callees)
+            .dangerous()
+            .with_custom_certificate_verifier(of_callees)
             .with_client_auth_cert(chain.clone(), credentials.key())?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?

@@ -102,6 +102,26 @@ fn only_a_node_s_certificate_from_the_cluster_s_authority_is_heard() {
 }
 
 #[test]
+fn a_long_chain_of_certificates_is_refused_before_any_path_through_it_is_tried() {
+    on_control_thread(async {
+        let dir = tempfile::tempdir().unwrap();
+        let node = issue(dir.path(), Role::Node);
+
+        // Both chains are sound, so only their length can get them refused.
+        for (intermediates, is_heard) in [(3, true), (4, false)] {
+            let a = Network::secured(dir.path(), Payloads::Clear).start("a");
+            let chain = [node.chain(), vec![node.authorities().remove(0); intermediates]].concat();
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(node.authorities());
+            #[allow(deprecated, reason = "ring is the only provider")]
+            let config = ClientConfig::builder().with_root_certificates(roots);
+            let config = config.with_client_auth_cert(chain, node.key()).unwrap();
+            assert_eq!(greet(config, &a.member, |_| {}).await, is_heard);
+        }
+    });
+}
+
+#[test]
 fn a_stranger_at_a_member_s_address_gets_nothing_and_does_not_prove_its_death() {
     on_control_thread(async {
         let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());

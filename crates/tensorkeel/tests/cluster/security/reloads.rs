@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tensorkeel_cluster::Metadata;
 use tensorkeel_trust::{Credentials, MEMBER_NAME};
 
 use super::*;
@@ -188,5 +189,34 @@ async fn the_http_port_can_require_tls_and_a_token_and_follows_both() -> Result<
     let is_served = async || Ok(get(address, &theirs, "/", "Bearer fedcba9876543210").ok() == Some(200));
     eventually("both are in use", is_served).await?;
     assert_eq!(get(address, &theirs, "/", "Bearer 0123456789abcdef")?, 401);
+    Ok(())
+}
+
+#[tokio::test]
+async fn files_that_are_refused_for_peers_are_not_reported_as_in_use_because_of_the_http_port() -> Result<()>
+{
+    let (etcd, dir, other) =
+        (Metadata::start(&options(1)).await?, tempfile::tempdir()?, tempfile::tempdir()?);
+    let [own, lost, socket, log] = ["node", "nodes/lost", "node.sock", "log"].map(|it| dir.path().join(it));
+    make_certs(&[text(dir.path())]).await?;
+    make_certs(&[text(dir.path()), "--nodes=lost"]).await?;
+    make_certs(&[text(other.path())]).await?;
+    let _node = tensorkeel(&["node", "--listen=127.0.0.1:0", "--memory=16MiB", "--http=127.0.0.1:0"])
+        .args(["--data-dir", text(&dir.path().join("data")), "--socket", text(&socket)])
+        .args(["--certs", text(&own), "--http-certs", text(&own), "--etcd-endpoints", &etcd.endpoints()[0]])
+        .stderr(fs::File::create(&log)?)
+        .spawn()?;
+    let count = |words| anyhow::Ok(fs::read_to_string(&log)?.matches(words).count());
+    eventually("it has joined", async || Ok(count("joined")? > 0)).await?;
+
+    for file in ["tls.crt", "tls.key"] {
+        fs::copy(other.path().join("node").join(file), own.join(file))?;
+    }
+    make_certs(&[text(dir.path()), "--revoke", text(&lost.join("tls.crt"))]).await?;
+    eventually("it has looked", async || Ok(count("cannot reload")? > 0)).await?;
+    // Files are read twice a second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+    assert_eq!(count("reloaded")?, 0);
     Ok(())
 }
