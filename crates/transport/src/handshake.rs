@@ -112,6 +112,11 @@ impl Refusal {
         Self { gone: false, reason: "the caller's certificate has been revoked".into() }
     }
 
+    /// For a caller that wants more of a listener than streams.
+    pub(crate) fn not_a_stream() -> Self {
+        Self { gone: false, reason: "the callee serves only streams".into() }
+    }
+
     /// For a caller whose first bytes show that it disagrees with `endpoint` about using certificates.
     pub(crate) fn of_opening(opening: &[u8], endpoint: &Endpoint) -> Option<Self> {
         let reason = match (opening, &endpoint.security) {

@@ -36,6 +36,7 @@ pub struct Listener {
     security: Option<Security>,
     packing: Packing,
     rdma: Option<Arc<Rdma>>,
+    streams_only: bool,
 }
 
 /// A node's running transport. It stops with the `LocalSet` that it was started in.
@@ -56,7 +57,13 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: socket.into(), security: None, packing: Packing::default(), rdma: None })
+        Ok(Self {
+            socket: socket.into(),
+            security: None,
+            packing: Packing::default(),
+            rdma: None,
+            streams_only: false,
+        })
     }
 
     /// With `security`, the transport talks only to those who prove that they are members.
@@ -72,6 +79,11 @@ impl Listener {
     /// With `rdma`, payloads go by it to and from the peers that have it too.
     pub fn rdma(self, rdma: Option<Arc<Rdma>>) -> Self {
         Self { rdma, ..self }
+    }
+
+    /// Refuses links and relays, so that no caller can make this process connect anywhere.
+    pub fn streams_only(self) -> Self {
+        Self { streams_only: true, ..self }
     }
 
     /// The address that was bound.
@@ -102,7 +114,12 @@ impl Listener {
         if let Some(security) = &endpoint.security {
             spawn_local(end_withdrawn(security.reviews(), transport.clone()));
         }
-        spawn_local(accept(TcpListener::from_std(self.socket)?, endpoint, transport.clone()));
+        spawn_local(accept(
+            TcpListener::from_std(self.socket)?,
+            endpoint,
+            transport.clone(),
+            self.streams_only,
+        ));
         Ok(transport)
     }
 }
@@ -115,7 +132,7 @@ async fn end_withdrawn(mut reviews: watch::Receiver<()>, transport: Transport) {
     }
 }
 
-async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Transport) {
+async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Transport, streams_only: bool) {
     let (handshake_queue, helper) =
         (Rc::new(HandshakeQueue::default()), Rc::new(Helper::new(endpoint.clone())));
     loop {
@@ -129,7 +146,8 @@ async fn accept(listener: TcpListener, endpoint: Arc<Endpoint>, transport: Trans
         };
         let (endpoint, transport, helper) = (endpoint.clone(), transport.clone(), helper.clone());
         let welcome = move |seat: Seat| async move {
-            let greeted = timeout(HELLO_TIMEOUT, greet(socket, &seat, &endpoint, &transport, &helper)).await;
+            let greeting = greet(socket, &seat, &endpoint, &transport, &helper, streams_only);
+            let greeted = timeout(HELLO_TIMEOUT, greeting).await;
             match greeted.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(()) => {}
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => seat.complain(&error),
@@ -146,6 +164,7 @@ async fn greet(
     endpoint: &Endpoint,
     transport: &Transport,
     helper: &Helper,
+    streams_only: bool,
 ) -> io::Result<()> {
     let mut opening = [0; frame::HEADER_BYTES];
     socket.read_exact(&mut opening).await?;
@@ -166,6 +185,10 @@ async fn greet(
     };
     let is_revoked = tls.as_ref().is_some_and(|tls| tls.is_withdrawn());
     let admitted = if is_revoked { Err(Refusal::revoked()) } else { Hello::admit(&hello, endpoint) };
+    let is_stream = |hello: &Hello| matches!(hello.purpose, Purpose::Stream(_) | Purpose::FramedStream(_));
+    let admitted = admitted.and_then(|(hello, protocol)| {
+        (!streams_only || is_stream(&hello)).then_some((hello, protocol)).ok_or_else(Refusal::not_a_stream)
+    });
     let (hello, protocol) = match admitted {
         Ok(admitted) => admitted,
         Err(refusal) => {

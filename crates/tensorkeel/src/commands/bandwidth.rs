@@ -87,7 +87,8 @@ async fn listen(address: SocketAddr, arena: Arena, rdma: Arc<Rdma>) -> anyhow::R
     let chunk = Arc::new(draft.seal(&namespace(), &[block])?);
     let listener = Listener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     eprintln!("Listening on {}, with {}", listener.local_addr()?, rdma.figures().ports.join(", "));
-    let transport = listener.rdma(Some(rdma)).start(&sender(address.to_string()), CLUSTER, None)?;
+    let transport =
+        listener.streams_only().rdma(Some(rdma)).start(&sender(address.to_string()), CLUSTER, None)?;
     transport.streams.serve(Service::Chunks, move |_, stream| send(&arena, &chunk, stream));
     Ok(tokio::signal::ctrl_c().await?)
 }

@@ -107,3 +107,30 @@ fn a_node_that_is_cut_off_from_its_helper_too_says_nothing_to_anybody() {
         b.hears(a.id(), "healed").await;
     });
 }
+
+#[test]
+fn a_listener_for_streams_only_connects_nowhere_for_a_caller() {
+    use tensorkeel_core::{PROTOCOL_VERSION, frame};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    on_control_thread(async {
+        let (listener, a) = (Listener::bind("127.0.0.1:0").unwrap().streams_only(), OPEN.start("a"));
+        let (target, address) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), listener.local_addr().unwrap());
+        let b = Node::start(listener, member("b", address), CLUSTER, None);
+        serve_bytes(&b);
+        a.links.set_member(&b.member);
+        call(&a, b.id(), |stream| exchange(stream, 1000)).await.unwrap();
+
+        let (stranger, mut hello) = (member("stranger", target.local_addr().unwrap()), Vec::new());
+        let relay_to_itself = (CLUSTER, stranger.id, &stranger.address, b.id(), (2u8, stranger.id));
+        frame::encode(&(b"keel", PROTOCOL_VERSION.to_le_bytes(), relay_to_itself), &mut hello);
+        let (mut socket, mut answer) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+        socket.write_all(&hello).await.unwrap();
+
+        tokio::select! {
+            _ = target.accept() => panic!("the listener has connected for the stranger"),
+            _ = socket.read_to_end(&mut answer) => assert!(answer.ends_with(b"serves only streams")),
+        }
+    });
+}
