@@ -50,8 +50,16 @@ impl Drives {
             io::Result::Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone())))
         };
         let opened: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> = options.dirs.iter().map(|dir| scope.spawn(|| open(dir))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("opening a drive does not panic")).collect()
+            let threads: Vec<_> = (options.dirs.iter())
+                .map(|dir| std::thread::Builder::new().spawn_scoped(scope, || open(dir)).map_err(|_| dir))
+                .collect();
+            let finish = |thread| match thread {
+                Ok(thread) => {
+                    std::thread::ScopedJoinHandle::join(thread).expect("opening a drive does not panic")
+                }
+                Err::<_, &std::path::PathBuf>(dir) => open(dir),
+            };
+            threads.into_iter().map(finish).collect()
         });
 
         let (mut this, mut all_found, mut failure) = (Self { drives: Vec::new() }, Vec::new(), None);

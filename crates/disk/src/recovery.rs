@@ -73,8 +73,10 @@ fn survey_all(device: &Device) -> Survey {
         survey
     };
     std::thread::scope(|scope| {
+        // The rest do the work of a thread that cannot start.
+        let start = |_| std::thread::Builder::new().spawn_scoped(scope, work);
         let helpers: Vec<_> =
-            (1..(segments / SEGMENTS_PER_THREAD).min(MAX_THREADS)).map(|_| scope.spawn(work)).collect();
+            (1..(segments / SEGMENTS_PER_THREAD).min(MAX_THREADS)).flat_map(start).collect();
         let mut all = work();
         for survey in helpers.into_iter().map(|helper| helper.join().expect("a survey does not panic")) {
             all.entries.extend(survey.entries);

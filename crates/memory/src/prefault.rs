@@ -28,7 +28,9 @@ pub(crate) fn prefault(arena: &Region, max_threads: usize) -> io::Result<()> {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let threads = (arena.len() / BYTES_PER_THREAD).min(cores).min(max_threads);
     thread::scope(|scope| {
-        let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
+        // The rest do the work of a thread that cannot start.
+        let others: Vec<_> =
+            (1..threads).flat_map(|_| thread::Builder::new().spawn_scoped(scope, work)).collect();
         work()?;
         others.into_iter().try_for_each(|thread| thread.join().expect("prefaulting does not panic"))
     })

@@ -12,7 +12,6 @@ use tensorkeel_memory::Arena;
 use tensorkeel_protocol::directory::{HEDGE, Settings};
 use tensorkeel_transport::{Listener, Security};
 use tensorkeel_trust::Credentials;
-use tokio::runtime::{Builder, LocalOptions};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_local;
 
@@ -45,9 +44,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     crate::heap::start_counting();
     let (among_peers, towards_etcd) = (config.peer_security()?, config.etcd_credentials()?);
     let _lock = membership::lock(&config.data_dir)?;
-    // Not a `LocalSet`, which would poll `serve`, and with it the watches on etcd, at every wake-up.
-    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
-    let runtime = runtime.map_err(NodeError::doing("start the runtime"))?;
+    let runtime = crate::runtime::start().map_err(NodeError::doing("start the runtime"))?;
     let outcome = runtime.block_on(serve(config, among_peers, towards_etcd));
     // A transfer may be blocked on a silent peer, and is of no use any more.
     runtime.shutdown_background();

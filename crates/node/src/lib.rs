@@ -23,6 +23,7 @@ mod peer_calls;
 mod prefixes;
 mod rdma;
 mod reload;
+mod runtime;
 mod saves;
 mod scrubber;
 mod session_lock;
