@@ -3,6 +3,7 @@
 mod commands;
 mod examples;
 mod fringe;
+mod log_queue;
 mod output;
 #[cfg(test)]
 mod settings_page;

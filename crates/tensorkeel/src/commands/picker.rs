@@ -36,6 +36,7 @@ pub(crate) fn run(Args { endpoints, listen, namespace, lookup_timeout, socket }:
         namespace,
         lookup_timeout,
     };
+    crate::log_queue::start()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
     Ok(runtime.block_on(tensorkeel_picker::run(config))?)
 }

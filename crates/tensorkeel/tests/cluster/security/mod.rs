@@ -1,6 +1,7 @@
 //! A cluster with certificates: that it works, whom it keeps out, and what nobody can take from it.
 
 mod floods;
+mod logs;
 mod reloads;
 mod strangers;
 mod users;

@@ -1,0 +1,11 @@
+# A full log pipe hung the node
+
+**How it showed.** The log's reader stalled and etcd died. The control thread blocked on its warning, and local copies stopped serving.
+
+**Cause.** Each thread wrote its own lines to standard error.
+
+**Fix.** A node and the picker put lines in a queue of 1 MiB, which a thread writes. What does not fit is dropped and counted. An exit or a panic waits a second for the queue. A plain file is still written directly.
+
+**Test.** `a_node_whose_log_nobody_reads_serves_and_ends`.
+
+**Cost.** One more thread. Lines are lost while the reader stalls, and the last few may be lost to SIGKILL.
