@@ -6,6 +6,9 @@ metadata: {name: engine, namespace: tensorkeel}
 spec:
   nodeSelector: {tensorkeel: node}
   securityContext:
+    # Any user but root, which is the node's own and so an administrator.
+    runAsUser: 1000
+    runAsNonRoot: true
     supplementalGroups: [7420]
   containers:
     - name: engine
@@ -13,7 +16,8 @@ spec:
       env:
         - {name: TENSORKEEL_SOCKET, value: /run/tensorkeel/node.sock}
       volumeMounts:
-        - {name: sockets, mountPath: /run/tensorkeel}
+        # Connecting needs no right to write here, and with one an engine could replace the socket.
+        - {name: sockets, mountPath: /run/tensorkeel, readOnly: true}
   volumes:
     # The directory and not the socket, which is made anew when the node restarts.
     - {name: sockets, hostPath: {path: /run/tensorkeel, type: Directory}}
