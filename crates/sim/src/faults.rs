@@ -34,6 +34,7 @@ impl Sim {
             self.nodes[node].process.as_mut().filter(|process| process.paused_since.is_none())
         {
             process.paused_since = Some(self.now);
+            self.survival.is_away(node, self.now + span);
             self.note(format_args!("{node} is paused for {span:?}, clock {clock:?}"));
             self.schedule(span, Event::Mend(Mend::Resume { node, since: self.now, clock }));
         }
@@ -45,6 +46,7 @@ impl Sim {
         self.note(format_args!("{node} crashes: {how:?}"));
         self.lookout.crashed(&process.host, self.store_is_down);
         self.checks.crashed(&process.host);
+        self.survival.is_away(node, Duration::MAX);
         self.nodes[node].is_dark = how == Crash::PowerLoss;
         if how == Crash::PowerLoss {
             self.cut_drives_power(node);
@@ -94,6 +96,7 @@ impl Sim {
         self.lookout
             .coverage
             .count_if(has_group && barrier.inside.len() < self.nodes.len(), Interleaving::WholeGroupCutOff);
+        (0..self.nodes.len()).for_each(|node| self.survival.is_away(node, self.now + span));
         self.network.barriers.push(barrier.clone());
         self.schedule(span, Event::Mend(Mend::Lift(barrier)));
     }

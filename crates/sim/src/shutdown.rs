@@ -85,9 +85,9 @@ impl Sim {
                 if !directory.has_shared_checkpoints() && self.now < deadline {
                     return self.schedule(SHARING_POLL, Event::Shutdown(id, stage));
                 }
-                let file = directory.checkpoints().cloned().collect();
+                let file: Vec<_> = directory.checkpoints().cloned().collect();
+                self.survival.saved(id, &file);
                 self.nodes[node].files.push(file);
-                self.survival.saved(id);
                 Stage::Exit
             }
             Stage::Exit => {

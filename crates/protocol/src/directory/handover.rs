@@ -113,7 +113,7 @@ impl Handover {
             return;
         }
         if self.plan == Plan::Recover {
-            recovery.answered(from.key);
+            recovery.answered(from.key, seal.is_some());
         }
         let Some((member, state)) = seal.filter(|(member, _)| sealed.insert(*member)) else { return };
         let is_longer = |other: &ShardState| other.index() > state.index() && Safeguard::LongestCut.is_on();

@@ -1,9 +1,9 @@
-//! The search for a shard's checkpoints, and when it is given up. Giving up too soon costs misses and nothing else.
+//! The search for a shard's checkpoints, and when it is given up. Giving up too soon loses sessions.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tensorkeel_core::{Member, NodeKey, ShardConfig};
+use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig};
 
 use super::Topology;
 use super::message::{Message, Outbox};
@@ -15,9 +15,9 @@ pub const RECOVERY_TERMS: u32 = 20;
 /// One search for one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Recovery {
-    /// The nodes that have said what they have, in whichever life.
-    answered: BTreeSet<NodeKey>,
-    /// Since when the shard could begin again. The wait counts from here, because the owner may only just be back.
+    /// The nodes that have said what they have, in whichever life, and whether that was any state.
+    answered: BTreeMap<NodeKey, bool>,
+    /// Since when the shard could begin again. The wait for the third member counts from here.
     lost_since: Option<Time>,
 }
 
@@ -30,11 +30,12 @@ impl Recovery {
         }
     }
 
-    pub(super) fn answered(&mut self, node: NodeKey) {
-        self.answered.insert(node);
+    pub(super) fn answered(&mut self, node: NodeKey, has_state: bool) {
+        *self.answered.entry(node).or_default() |= has_state;
     }
 
-    /// Whether the shard should begin again: its group is lost, and all have answered or `timeout` has passed.
+    /// Whether the shard should begin again: its group is lost, and all have answered. One backup is waited for only
+    /// until `timeout`, once the owner and the other backup have said that they have nothing, or are forgotten.
     ///
     /// Members' records are no guide to who may have a checkpoint. A stop needs no etcd, and a watch may lag.
     pub(super) fn is_in_vain(
@@ -44,10 +45,21 @@ impl Recovery {
         old: &ShardConfig,
         topology: &Topology,
     ) -> bool {
-        has_lost_its_group(old, topology)
-            && (now.since(*self.lost_since.get_or_insert(now)) >= timeout
-                || self.unanswered(old, topology).next().is_none()
-                || !Safeguard::AskBeforeRestart.is_on())
+        if !has_lost_its_group(old, topology) {
+            return false;
+        }
+        let has_nothing = |node: NodeId| {
+            topology.is_proved_dead(node)
+                && (self.answered.get(&node.key) == Some(&false) || topology.member(node.key).is_none())
+        };
+        if has_nothing(old.owner)
+            && (old.backups.iter().copied().any(has_nothing) || !Safeguard::RestartOnlyWhenLost.is_on())
+        {
+            self.lost_since.get_or_insert(now);
+        }
+        self.lost_since.is_some_and(|since| now.since(since) >= timeout)
+            || self.unanswered(old, topology).next().is_none()
+            || !Safeguard::AskBeforeRestart.is_on()
     }
 
     /// Whether it is sure to end, with a cut or without.
@@ -60,7 +72,7 @@ impl Recovery {
         old: &'a ShardConfig,
         topology: &'a Topology,
     ) -> impl Iterator<Item = &'a Member> {
-        let silent = old.members().filter(|node| !self.answered.contains(&node.key));
+        let silent = old.members().filter(|node| !self.answered.contains_key(&node.key));
         silent.filter_map(|node| topology.member(node.key))
     }
 }

@@ -1,11 +1,13 @@
 //! A shard whose owner, or whose every backup, has stopped gracefully and kept its disk does not begin again empty.
 //!
-//! The one excuse is that a member was waited for in vain. What the files hold is not looked at.
+//! That has no excuse. If only one backup's disk has the owner's checkpoint, the excuse is that it was waited for in
+//! vain, and was out of reach meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_core::{NodeId, NodeKey, Swap};
+use tensorkeel_protocol::directory::{Checkpoint, ReplicaId};
 
 use crate::{Promise, Violation};
 
@@ -16,13 +18,18 @@ const WAIT_LEASES: u32 = 20;
 pub(crate) struct Survival {
     /// The processes that saved their checkpoints, on a disk that has not been lost since.
     saved: BTreeSet<NodeId>,
+    /// The owners' checkpoints on each node's disk.
+    cuts: BTreeMap<NodeKey, BTreeSet<ReplicaId>>,
     newest: BTreeMap<NodeKey, NodeId>,
+    /// Until when each node was last down, paused or behind a barrier.
+    away_until: BTreeMap<NodeKey, Duration>,
     /// When the store first proved each process dead.
     proved_dead: BTreeMap<NodeId, Duration>,
 }
 
 impl Survival {
     pub(crate) fn started(&mut self, now: Duration, id: NodeId) {
+        self.away_until.insert(id.key, now);
         if let Some(former) = self.newest.insert(id.key, id) {
             self.proved_dead.insert(former, now);
         }
@@ -33,11 +40,19 @@ impl Survival {
         self.lost_disk(node);
     }
 
-    pub(crate) fn saved(&mut self, id: NodeId) {
+    pub(crate) fn is_away(&mut self, node: usize, until: Duration) {
+        let latest = self.away_until.entry(NodeKey(node as u64)).or_default();
+        *latest = until.max(*latest);
+    }
+
+    pub(crate) fn saved(&mut self, id: NodeId, file: &[Checkpoint]) {
+        let cuts = file.iter().filter(|it| it.member == it.config.owner);
+        self.cuts.insert(id.key, cuts.map(|it| ReplicaId::from(&it.config)).collect());
         self.saved.insert(id);
     }
 
     pub(crate) fn lost_disk(&mut self, node: NodeKey) {
+        self.cuts.remove(&node);
         self.saved.retain(|id| id.key != node);
     }
 
@@ -55,7 +70,11 @@ impl Survival {
         let dead_since = |node: &NodeId| self.proved_dead.get(node).copied().unwrap_or(now);
         let lost_since =
             dead_since(&old.owner).max(old.backups.iter().map(dead_since).min().unwrap_or_default());
-        Promise::Survives.require(!was_saved || now - lost_since >= lease * WAIT_LEASES, || {
+        let has_cut = |node: &NodeId| self.cuts.get(&node.key).is_some_and(|cuts| cuts.contains(&old.into()));
+        let was_waited_for = |node: NodeId| {
+            now - lost_since >= lease * WAIT_LEASES && self.away_until[&node.key] >= lost_since
+        };
+        Promise::Survives.require(!was_saved && old.members().filter(has_cut).all(was_waited_for), || {
             format!("{old:?} was saved, and has begun again empty")
         })
     }

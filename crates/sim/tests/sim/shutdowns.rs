@@ -127,6 +127,38 @@ fn an_owner_that_is_back_late_is_asked_however_long_a_backup_has_been_trying() {
 }
 
 #[test]
+fn an_owner_that_has_only_joined_is_waited_for_until_it_says_what_it_has() {
+    let mut story = Story::begin();
+    story.sim.stop_store(LEASE * 3);
+    story.sim.partition(Barrier::around(&[story.owner]), LEASE * 3);
+    story.stop_all();
+    story.start([story.owner]);
+    story.sim.stop(story.owner, Duration::ZERO);
+    story.sim.run_for(LEASE * 3);
+    story.sim.change_disk(story.backups[0], Disk::Empty);
+    story.start([story.backups[0], story.bystander]);
+    story.sim.run_for(LONG);
+    story.start(NODES);
+
+    assert_eq!(story.listed_within(2), Some(story.chunks.clone()));
+    story.end();
+}
+
+#[test]
+fn a_backup_that_has_its_own_checkpoint_waits_for_the_other_however_long() {
+    let mut story = Story::begin();
+    story.sim.stop_store(LEASE * 3);
+    story.sim.crash(story.owner, Crash::Kill);
+    story.stop_all();
+    story.start([story.owner, story.backups[0]]);
+    story.sim.run_for(LONG);
+    story.start(NODES);
+
+    assert_eq!(story.listed_within(2), Some(story.chunks.clone()));
+    story.end();
+}
+
+#[test]
 fn a_shard_begins_empty_when_the_only_member_with_a_disk_stays_away_and_stays_so_when_that_returns() {
     let mut story = Story::begin();
     story.stop_all();
