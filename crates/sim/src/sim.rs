@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tensorkeel_core::{ChunkId, ChunkRef, Digest, Name, Namespace, NodeId, SessionId, ShardConfig};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::directory::Checkpoint;
 use tensorkeel_protocol::state::Session;
@@ -232,6 +233,12 @@ impl Sim {
         owner
             .zip(self.listed(session))
             .is_some_and(|(owner, it)| owner.directory.topology().is_proved_dead(it.home))
+    }
+
+    /// Whether `node` runs, and would say that it is ready.
+    pub fn is_ready(&self, node: usize) -> bool {
+        let process = self.nodes[node].process.as_ref();
+        process.is_some_and(|it| it.host.directory.is_settled(Time(self.now - it.clock_origin)))
     }
 
     /// The virtual time.

@@ -272,12 +272,16 @@ impl Directory {
     }
 
     /// Whether every slot has an owner, and nothing that this node takes part in should change.
+    ///
+    /// That includes its former lives' groups. They are a member short, so the next restart could lose their shards.
     pub fn is_settled(&self, now: Time) -> bool {
         let situation = situation!(self, now);
         let has_its_group = |config: &ShardConfig| {
             config.owner != self.settings.me || config.backups == situation.group.backups
         };
+        let is_former_life = |node: NodeId| node.key == self.settings.me.key && node != self.settings.me;
         self.topology.is_complete()
+            && !self.topology.shards().flat_map(ShardConfig::members).any(is_former_life)
             && self.topology.shards().all(has_its_group)
             && self.checkpoints.issued(&self.topology).next().is_none()
             && self.succession.is_idle(situation)

@@ -209,6 +209,24 @@ fn an_owner_that_dies_without_the_store_is_replaced_when_that_returns() {
 }
 
 #[test]
+fn a_node_is_not_ready_while_a_group_names_its_former_life() {
+    let mut story = Story::begin();
+    story.sim.crash(story.owner, Crash::PowerLoss);
+    story.sim.restart(story.owner);
+    // It hears of the cluster, and no handover gets through.
+    story.sim.set_weather(tensorkeel_sim::Weather { store_timeouts: 1.0, ..Default::default() });
+    story.sim.run_for(MOMENT);
+    story.sim.stop_store(LONG);
+    story.sim.set_weather(Default::default());
+
+    assert!(!story.sim.run_until(LONG / 2, |sim| sim.is_ready(story.owner)));
+    assert!(story.sim.run_until(LONG, |sim| sim.is_ready(story.owner)));
+
+    assert_ne!(story.current_owner(), story.owner);
+    story.end();
+}
+
+#[test]
 fn a_shard_waits_for_silent_members_and_restarts_only_once_they_are_proved_dead() {
     let mut story = Story::begin();
     story.sim.crash(story.owner, Crash::Kill);
