@@ -17,7 +17,7 @@ use tensorkeel_catalog::{Catalog, Update};
 use tensorkeel_core::{Error, Result, ShardConfig, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
-use tensorkeel_protocol::state::{Command, Notice, Reply, RequestId};
+use tensorkeel_protocol::state::{Command, Notice, Reply, RequestId, Verdict};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
@@ -129,10 +129,16 @@ impl Directory {
         self.await_recovery(slot, deadline).await?;
         let (sender, receiver) = oneshot::channel();
         let id = self.machine.borrow_mut().submit(self.clock.now(), slot, command);
-        self.waiting.borrow_mut().insert(id, Box::new(|reply| drop(sender.send(on_reply(reply)))));
+        let answer = |reply: Reply| drop(sender.send((reply.verdict, on_reply(reply))));
+        self.waiting.borrow_mut().insert(id, Box::new(answer));
         self.carry_out();
-        if let Some(Ok(outcome)) = self.wait_on(slot, deadline, receiver).await {
-            return Ok(outcome);
+        if let Some(Ok((verdict, outcome))) = self.wait_on(slot, deadline, receiver).await {
+            return match verdict {
+                Verdict::Cancelled => {
+                    Err(Error::Unconfirmed("its shard was lost while it was under way".into()))
+                }
+                _ => Ok(outcome),
+            };
         }
         let doubt = self.machine.borrow_mut().give_up(id);
         if doubt == Doubt::Unconfirmed {

@@ -446,7 +446,7 @@ impl Directory {
                 self.replicas.drop_obsolete(&self.topology);
                 self.checkpoints.drop_obsolete(&self.topology);
                 self.succession.issued(config, &mut self.out);
-                self.requester.issued(now, config, &mut self.out);
+                self.requester.issued(now, &self.topology, config, &mut self.out);
                 self.out.act(Action::Recheck(config.clone()));
             }
         }

@@ -2,6 +2,9 @@
 //!
 //! A write is never abandoned. When its caller gives up it turns into a cancellation with the same id, so
 //! the node always learns in the end whether it landed, and keeps the bytes until then.
+//!
+//! So does one whose shard is lost meanwhile, since the next generation has no receipt of it. Its verdict is then
+//! [`Verdict::Cancelled`] although its caller still waits, and nobody knows whether it had landed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -50,6 +53,8 @@ struct Request {
     in_flight_since: Option<Time>,
     /// A refusal speaks only for one copy: another may have been logged, or duplicated on the way.
     ever_sent: bool,
+    /// The only generation in which it may take effect: the first whose owner it may have reached.
+    generation: Option<u32>,
 }
 
 /// A shard that left a request waiting for a term, and has neither answered nor changed hands since.
@@ -76,11 +81,18 @@ impl Requester {
     ) -> RequestId {
         self.last_id.0 += 1;
         let id = self.last_id;
-        self.open
-            .insert(id, Request { slot, command, submitted: now, in_flight_since: None, ever_sent: false });
+        let request = Request {
+            slot,
+            command,
+            submitted: now,
+            in_flight_since: None,
+            ever_sent: false,
+            generation: None,
+        };
+        self.open.insert(id, request);
         self.by_slot.insert((slot, id));
         if let Some(config) = topology.shard_at(slot) {
-            self.send(now, config, &[id], out);
+            self.send(now, topology, config, &[id], out);
         }
         id
     }
@@ -147,10 +159,10 @@ impl Requester {
             .for_each(|request| request.in_flight_since = None);
     }
 
-    pub(super) fn issued(&mut self, now: Time, config: &ShardConfig, out: &mut Outbox) {
+    pub(super) fn issued(&mut self, now: Time, topology: &Topology, config: &ShardConfig, out: &mut Outbox) {
         self.stalls.remove(&config.shard);
         let ids: Vec<_> = self.open_in(config).collect();
-        self.send(now, config, &ids, out);
+        self.send(now, topology, config, &ids, out);
     }
 
     /// Sends again what is due, and asks the backups of a slow shard whether it has a new owner.
@@ -176,7 +188,7 @@ impl Requester {
             if self.take_turn_to_ask(now, config.shard, since) {
                 config.backups.iter().for_each(|backup| out.send(*backup, Message::Locate(slot)));
             }
-            self.send(now, config, &due, out);
+            self.send(now, topology, config, &due, out);
         }
     }
 
@@ -194,10 +206,23 @@ impl Requester {
         is_due
     }
 
-    fn send(&mut self, now: Time, config: &ShardConfig, ids: &[RequestId], out: &mut Outbox) {
+    fn send(
+        &mut self,
+        now: Time,
+        topology: &Topology,
+        config: &ShardConfig,
+        ids: &[RequestId],
+        out: &mut Outbox,
+    ) {
         let Some(oldest_open) = self.open_in(config).min() else { return };
         for &id in ids {
             let request = self.open.get_mut(&id).expect("only open requests are sent");
+            let generation = config.token.generation;
+            if request.generation.is_some_and(|first| first < generation) && !request.command.is_read() {
+                request.command = request.command.cancellation();
+            } else if !topology.is_proved_dead(config.owner) {
+                request.generation = Some(generation);
+            }
             request.in_flight_since = Some(now);
             request.ever_sent = true;
             let command = request.command.clone();
@@ -232,7 +257,7 @@ mod tests {
         topology.learn_config(&lost);
         let id = requester.submit(now, &topology, Slot(0), Command::Cancel(None), &mut out);
         topology.learn_config(&new);
-        requester.issued(now, &new, &mut out);
+        requester.issued(now, &topology, &new, &mut out);
 
         for token in [lost.token, new.token] {
             requester.replied(&topology, id, token, reply(token), &mut out);

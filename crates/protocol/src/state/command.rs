@@ -153,7 +153,7 @@ pub enum Verdict {
     Conflict,
     /// A move holds off appends for a moment.
     Frozen,
-    /// Its sender withdrew it in time.
+    /// Its sender withdrew it before it had landed in this generation.
     Cancelled,
     /// It was dropped, because its sender has a later life or has had the verdict. Whether an earlier copy landed is
     /// not known, so this is never passed on as an answer.

@@ -11,7 +11,7 @@ use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
-use tensorkeel_protocol::state::{Command, LinkOp, Reply, SessionOp};
+use tensorkeel_protocol::state::{Command, LinkOp, Reply, SessionOp, Verdict};
 
 use super::job::{Job, Machine, Stage};
 use super::sessions::Sessions;
@@ -179,7 +179,7 @@ impl Sessions {
         reply: &Reply,
         out: &mut Output,
     ) {
-        if job.is_answered() {
+        if job.is_answered() || reply.verdict == Verdict::Cancelled {
             return job.end(Outcome::Unconfirmed, out);
         }
         if let Some(handle) = reply.handle_for(self.me).filter(|_| op == Some(&SessionOp::Open)) {

@@ -215,7 +215,7 @@ impl Sessions {
             Some(_) => self.drop_absent(&job.session, op.chunks(), &bytes),
             None => self.tell_engine(&job, &op, &reply, out),
         }
-        let is_answered = job.is_answered();
+        let is_answered = job.is_answered() || reply.verdict == Verdict::Cancelled;
         match &mut job.machine {
             _ if is_answered => job.end(Outcome::Unconfirmed, out),
             Machine::Append(_, write) => {

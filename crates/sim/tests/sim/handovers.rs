@@ -243,6 +243,26 @@ fn a_shard_waits_for_silent_members_and_restarts_only_once_they_are_proved_dead(
 }
 
 #[test]
+fn a_write_whose_reply_was_lost_with_its_shard_does_not_run_again_and_undo_a_free() {
+    let mut story = Story::begin();
+    let (caller, session) = (story.bystander, story.session.clone());
+    story.sim.partition(Barrier { outbound: false, ..Barrier::around(&[caller]) }, LEASE * 3);
+    story.sim.begin(caller, &session, Call::Open);
+    story.sim.run_for(MOMENT);
+    assert_eq!(story.sim.listed(&session).map(|it| it.home.key.0 as usize), Some(caller));
+    assert_eq!(story.call(story.home, Call::Free), Outcome::Done(Vec::new()));
+
+    let lost = [story.owner, story.backups[0]];
+    lost.into_iter().for_each(|node| story.sim.crash(node, Crash::Kill));
+    lost.into_iter().for_each(|node| story.sim.restart(node));
+    story.sim.settle().unwrap();
+
+    assert_eq!(story.generation(), 2);
+    assert_eq!(story.call(story.home, Call::Read), Outcome::Refused(Verdict::Missing));
+    story.end();
+}
+
+#[test]
 fn forgetting_a_node_proves_all_its_lives_dead() {
     let mut story = Story::begin();
     story.sim.crash(story.owner, Crash::Kill);

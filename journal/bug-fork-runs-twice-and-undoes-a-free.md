@@ -1,0 +1,12 @@
+# A fork ran twice, and undid a free
+
+**Seen:** a fork committed, and its reply was lost. Another host freed the child. Then the shard was lost, and the child was there again.
+
+**Cause:** the requester sent its open requests to each new owner. A new generation has no receipts, so it executed the write again. Opens and puts had the same gap.
+
+**Fix:** a write remembers the first generation whose owner it may have reached. A later one is sent its cancellation, and the caller gets `Unconfirmed`.
+A write that was only ever addressed to an owner which was known to be dead still runs. The exception in the semantics is gone.
+
+**Test:** `a_write_whose_reply_was_lost_with_its_shard_does_not_run_again_and_undo_a_free`.
+
+**Cost:** a write that is under way when its shard is lost ends as `Unconfirmed`, even if it never arrived, and must be repeated.
