@@ -89,6 +89,9 @@ impl Directory {
         };
         let members = config.members().filter_map(|node| machine.topology().member(node.key));
         let names: Vec<_> = members.map(|member| member.name.as_str()).collect();
+        if names.is_empty() {
+            return format!("shard {} has yet to begin again, since its hosts were forgotten", config.shard);
+        }
         let outlook = match self.is_stranded(slot) {
             true => {
                 ": its owner and a backup are down, and it is unavailable until they are back or forgotten"

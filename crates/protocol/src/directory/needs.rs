@@ -43,8 +43,8 @@ pub(super) struct Situation<'a> {
 /// The needs that follow from the topology alone. Finding them takes a pass over all shards, so they are kept.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub(super) struct Vacancies {
-    /// Shards that can never be sealed, and that this node should recover or restart.
-    lost: Vec<ShardId>,
+    /// Shards that can never be sealed, and from when this node should recover or restart each.
+    lost: BTreeMap<ShardId, Time>,
     /// Since when enough members have joined, while slots have no shard.
     founding_since: Option<Time>,
 }
@@ -52,13 +52,20 @@ pub(super) struct Vacancies {
 impl Vacancies {
     pub(super) fn review(&mut self, now: Time, settings: &Settings, topology: &Topology) {
         let me = settings.me.key;
-        let is_first = topology.members().next().is_some_and(|member| member.id.key == me);
-        let is_mine = |config: &&ShardConfig| {
-            config.members().any(|node| node.key == me)
-                || is_first && config.members().all(|node| topology.member(node.key).is_none())
+        let rank = topology.members().take_while(|member| member.id.key < me).count() as u32;
+        let is_forgotten = |node: NodeId| topology.member(node.key).is_none();
+        let due = |config: &ShardConfig| {
+            if config.members().any(|node| node.key == me) {
+                return Some((config.shard, now));
+            }
+            // No member that is left can be counted on. The others step in along the ring, a term apart.
+            let backups = || config.backups.iter().copied();
+            let turn = rank + u32::from(!backups().all(is_forgotten));
+            let due = self.lost.get(&config.shard).copied().unwrap_or(now + settings.lease * turn);
+            (is_forgotten(config.owner) && (config.backups.is_empty() || backups().any(is_forgotten)))
+                .then_some((config.shard, due))
         };
-        let is_lost = |config: &&ShardConfig| has_lost_its_group(config, topology);
-        self.lost = topology.shards().filter(is_mine).filter(is_lost).map(|config| config.shard).collect();
+        self.lost = topology.shards().filter(|it| has_lost_its_group(it, topology)).filter_map(due).collect();
         let founding = topology.members().len() >= settings.initial_hosts as usize && !topology.is_complete();
         self.founding_since = founding.then(|| self.founding_since.unwrap_or(now));
     }
@@ -70,7 +77,8 @@ impl Situation<'_> {
         let need = |replica: &Replica| Some((replica.config.shard, self.need_of(replica)?));
         let mut needs: BTreeMap<_, _> = self.replicas.issued(self.topology).filter_map(need).collect();
         if self.group.decided {
-            needs.extend(vacancies.lost.iter().map(|shard| (*shard, Plan::Recover)));
+            let lost = vacancies.lost.iter().filter(|(_, due)| **due <= self.now);
+            needs.extend(lost.map(|(shard, _)| (*shard, Plan::Recover)));
             for (since, checkpoint) in self.checkpoints.issued(self.topology) {
                 if self.now.since(*since) >= self.wait_before_recovering(&checkpoint.config) {
                     needs.insert(checkpoint.config.shard, Plan::Recover);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tensorkeel_protocol::directory::RECOVERY_TERMS;
 use tensorkeel_protocol::state::Verdict;
 use tensorkeel_sim::{
     Barrier, Blow, Call, Clock, Crash, Interleaving, LEASE, Outcome, Sim, Step, Trap, Victim, session,
@@ -277,6 +278,24 @@ fn forgetting_a_node_proves_all_its_lives_dead() {
     story.sim.run_for(LONG);
     assert_eq!(story.generation(), 2);
     story.end();
+}
+
+#[test]
+fn a_shard_whose_owner_and_a_backup_are_forgotten_begins_again_whoever_else_is_down() {
+    for (forgotten, is_first_down) in [(2, false), (3, true)] {
+        let mut sim = Sim::with_nodes(7, 0);
+        let session = (0..).map(session).find(|it| sim.group_of(it) == [2, 3, 4]).unwrap();
+        if is_first_down {
+            sim.crash(0, Crash::Kill);
+        }
+        (2..5).for_each(|node| sim.crash(node, Crash::Kill));
+        (2..5).take(forgotten).for_each(|node| sim.forget(node));
+
+        sim.run_for(LEASE * (RECOVERY_TERMS + 2));
+
+        assert_eq!(sim.config_of(&session).token.generation, 2);
+        assert_eq!(sim.call(1, &session, Call::Open), Outcome::Done(Vec::new()));
+    }
 }
 
 #[test]
