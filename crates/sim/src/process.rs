@@ -49,6 +49,7 @@ impl Sim {
         };
         let mut host = Host::new(settings, INQUIRIES);
         host.directory.load(Time::default(), self.nodes[node].files.last().cloned().unwrap_or_default());
+        self.piece_size.into_iter().for_each(|size| host.directory.set_piece_size(size));
         self.survival.started(self.now, me);
         self.nodes[node].is_dark = false;
         let tier = self.disks.map(|disks| Tier::start(me, disks, &mut self.nodes[node].drive));

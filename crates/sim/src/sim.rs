@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use tensorkeel_core::{ChunkId, ChunkRef, Digest, Name, Namespace, NodeId, SessionId, ShardConfig};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::Role;
-use tensorkeel_protocol::directory::Checkpoint;
+use tensorkeel_protocol::directory::{Checkpoint, Message, Part};
 use tensorkeel_protocol::state::Session;
 use twox_hash::XxHash3_64;
 
@@ -33,6 +33,10 @@ pub struct Sim {
     pub(crate) rng: SmallRng,
     pub(crate) lease: Duration,
     pub(crate) hedge: Duration,
+    /// The size of the pieces in which states travel, if it is not a node's.
+    pub(crate) piece_size: Option<usize>,
+    /// How many of those have been sent.
+    pieces_sent: u64,
     pub(crate) nodes: Vec<Node>,
     pub(crate) network: Network,
     pub(crate) store: Store,
@@ -121,6 +125,8 @@ impl Sim {
             rng: SmallRng::seed_from_u64(seed),
             lease,
             hedge,
+            piece_size: None,
+            pieces_sent: 0,
             nodes: failure_domains
                 .map(|failure_domain| Node {
                     process: None,
@@ -154,6 +160,18 @@ impl Sim {
         };
         (0..sim.nodes.len()).for_each(|node| sim.start_process(node));
         sim
+    }
+
+    /// Has states travel in pieces of about so many chunks, as only large ones do on a node.
+    pub fn set_piece_size(&mut self, chunks: usize) {
+        self.piece_size = Some(chunks);
+        let processes = self.nodes.iter_mut().flat_map(|node| &mut node.process);
+        processes.for_each(|process| process.host.directory.set_piece_size(chunks));
+    }
+
+    /// How many such pieces have been sent.
+    pub fn pieces_sent(&self) -> u64 {
+        self.pieces_sent
     }
 
     /// Lets `span` pass, or less if a promise is broken.
@@ -283,6 +301,8 @@ impl Sim {
 
     pub(crate) fn carry_out(&mut self, from: NodeId, effect: Effect) {
         if let Effect::Send(to, packet) = effect {
+            self.pieces_sent +=
+                u64::from(matches!(packet, Packet::Directory(Message::Part(.., Part::Piece(_)))));
             let [first, second] =
                 self.network.arrivals(self.now, index_of(from), index_of(to), &mut self.rng);
             let event = |packet, sent| Event::Packet { sent, from, to, packet };

@@ -14,6 +14,8 @@ use super::{CheckpointFile, Directory};
 
 /// How long a stopping node waits to exchange checkpoints with its groups. Without that, its own still counts.
 const SHARING_TIMEOUT: Duration = Duration::from_millis(500);
+/// It waits so long while large ones are on their way.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const SHARING_POLL: Duration = Duration::from_millis(5);
 const REMOVAL_POLL: Duration = Duration::from_millis(250);
 
@@ -38,8 +40,10 @@ impl Checkpoints {
     pub(crate) async fn save(&self) {
         self.is_saving.set(true);
         self.directory.drive(machine::Directory::stop);
-        let deadline = Instant::now() + SHARING_TIMEOUT;
-        while !self.directory.machine().has_shared_checkpoints() && Instant::now() < deadline {
+        let began = Instant::now();
+        let timeout =
+            || if self.directory.machine().is_transferring() { TRANSFER_TIMEOUT } else { SHARING_TIMEOUT };
+        while !self.directory.machine().has_shared_checkpoints() && began.elapsed() < timeout() {
             sleep(SHARING_POLL).await;
         }
         let checkpoints: Vec<_> = self.directory.machine().checkpoints().cloned().collect();

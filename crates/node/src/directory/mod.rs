@@ -17,7 +17,7 @@ use tensorkeel_catalog::{Catalog, Update};
 use tensorkeel_core::{Error, Result, ShardConfig, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
-use tensorkeel_protocol::state::{Command, Notice, Reply, RequestId, Verdict};
+use tensorkeel_protocol::state::{Command, MAX_ENTRIES, Notice, Reply, RequestId, Verdict};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
@@ -137,6 +137,9 @@ impl Directory {
                 Verdict::Cancelled => {
                     Err(Error::Unconfirmed("its shard was lost while it was under way".into()))
                 }
+                Verdict::Full => Err(Error::Full(format!(
+                    "a shard of the directory lists at most {MAX_ENTRIES} sessions, chunks and links: free some"
+                ))),
                 _ => Ok(outcome),
             };
         }

@@ -76,6 +76,11 @@ impl Checkpoints {
         self.keep(now, checkpoint);
     }
 
+    /// Has the wait before a recovery begin again, because another node is at it.
+    pub(super) fn postpone(&mut self, now: Time, id: ReplicaId) {
+        self.kept.entry(id).and_modify(|(since, _)| *since = now);
+    }
+
     pub(super) fn confirmed(&mut self, backup: NodeId, id: ReplicaId) {
         self.unconfirmed.remove(&(backup, id));
     }

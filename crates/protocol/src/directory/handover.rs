@@ -13,6 +13,7 @@ use tensorkeel_core::{ConfigId, NodeId, ShardConfig, ShardId, Slot, Swap, Token}
 use super::Topology;
 use super::message::{Message, Outbox, ReplicaId};
 use super::recovery::Recovery;
+use super::transfers::Subject;
 use crate::state::ShardState;
 use crate::{Safeguard, Time};
 
@@ -77,6 +78,35 @@ impl Handover {
     pub(super) fn sealing_for(&self, now: Time) -> Option<Duration> {
         matches!(&self.phase, Phase::Sealing { recovery, .. } if !recovery.has_deadline())
             .then(|| now.since(self.since))
+    }
+
+    pub(super) fn is_sealing(&self, replica: ReplicaId) -> bool {
+        matches!(self.phase, Phase::Sealing { .. })
+            && self.old.as_ref().is_some_and(|old| replica == old.into())
+    }
+
+    pub(super) fn awaits(&self, node: NodeId, replica: ReplicaId) -> bool {
+        matches!(&self.phase, Phase::Staging { awaited, .. } if awaited.contains(&(node, replica)))
+    }
+
+    /// Holds off its own timeouts and those of the old group, for as long as a large state is on its way.
+    pub(super) fn allow_for_transfers(&mut self, now: Time, topology: &Topology, out: &mut Outbox) {
+        let Some(old) = &self.old else { return };
+        let is_staging = |config: &ShardConfig| {
+            config.backups.iter().any(|node| out.transfers.is_sending(*node, &Subject::Stage(config.clone())))
+        };
+        match &mut self.phase {
+            Phase::Sealing { recovery, .. } if old.members().any(|it| out.transfers.is_receiving(it.key)) => {
+                self.since = now;
+                recovery.postpone();
+            }
+            Phase::Staging { new, .. } if new.iter().any(is_staging) => {}
+            _ => return,
+        }
+        let members = old.members().filter_map(|node| topology.member(node.key));
+        for member in members.filter(|member| member.id != self.me) {
+            out.send(member.id, Message::Working(old.into()));
+        }
     }
 
     /// Asks for the seals that are still missing.
@@ -169,8 +199,12 @@ impl Handover {
         }
         self.since = now;
         for config in new {
+            let (subject, mut part) = (Subject::Stage(config.clone()), (new.len() == 1).then(|| cut.clone()));
             for node in config.members().filter(|node| awaited.contains(&(*node, config.into()))) {
-                out.send(node, Message::Stage(config.clone(), Box::new(cut.part_for(config))));
+                if !out.transfers.is_sending(node, &subject) {
+                    let part = part.get_or_insert_with(|| cut.part_for(config));
+                    out.send(node, Message::Stage(config.clone(), Box::new(part.clone())));
+                }
             }
         }
     }

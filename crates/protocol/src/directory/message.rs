@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Swap, Token};
 
 use super::Checkpoint;
+use super::transfers::{Part, TransferId, Transfers};
 use crate::state::{Command, Entry, Notice, Reply, RequestId, ShardState};
 
 /// One configuration of one shard.
@@ -102,6 +103,13 @@ pub enum Message {
     Keep(Box<Checkpoint>),
     /// It will be.
     Kept(ReplicaId),
+
+    /// The part with this index of one of the messages above, whose state is too large to travel whole.
+    Part(TransferId, u64, Part),
+    /// So many of its parts have come. `None` if no more are wanted.
+    Received(TransferId, Option<u64>),
+    /// From a successor: this replica's state is on its way, so neither replace it nor help a rival.
+    Working(ReplicaId),
 }
 
 /// What a directory needs its driver to do.
@@ -127,18 +135,19 @@ pub(super) struct Outbox {
     me: NodeId,
     pub(super) actions: VecDeque<Action>,
     pub(super) to_self: VecDeque<Message>,
+    pub(super) transfers: Transfers,
 }
 
 impl Outbox {
     pub(super) fn new(me: NodeId) -> Self {
-        Self { me, actions: VecDeque::new(), to_self: VecDeque::new() }
+        Self { me, actions: VecDeque::new(), to_self: VecDeque::new(), transfers: Transfers::new() }
     }
 
     pub(super) fn send(&mut self, to: NodeId, message: Message) {
         if to == self.me {
             self.to_self.push_back(message);
         } else {
-            self.act(Action::Send(to, message));
+            self.transfers.send(to, message, &mut self.actions);
         }
     }
 

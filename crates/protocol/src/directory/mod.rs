@@ -16,6 +16,7 @@ mod replicas;
 mod requester;
 mod succession;
 mod topology;
+mod transfers;
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ use requester::Requester;
 use succession::Succession;
 use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 pub use topology::Topology;
+pub use transfers::{Part, Subject, TransferId};
 
 use crate::state::{Command, Entry, RequestId, ShardState};
 use crate::{Safeguard, Time};
@@ -136,6 +138,16 @@ impl Directory {
         checkpoints.into_iter().for_each(|checkpoint| self.checkpoints.keep(now, checkpoint));
     }
 
+    /// Has states travel in pieces of about so many chunks. Tests want smaller ones than a node does.
+    pub fn set_piece_size(&mut self, chunks: usize) {
+        self.out.transfers.piece_size = chunks;
+    }
+
+    /// Whether a large state is on its way to or from this node.
+    pub fn is_transferring(&self) -> bool {
+        !self.out.transfers.is_idle()
+    }
+
     /// Seals every replica for good, because the process is about to end. Then save [`Directory::checkpoints`].
     pub fn stop(&mut self, now: Time) {
         for checkpoint in self.replicas.stop(now, &self.topology) {
@@ -187,6 +199,7 @@ impl Directory {
         self.notice_own_pause(now);
         self.next_tick = now + self.tick_interval();
         self.renew_leases(now);
+        self.tick_transfers();
         self.replicas.tick(now, &self.leases, &mut self.out);
         self.requester.tick(now, &self.topology, &mut self.out);
         self.succession.tick(situation!(self, now), &mut self.out);
@@ -389,13 +402,18 @@ impl Directory {
                 let checkpoint = self.checkpoints.get(replica).cloned().map(Box::new);
                 self.out.send(from, Message::Saved(replica, checkpoint));
             }
+            Message::Behind(replica) if self.out.transfers.is_sending(from, &Subject::CatchUp(replica)) => {}
             Message::Replicate { replica, .. }
+            | Message::Working(replica)
             | Message::CatchUp(replica, _)
             | Message::Replicated(replica, _)
             | Message::Behind(replica)
             | Message::Fenced(replica)
             | Message::Seal { replica, .. } => {
                 self.compare_notes(now, from, replica);
+                if matches!(message, Message::Working(_)) {
+                    self.checkpoints.postpone(now, replica);
+                }
                 self.replicas.handle(now, from, replica, message, &mut self.leases, &mut self.out);
             }
             Message::Sealed(replica, state) => {
@@ -423,7 +441,43 @@ impl Directory {
             }
             Message::Stage(config, _) => self.route(now, from, Message::Locate(config.shard.0)),
             Message::Staged(replica) => self.succession.staged(from, replica, &mut self.out),
+            Message::Part(id, index, part) => self.take_part(now, from, (id, index, part)),
+            Message::Received(id, parts) => {
+                self.leases.renewed(now, from);
+                self.out.transfers.confirmed(from, id, parts, &mut self.out.actions);
+            }
         }
+    }
+
+    fn take_part(&mut self, now: Time, from: NodeId, part: (TransferId, u64, Part)) {
+        // The sender's beats and renewals may be waiting behind its parts.
+        self.leases.grant(now, from);
+        self.leases.renewed(now, from);
+        if let Part::Begin(Subject::Stage(config), _) = &part.2 {
+            if self.topology.is_obsolete(config) {
+                self.route(now, from, Message::Locate(config.shard.0));
+            } else if self.replicas.get(config.into()).is_some() {
+                self.out.send(from, Message::Staged(config.into()));
+            }
+        }
+        let is_wanted = |subject: &Subject| match subject {
+            _ if self.topology.has_replaced(subject.replica()) => false,
+            Subject::Sealed(_) | Subject::Saved(..) => self.succession.is_sealing(subject.replica()),
+            Subject::Stage(config) => self.replicas.get(config.into()).is_none() && !self.replicas.stopped,
+            Subject::CatchUp(_) | Subject::Keep(..) => true,
+        };
+        let (whole, answer) = self.out.transfers.receive(from, part, is_wanted);
+        // What follows from it must reach the sender first, or that might begin again.
+        whole.into_iter().for_each(|message| self.route(now, from, message));
+        self.out.send(from, answer);
+    }
+
+    fn tick_transfers(&mut self) {
+        let is_needed = |to, subject: &Subject| match subject {
+            Subject::Stage(config) => self.succession.awaits(to, config.into()),
+            _ => !self.topology.has_replaced(subject.replica()),
+        };
+        self.out.transfers.tick(is_needed, &mut self.out.actions);
     }
 
     /// `peer` uses `replica`, which it would not if that had not been issued. Whoever is behind learns.

@@ -62,6 +62,11 @@ impl Recovery {
             || !Safeguard::AskBeforeRestart.is_on()
     }
 
+    /// Has the wait begin again, because an answer may be on its way.
+    pub(super) fn postpone(&mut self) {
+        self.lost_since = None;
+    }
+
     /// Whether it is sure to end, with a cut or without.
     pub(super) fn has_deadline(&self) -> bool {
         self.lost_since.is_some()

@@ -16,6 +16,9 @@ use super::message::{Message, Outbox, ReplicaId};
 use crate::state::{Entry, ShardState};
 use crate::{Safeguard, Time};
 
+/// The most entries that a backup keeps while it waits for its owner's state.
+const MAX_AHEAD: usize = 1 << 18;
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Replica {
     pub(super) config: ShardConfig,
@@ -23,6 +26,11 @@ pub(super) struct Replica {
     pub(super) role: Role,
     /// The processes that its cut listed, and whose nodes were not known to be members when it was staged.
     pub(super) strangers: BTreeSet<NodeId>,
+    /// The successor that has last said that it is at work, and when.
+    pub(super) successor: Option<(NodeId, Time)>,
+    /// The entries after the first so many, which have come while a large state was on its way. Without them a
+    /// busy shard would be ahead of that state again by the time it had arrived.
+    ahead: Option<(u64, Vec<Arc<Entry>>)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -46,7 +54,7 @@ impl Replica {
             Role::Backup
         };
         let strangers = state.processes().filter(|node| topology.member(node.key).is_none()).collect();
-        Self { config, state, role, strangers }
+        Self { config, state, role, strangers, successor: None, ahead: None }
     }
 
     /// Logs `entry` if this is an owner with a lease and with room. Returns whether it did.
@@ -78,7 +86,12 @@ impl Replica {
                 }
                 Message::Replicated(self.id(), self.state.index())
             }
-            (Role::Backup, None) => Message::Behind(self.id()),
+            (Role::Backup, None) => {
+                if out.transfers.is_receiving(self.config.owner.key) {
+                    self.keep_ahead(after, entries);
+                }
+                Message::Behind(self.id())
+            }
             _ => Message::Fenced(self.id()),
         };
         out.send(self.config.owner, answer);
@@ -87,6 +100,21 @@ impl Replica {
     pub(super) fn catch_up(&mut self, state: ShardState) {
         if self.role == Role::Backup && state.index() > self.state.index() {
             self.state = state;
+            if let Some((after, entries)) = self.ahead.take()
+                && let Some(known) = self.state.index().checked_sub(after)
+            {
+                entries
+                    .iter()
+                    .skip(known as usize)
+                    .for_each(|entry| _ = self.state.apply(entry, &mut |_, _| {}));
+            }
+        }
+    }
+
+    /// `successor` is moving this replica's state.
+    pub(super) fn wait_for(&mut self, now: Time, successor: NodeId) {
+        if let Role::Sealed { since } = &mut self.role {
+            (*since, self.successor) = (now, Some((successor, now)));
         }
     }
 
@@ -128,6 +156,14 @@ impl Replica {
             let answers = |backup| matches!(leases.health(now, backup), Health::Alive(_));
             log.tick(&self.config, &self.state, answers, out);
         }
+    }
+
+    fn keep_ahead(&mut self, after: u64, entries: &[Arc<Entry>]) {
+        let end = |(start, kept): &(u64, Vec<_>)| start.saturating_add(kept.len() as u64);
+        self.ahead.take_if(|ahead| end(ahead) < after || ahead.1.len() >= MAX_AHEAD);
+        let ahead = self.ahead.get_or_insert((after, Vec::new()));
+        let known = end(ahead) - after;
+        ahead.1.extend(entries.iter().skip(known as usize).cloned());
     }
 
     fn id(&self) -> ReplicaId {

@@ -142,7 +142,12 @@ impl Replicas {
             }
             Message::Behind(_) => replica.behind(now, self.catch_up_pace, from, out),
             Message::Fenced(_) => replica.fenced(),
+            Message::Working(_) => replica.wait_for(now, from),
             Message::Seal { owner_gone, .. } => {
+                let is_rival = |(other, heard)| other != from && now.since(heard) < leases.term();
+                if from != self.me && replica.successor.is_some_and(is_rival) {
+                    return;
+                }
                 let honours_lease = replica.role == Role::Backup
                     && from != self.me
                     && !owner_gone

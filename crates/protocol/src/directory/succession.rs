@@ -57,6 +57,15 @@ impl Succession {
         self.handovers.is_empty() && situation.needs(&self.vacancies).is_empty()
     }
 
+    pub(super) fn is_sealing(&self, replica: ReplicaId) -> bool {
+        self.handovers.get(&replica.shard).is_some_and(|handover| handover.is_sealing(replica))
+    }
+
+    /// Whether `node` has yet to confirm that it has staged `replica`.
+    pub(super) fn awaits(&self, node: NodeId, replica: ReplicaId) -> bool {
+        self.handovers.values().any(|handover| handover.awaits(node, replica))
+    }
+
     pub(super) fn wish(&mut self, shard: ShardId, plan: Plan) {
         self.wishes.insert(shard, plan);
     }
@@ -80,6 +89,7 @@ impl Succession {
     /// Repeats whatever may have been lost, and declares an intent for whatever is needed.
     pub(super) fn tick(&mut self, situation: &Situation, out: &mut Outbox) {
         let (now, term) = (situation.now, situation.settings.lease);
+        self.handovers.values_mut().for_each(|it| it.allow_for_transfers(now, situation.topology, out));
         self.handovers
             .retain(|_, handover| handover.sealing_for(now).is_none_or(|span| span < term * TIMEOUT_TERMS));
         for handover in self.handovers.values_mut() {

@@ -5,6 +5,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use tensorkeel_core::{Incarnation, Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 
+use super::ReplicaId;
+
 /// The members, in the order of the ring, and the newest known configuration of each shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct Topology {
@@ -80,8 +82,13 @@ impl Topology {
 
     /// Whether `config` has been replaced, or was an attempt that lost.
     pub(super) fn is_obsolete(&self, config: &ShardConfig) -> bool {
-        self.shard_at(config.shard.0)
-            .is_some_and(|issued| issued.token.epoch >= config.token.epoch && issued.token != config.token)
+        self.has_replaced(config.into())
+    }
+
+    /// The same, by its name.
+    pub(super) fn has_replaced(&self, ReplicaId { shard, token }: ReplicaId) -> bool {
+        self.shard_at(shard.0)
+            .is_some_and(|issued| issued.token.epoch >= token.epoch && issued.token != token)
     }
 
     pub(crate) fn learn_member(&mut self, member: Member) {

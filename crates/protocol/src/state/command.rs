@@ -158,6 +158,8 @@ pub enum Verdict {
     /// It was dropped, because its sender has a later life or has had the verdict. Whether an earlier copy landed is
     /// not known, so this is never passed on as an answer.
     Stale,
+    /// The shard would then list more than [`super::MAX_ENTRIES`].
+    Full,
 }
 
 /// Tells a holder that its copy matters less than it did. A lost notice costs memory until the holder asks.

@@ -5,6 +5,8 @@
 //! when its chain moves. [`crate::chains`] is the writer's side.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, ShardConfig, Stamp};
@@ -13,7 +15,7 @@ use crate::Safeguard;
 
 /// The links of one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Links(BTreeMap<Namespace, BTreeMap<KeyId, Link>>);
+pub struct Links(Arc<BTreeMap<Namespace, BTreeMap<KeyId, Link>>>);
 
 /// Says that a put was about to be appended to a chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,19 +48,33 @@ impl Links {
             .flat_map(|(namespace, links)| links.iter().map(move |(key, link)| (namespace, *key, *link)))
     }
 
+    /// Those that [`Self::iter`] gives after the link of `last`.
+    pub(super) fn iter_after<'a>(
+        &'a self,
+        last: Option<&'a (Namespace, KeyId)>,
+    ) -> impl Iterator<Item = (&'a Namespace, KeyId, Link)> {
+        let first = last.map_or(Unbounded, |(namespace, _)| Included(namespace));
+        self.0.range::<Namespace, _>((first, Unbounded)).flat_map(move |(namespace, links)| {
+            let from = last.filter(|(it, _)| it == namespace).map_or(Unbounded, |(_, key)| Excluded(*key));
+            links.range((from, Unbounded)).map(move |(key, link)| (namespace, *key, *link))
+        })
+    }
+
     pub(super) fn len(&self) -> usize {
         self.0.values().map(BTreeMap::len).sum()
     }
 
     pub(super) fn insert(&mut self, namespace: &Namespace, key: KeyId, link: Link) {
-        self.0.entry(namespace.clone()).or_default().insert(key, link);
+        Arc::make_mut(&mut self.0).entry(namespace.clone()).or_default().insert(key, link);
     }
 
     pub(super) fn remove(&mut self, namespace: &Namespace, key: KeyId, link: Link) {
         if (self.get(namespace, key) == Some(link) || !Safeguard::RemovalsNameLinks.is_on())
-            && self.0.get_mut(namespace).is_some_and(|links| links.remove(&key).is_some() && links.is_empty())
+            && Arc::make_mut(&mut self.0)
+                .get_mut(namespace)
+                .is_some_and(|links| links.remove(&key).is_some() && links.is_empty())
         {
-            self.0.remove(namespace);
+            Arc::make_mut(&mut self.0).remove(namespace);
         }
     }
 

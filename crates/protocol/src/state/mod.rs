@@ -5,6 +5,7 @@
 
 mod command;
 mod links;
+mod pieces;
 mod receipts;
 mod session;
 mod sessions;
@@ -16,13 +17,18 @@ use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
 pub use command::{Change, Command, Entry, Notice, Reply, RequestId, SessionOp, Verdict};
 pub use links::{Link, LinkOp, Links};
+pub use pieces::Piece;
+pub(crate) use pieces::Pieces;
 use receipts::Receipts;
 pub use session::{Holder, Move, Session, prefix};
 use sessions::Sessions;
 
 use crate::Safeguard;
 
-/// The contents of one shard after some number of entries. Cloning shares the sessions' lists.
+/// The most sessions, chunks and links that a shard lists together. It bounds a handover, and a reply's list.
+pub const MAX_ENTRIES: usize = 1 << 22;
+
+/// The contents of one shard after some number of entries. A clone shares them, until either is changed.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardState {
     stamp: Stamp,
@@ -117,11 +123,14 @@ impl ShardState {
             {
                 Verdict::Conflict
             }
-            Command::Session(id, op) => self.sessions.apply(self.stamp, entry.from, id, op, notify),
+            Command::Session(id, op) => {
+                self.sessions.apply(self.stamp, entry.from, id, op, self.room(), notify)
+            }
             Command::Link(namespace, LinkOp::Claim(key, link)) => match self.chain_of(namespace, *key) {
                 Some(_) if !self.links.get(namespace, *key).is_some_and(|old| link.supersedes(old)) => {
                     Verdict::Conflict
                 }
+                None if self.room() == 0 => Verdict::Full,
                 _ => {
                     self.links.insert(namespace, *key, *link);
                     Verdict::Applied
@@ -133,6 +142,10 @@ impl ShardState {
             }
             Command::Cancel(_) => Verdict::Cancelled,
         }
+    }
+
+    fn room(&self) -> usize {
+        MAX_ENTRIES.saturating_sub(self.entries().saturating_add(self.sessions.chunks()))
     }
 
     /// The link of the key after which a chain is named.

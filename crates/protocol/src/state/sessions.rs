@@ -1,6 +1,7 @@
 //! The rules by which a shard's sessions change.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,31 +13,59 @@ use crate::lists::make_room;
 
 /// A shard's sessions. A name that is absent is dead, so a free leaves nothing behind.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Sessions(BTreeMap<SessionId, Arc<Session>>);
+pub(super) struct Sessions {
+    by_id: Arc<BTreeMap<SessionId, Arc<Session>>>,
+    /// How many chunks they list together.
+    chunks: usize,
+}
 
 /// One entry being applied to a session that exists.
 struct Edit<'a> {
     session: &'a mut Session,
     now: Stamp,
     from: NodeId,
+    /// By how many chunks it may grow.
+    room: usize,
     notify: &'a mut dyn FnMut(NodeId, Change),
 }
 
 impl Sessions {
     pub(super) fn len(&self) -> usize {
-        self.0.len()
+        self.by_id.len()
     }
 
     pub(super) fn get(&self, id: &SessionId) -> Option<&Arc<Session>> {
-        self.0.get(id)
+        self.by_id.get(id)
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&SessionId, &Arc<Session>)> {
-        self.0.iter()
+        self.by_id.iter()
     }
 
     pub(super) fn retain(&mut self, keep: impl Fn(&SessionId) -> bool) {
-        self.0.retain(|id, _| keep(id));
+        Arc::make_mut(&mut self.by_id).retain(|id, _| keep(id));
+        self.chunks = self.by_id.values().map(|session| session.chunks.len()).sum();
+    }
+
+    pub(super) fn chunks(&self) -> usize {
+        self.chunks
+    }
+
+    pub(super) fn iter_from(
+        &self,
+        from: Bound<SessionId>,
+    ) -> impl Iterator<Item = (&SessionId, &Arc<Session>)> {
+        self.by_id.range((from, Bound::Unbounded))
+    }
+
+    /// Adds a session, or the next chunks of one.
+    pub(super) fn extend(&mut self, id: SessionId, part: Session) {
+        self.chunks = self.chunks.saturating_add(part.chunks.len());
+        let by_id = Arc::make_mut(&mut self.by_id);
+        match by_id.get_mut(&id) {
+            Some(session) => Arc::make_mut(session).chunks.extend(part.chunks),
+            None => _ = by_id.insert(id, Arc::new(part)),
+        }
     }
 
     pub(super) fn apply(
@@ -45,21 +74,28 @@ impl Sessions {
         from: NodeId,
         id: &SessionId,
         op: &SessionOp,
+        room: usize,
         notify: &mut dyn FnMut(NodeId, Notice),
     ) -> Verdict {
-        let Some(session) = self.0.get_mut(id) else {
+        let Some(session) = Arc::make_mut(&mut self.by_id).get_mut(id) else {
             let chunks = match op {
                 SessionOp::Open if id.as_chain().is_none() => Vec::new(),
                 SessionOp::Create(chunks) => chunks.clone(),
                 _ => return Verdict::Missing,
             };
-            self.0.insert(id.clone(), Arc::new(Session::new(now, from, chunks)));
+            if chunks.len() >= room {
+                return Verdict::Full;
+            }
+            self.extend(id.clone(), Session::new(now, from, chunks));
             return Verdict::Applied;
         };
         let notify = &mut |node, change| notify(node, Notice { session: id.clone(), as_of: now, change });
-        let verdict = Edit { session: Arc::make_mut(session), now, from, notify }.apply(op);
+        self.chunks = self.chunks.saturating_sub(session.chunks.len());
+        let verdict = Edit { session: Arc::make_mut(session), now, from, room, notify }.apply(op);
         if verdict == Verdict::Applied && matches!(op, SessionOp::Free(_) | SessionOp::Expire(_)) {
-            self.0.remove(id);
+            Arc::make_mut(&mut self.by_id).remove(id);
+        } else {
+            self.chunks = self.chunks.saturating_add(session.chunks.len());
         }
         verdict
     }
@@ -123,6 +159,10 @@ impl Edit<'_> {
         }
         if at > session.len || (at < session.len && !truncate) {
             return Verdict::Conflict;
+        }
+        let dropped = || session.chunks.len() - prefix(session.chunks.iter().copied(), at).count();
+        if chunks.len() > self.room && chunks.len() > self.room + dropped() {
+            return Verdict::Full;
         }
         if at < session.len {
             self.truncate(at);

@@ -116,3 +116,44 @@ fn session() -> SessionId {
 fn chunk(number: u8, blocks: u32) -> ChunkRef {
     ChunkRef::bare(ChunkId(Digest::of(&[number])), blocks, 64)
 }
+
+#[test]
+fn a_full_shard_refuses_to_grow_and_never_to_shrink() {
+    let (mut shard, epoch) = Shard::with_session(&vec![chunk(1, 1); MAX_ENTRIES - 1]);
+    let end = MAX_ENTRIES as u32 - 1;
+    let append =
+        |at, chunks: &[ChunkRef]| SessionOp::Append { epoch, at, truncate: true, chunks: chunks.into() };
+    let (namespace, two) = (session().namespace, [chunk(2, 1), chunk(3, 1)]);
+    let key = KeyId::of(&namespace, b"key");
+    let open =
+        Command::Session(SessionId { name: Name::new("other").unwrap(), ..session() }, SessionOp::Open);
+    let claim = Command::Link(namespace, LinkOp::Claim(key, Link { chain: key, epoch }));
+
+    assert_eq!(shard.apply(A, 2, open.clone()).verdict, Verdict::Full);
+    assert_eq!(shard.apply(A, 3, claim.clone()).verdict, Verdict::Full);
+    assert_eq!(shard.ask(A, 4, append(end - 1, &two)).verdict, Verdict::Full);
+    assert_eq!(shard.ask(A, 5, append(end - 2, &two)).verdict, Verdict::Applied);
+    assert_eq!(shard.ask(A, 6, append(end - 1, &[])).verdict, Verdict::Applied);
+    assert_eq!(shard.apply(A, 7, claim).verdict, Verdict::Applied);
+    assert_eq!(shard.ask(A, 8, SessionOp::Free(Some(epoch))).verdict, Verdict::Applied);
+    assert_eq!((shard.apply(A, 9, open).verdict, shard.state.room()), (Verdict::Applied, MAX_ENTRIES - 2));
+}
+
+#[test]
+fn a_state_is_put_together_from_pieces_of_any_size() {
+    let (mut shard, epoch) = Shard::with_session(&Vec::from_iter((0..20).map(|it| chunk(it, 1))));
+    for number in 0..12u8 {
+        let namespace = Namespace::new(["a", "b", "c"][usize::from(number % 3)]).unwrap();
+        let (key, name) = (KeyId::of(&namespace, &[number]), Name::new(&number.to_string()).unwrap());
+        let create = SessionOp::Create(vec![chunk(1, 1); number.into()]);
+        let id = 2 * u64::from(number);
+        shard.apply(B, id + 1, Command::Session(SessionId { namespace: namespace.clone(), name }, create));
+        shard.apply(B, id + 2, Command::Link(namespace, LinkOp::Claim(key, Link { chain: key, epoch })));
+    }
+
+    for size in 1..=shard.state.size() {
+        let (mut copy, mut pieces) = shard.state.clone().into_pieces();
+        std::iter::from_fn(|| pieces.next(size)).for_each(|piece| copy.extend(piece));
+        assert_eq!(copy, shard.state);
+    }
+}

@@ -195,6 +195,9 @@ impl Scenario {
         let hedge = if seed.is_multiple_of(3) { Duration::ZERO } else { HEDGE };
         let racks = [0, 0, 0, 2, 0, 0, 3][(seed % 7) as usize];
         let mut sim = Sim::unfounded((0..nodes).map(|node| node % hosts), racks, seed, LEASE, hedge);
+        if seed % 19 < 4 {
+            sim.set_piece_size(1 << (seed % 19));
+        }
         let count = rng.random_range(1..=4) + nodes / 4;
         let sessions = (0..count)
             .map(|_| session(rng.random_range(0..1_000_000)))

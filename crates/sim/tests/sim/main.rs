@@ -5,6 +5,7 @@ mod chains;
 mod disks;
 mod handovers;
 mod hedging;
+mod large_shards;
 mod models;
 mod safeguards;
 mod sessions;

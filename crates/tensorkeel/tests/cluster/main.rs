@@ -16,6 +16,7 @@ mod fixture;
 mod forwarding;
 mod hints;
 mod holders;
+mod large_shards;
 mod local_clusters;
 mod migration;
 mod migration_faults;
