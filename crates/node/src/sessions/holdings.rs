@@ -116,8 +116,12 @@ impl Holdings {
         }
         self.copies.borrow_mut().replied(self.clock.now(), session, op, reply, references);
         chunks.iter().for_each(|chunk| memory.admit(chunk));
-        if reply.verdict == Verdict::Applied {
-            self.tell_disks(session, op, reply.as_of, chunks.len());
+        match (reply.verdict, op) {
+            (Verdict::Applied, _) => self.tell_disks(session, op, reply.as_of, chunks.len()),
+            (Verdict::AlreadyThere, SessionOp::Append { at, chunks, .. }) => {
+                self.stored_again(session, reply.as_of, *at, chunks)
+            }
+            _ => {}
         }
         self.changed(session);
     }
@@ -130,11 +134,22 @@ impl Holdings {
                 // A chain is created with its first put. All that a fork brings is inherited.
                 let own = if session.as_chain().is_some() { brought } else { 0 };
                 let (inherited, own) = listed.split_at(listed.len() - own);
-                disks.forked(session, stamp, inherited);
+                disks.inherited(session, stamp, 0, inherited);
                 disks.appended(session, stamp, inherited.iter().map(|chunk| chunk.blocks).sum(), own);
             }
             SessionOp::Free(_) | SessionOp::Expire(_) => disks.cut(session, stamp, 0),
             _ => {}
+        }
+    }
+
+    /// The first append of `chunks` may never have been written. The directory has kept the stripes that it gave them.
+    fn stored_again(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
+        let listed = self.with_copy(session, |copy| {
+            let rest = copy.chunks().iter().skip(copy.prefix(at).count());
+            Vec::from_iter(rest.map(|held| held.chunk).take(chunks.len()))
+        });
+        if let Some(listed) = listed.filter(|listed| listed == chunks) {
+            self.store.disks().inherited(session, stamp, at, &listed);
         }
     }
 

@@ -293,6 +293,20 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         self.unreachable_bytes(claim).0 == 0
     }
 
+    /// The first `count` entries that `claim` would evict, of those that this node answers for and is not about to write.
+    pub fn next_primaries(&mut self, claim: &Claim, count: usize) -> Vec<EntryId> {
+        let (mut cursor, mut bytes, mut found) = (claim.cursor(), self.allocator.free_bytes(), Vec::new());
+        while bytes < claim.bytes
+            && found.len() < count
+            && let Some(id) = self.next_victim(&mut cursor, claim)
+        {
+            let entry = self.table.get(id);
+            bytes += entry.bytes();
+            found.extend((entry.is_primary() && !entry.is_unwritten()).then_some(id));
+        }
+        found
+    }
+
     /// What it has done, and is doing.
     pub fn figures(&self) -> Figures {
         Figures {

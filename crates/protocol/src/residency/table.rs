@@ -189,6 +189,11 @@ impl<P: Payload, T> Table<P, T> {
         });
     }
 
+    /// Corrects what [`Self::refer`] has said about the drives.
+    pub fn set_on_disk(&mut self, id: EntryId, is_on_disk: bool) {
+        self.edit(id, |entry| entry.is_on_disk = is_on_disk);
+    }
+
     /// Changes the class of one reference.
     pub fn reclassify(&mut self, id: EntryId, old: Class, new: Class) {
         self.edit(id, |entry| {
@@ -451,6 +456,10 @@ impl<P: Payload, T> Entry<P, T> {
     /// Whether it is part of a chain.
     pub(super) fn was_put(&self) -> bool {
         self.origin != Origin::Named
+    }
+
+    pub(super) fn is_primary(&self) -> bool {
+        self.references[Class::Primary as usize] > 0
     }
 
     pub(super) fn is_unwritten(&self) -> bool {

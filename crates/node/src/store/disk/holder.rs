@@ -50,6 +50,8 @@ struct State {
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
     notes: HashMap<SessionId, Vec<RecordId>>,
+    /// The last notes have been taken, so the next life may not know of a reference that is added now.
+    is_closed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +130,9 @@ impl Holder {
             return Holdings { may_grow: true, ..Holdings::default() };
         }
         let mut state = self.state.lock();
+        if state.is_closed && !references.is_empty() {
+            return Holdings::default();
+        }
         for (&chunk, reference) in chunks.iter().zip(references) {
             for stored in Vec::from_iter(state.references.stored(chunk)) {
                 state.refer(self.clock.now(), stored, reference);
@@ -187,7 +192,7 @@ impl Holder {
                 state.references.add(self.clock.now(), *stored, reference);
             }
         }
-        written
+        if state.is_closed { Err(Refusal::Unable) } else { written }
     }
 
     /// Whether [`Self::write_notes`] has anything to do.
@@ -218,6 +223,7 @@ impl Holder {
 
     /// Leaves the files as the next life should find them. It blocks.
     pub(super) fn close(&self) {
+        self.state.lock().is_closed = true;
         self.write_notes();
         if let Some(Err(error)) = self.drives().map(Drives::erase_removed) {
             warn!(%error, "cannot erase what was freed");

@@ -3,13 +3,14 @@
 //!
 //! | as | a node has | which |
 //! |---|---|---|
-//! | a writer | `writer`, `forks` | write what is appended here, and have it kept for forks |
+//! | a writer | `writer`, `forks`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
 //! | a holder | `holder`, `sweep`, `repair` | keep fragments while they are listed, and make up for lost ones |
 //! | a reader | `reader`, `manifests` | bring chunks back, or say what they hold. Neither needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
 //! that moves them. Drives and streams are used only on blocking threads.
 
+mod audit;
 mod encoding;
 mod exchange;
 mod forks;
@@ -38,6 +39,7 @@ use tensorkeel_transport::Transport;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::audit::Audit;
 use self::exchange::Exchange;
 use self::forks::Forks;
 use self::holder::Holder;
@@ -104,8 +106,9 @@ impl Disks {
         let sweep = Sweep::start(clock, directory.clone(), holder.clone());
         let placer = Placer::new(exchange.clone(), links, directory.clone(), locator.clone());
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
-        let writer = Writer::start(clock, layout, budget, memory, placer.clone());
-        let forks = Forks::new(locator.clone(), sweep.clone(), writer.clone());
+        let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());
+        Audit::start(memory.clone(), locator.clone());
+        let forks = Forks::new(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
@@ -139,7 +142,7 @@ impl Disks {
 
     /// A commit has put `chunks` in place of whatever `session` had from position `at` on. Those with a stripe are written.
     pub(crate) fn appended(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
-        self.writer.cut(session, stamp, at);
+        self.cut(session, stamp, at);
         self.writer.push(striped(session, stamp, at, chunks));
     }
 
@@ -152,17 +155,18 @@ impl Disks {
         }
     }
 
-    /// A commit has created `session` from chunks that others have.
-    pub(crate) fn forked(&self, session: &SessionId, stamp: Stamp, chunks: &[ChunkRef]) {
-        let striped = striped(session, stamp, 0, chunks);
+    /// As of `stamp`, `session` lists `chunks` from position `at` on. They were appended earlier, perhaps to another session.
+    pub(crate) fn inherited(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
+        let striped = striped(session, stamp, at, chunks);
         if !striped.is_empty() {
-            spawn_local(self.forks.refer(striped));
+            spawn_local(self.forks.refer(session, striped));
         }
     }
 
     /// As of a commit, `session` has kept only its first `blocks` blocks. The others are not written any more.
     pub(crate) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
         self.writer.cut(session, as_of, blocks);
+        self.forks.cut(session, as_of, blocks);
     }
 
     /// The blocks of each of `chunks` that could be read now.

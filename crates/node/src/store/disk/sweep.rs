@@ -96,21 +96,6 @@ impl Sweep {
         }
     }
 
-    /// Those of `chunks` that the directory has just listed for `session`.
-    pub(super) async fn listed(
-        &self,
-        session: SessionId,
-        mut chunks: BTreeSet<ChunkId>,
-    ) -> BTreeSet<ChunkId> {
-        let answer =
-            self.peek.ask(vec![(session, chunks.iter().copied().map(fingerprint).collect())]).await.pop();
-        let unlisted = answer.flatten().and_then(|(_, status)| Some(BTreeSet::from_iter(status?.unlisted)));
-        chunks.retain(|&chunk| {
-            unlisted.as_ref().is_some_and(|unlisted| !unlisted.contains(&fingerprint(chunk)))
-        });
-        chunks
-    }
-
     /// Brings the references of `sessions` up to date, as far as their shards answer.
     pub(super) async fn judge(&self, sessions: &[SessionId]) {
         let chunks_of = |session| {

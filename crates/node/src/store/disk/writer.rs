@@ -1,12 +1,14 @@
 //! Writes each chunk that this node appends, soon after its commit. [`WriteBudget`] and [`WriteQueue`] decide.
 
 use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkRef, SessionId, Stamp, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp, Stripe};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::disk::{
     Fragment, FragmentId, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
@@ -38,12 +40,23 @@ pub(super) struct Writer {
     memory: Rc<Memory>,
     placer: Rc<Placer>,
     budget: Option<RefCell<WriteBudget>>,
-    queue: RefCell<WriteQueue<Cached>>,
+    queue: RefCell<WriteQueue<Unwritten>>,
+    queued: Rc<Counts>,
     is_flushing: Cell<bool>,
     /// The next batch may be due sooner than it was.
     changed: Notify,
     has_progressed: Notify,
     unwritten_bytes: Cell<u64>,
+}
+
+/// How often each chunk is in the queue or being written.
+type Counts = RefCell<HashMap<ChunkId, u32>>;
+
+/// The bytes of a chunk in the queue.
+struct Unwritten {
+    cached: Cached,
+    chunk: ChunkId,
+    queued: Rc<Counts>,
 }
 
 /// One fragment of each chunk of a batch.
@@ -63,7 +76,7 @@ impl Writer {
     ) -> Rc<Self> {
         let budget = budget_bytes_per_s.map(|rate| RefCell::new(WriteBudget::new(clock.now(), rate)));
         let queue = RefCell::new(WriteQueue::new(memory.arena().usage().capacity_bytes));
-        let (is_flushing, changed, has_progressed, unwritten_bytes) = Default::default();
+        let (queued, is_flushing, changed, has_progressed, unwritten_bytes) = Default::default();
         let this = Rc::new(Self {
             clock,
             layout,
@@ -71,6 +84,7 @@ impl Writer {
             placer,
             budget,
             queue,
+            queued,
             is_flushing,
             changed,
             has_progressed,
@@ -101,12 +115,10 @@ impl Writer {
         let mut queue = self.queue.borrow_mut();
         let due = queue.poll_timeout();
         for (chunk, reference) in chunks {
-            queue.push(
-                self.clock.now(),
-                chunk,
-                reference,
-                self.memory.refer(&session, chunk, Class::Unwritten),
-            );
+            *self.queued.borrow_mut().entry(chunk.id).or_default() += 1;
+            let cached = self.memory.refer(&session, chunk, Class::Unwritten);
+            let bytes = Unwritten { cached, chunk: chunk.id, queued: self.queued.clone() };
+            queue.push(self.clock.now(), chunk, reference, bytes);
         }
         if queue.poll_timeout() != due {
             self.changed.notify_one();
@@ -115,7 +127,23 @@ impl Writer {
 
     /// See [`WriteQueue::cut`].
     pub(super) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
+        let before = self.queued_bytes();
         self.queue.borrow_mut().cut(session, as_of, blocks);
+        if self.queued_bytes() < before {
+            self.has_progressed.notify_waiters();
+        }
+    }
+
+    /// Whether `chunk` waits or is being written, for any session.
+    pub(super) fn is_queued(&self, chunk: ChunkId) -> bool {
+        self.queued.borrow().contains_key(&chunk)
+    }
+
+    /// Waits for something that comes true as chunks leave the queue, or with a flush.
+    pub(super) async fn until(&self, holds: impl Fn() -> bool) {
+        while !holds() {
+            self.has_progressed.notified().await;
+        }
     }
 
     /// Holds up an append of `bytes` that has just been pushed. See [`WriteQueue::throttle`].
@@ -132,6 +160,11 @@ impl Writer {
     pub(super) fn flush(&self) {
         self.is_flushing.set(true);
         self.changed.notify_one();
+        self.has_progressed.notify_waiters();
+    }
+
+    pub(super) fn is_flushing(&self) -> bool {
+        self.is_flushing.get()
     }
 
     pub(super) fn queued_bytes(&self) -> u64 {
@@ -157,13 +190,13 @@ impl Writer {
         }
     }
 
-    async fn write(self: Rc<Self>, batch: Vec<Queued<Cached>>) {
+    async fn write(self: Rc<Self>, batch: Vec<Queued<Unwritten>>) {
         let size = |chunk: &ChunkRef| u64::from(chunk.bytes);
         let (stripe, bytes) = (batch[0].chunk.stripe, batch.iter().map(|it| size(&it.chunk)).sum::<u64>());
         let mut unwritten = bytes;
         // The references are kept to the end, so that a reservation knows what it is waiting for.
-        let resident = |it: &Queued<Cached>| Some((it.bytes.get()?, it.chunk, it.reference.clone()));
-        let (batch, _references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
+        let resident = |it: &Queued<Unwritten>| Some((it.bytes.cached.get()?, it.chunk, it.reference.clone()));
+        let (batch, references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {
                 if self.attempt(stripe, batch.clone()).await {
@@ -171,6 +204,9 @@ impl Writer {
                     break;
                 }
             }
+        }
+        if unwritten == bytes {
+            references.iter().for_each(|it| self.memory.set_on_disk(it.chunk.id, false));
         }
         if unwritten > 0 && self.unwritten_bytes.get() == 0 {
             warn!("some chunks were not written to disk, because the drives are behind or failing");
@@ -221,6 +257,17 @@ impl Writer {
                 .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }
         is_written
+    }
+}
+
+impl Drop for Unwritten {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut count) = self.queued.borrow_mut().entry(self.chunk) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 }
 

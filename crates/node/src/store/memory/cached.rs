@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId};
 use tensorkeel_memory::{Chunk, footprint};
-use tensorkeel_protocol::residency::{Class, EntryId, Origin, Use};
+use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Use};
 
 use super::Memory;
 use super::content::{Content, Tag};
@@ -32,6 +32,7 @@ impl Memory {
             table.insert(Tag::of(Some(chunk.id)), Some(session.clone()), origin)
         });
         table.refer(entry, class, chunk.stripe.is_some());
+        table.tag_mut(entry).stripe = table.get(entry).tag.stripe.or(chunk.stripe);
         // A write may outlast the chain in whose name it is made.
         let is_keyed = keyed_in.is_some() && class != Class::Unwritten;
         table.tag_mut(entry).keyed += u32::from(is_keyed);
@@ -67,6 +68,24 @@ impl Memory {
                 }
             });
         }
+    }
+
+    /// Says whether the drives have turned out to have a chunk that was meant for them.
+    pub(crate) fn set_on_disk(&self, chunk: ChunkId, is_on_disk: bool) {
+        if let Some(&entry) = self.entries.borrow().get(&chunk) {
+            self.residency.borrow_mut().table.set_on_disk(entry, is_on_disk);
+        }
+    }
+
+    /// The first `count` chunks that would be evicted for `bytes`, of those that this node answers for and that have a stripe.
+    pub(crate) fn next_striped(&self, bytes: u64, is_urgent: bool, count: usize) -> Vec<ChunkRef> {
+        let mut residency = self.residency.borrow_mut();
+        let victims = residency.next_primaries(&Claim { bytes, is_urgent, ..Claim::default() }, count);
+        let striped = |entry| {
+            let tag = &residency.table.get(entry).tag;
+            Some(ChunkRef { stripe: Some(tag.stripe?), ..ChunkRef::bare(tag.chunk?, 1, 0) })
+        };
+        victims.into_iter().filter_map(striped).collect()
     }
 
     /// Returns once a chunk may have become [unannounced](Cached::is_unannounced).

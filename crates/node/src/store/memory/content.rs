@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tensorkeel_core::{ChunkId, KeyId, Namespace};
+use tensorkeel_core::{ChunkId, KeyId, Namespace, Stripe};
 use tensorkeel_memory::{Chunk, WeakChunk};
 use tensorkeel_protocol::residency::{EntryId, Payload};
 
@@ -17,6 +17,8 @@ pub(super) type KeyIndex = RefCell<KeyMap<EntryId>>;
 /// What an entry is for. Weights have no id.
 pub(super) struct Tag {
     pub(super) chunk: Option<ChunkId>,
+    /// The drives that it was meant for.
+    pub(super) stripe: Option<Stripe>,
     /// A chain lists it, so its keys are in the index while it is resident.
     pub(super) keyed_in: Option<Namespace>,
     /// How many of its references are of chains that list it.
@@ -43,7 +45,7 @@ pub(super) struct Indexed {
 
 impl Tag {
     pub(super) fn of(chunk: Option<ChunkId>) -> Self {
-        Self { chunk, keyed_in: None, keyed: 0, announced: 0 }
+        Self { chunk, stripe: None, keyed_in: None, keyed: 0, announced: 0 }
     }
 
     pub(super) fn is_unannounced(&self) -> bool {

@@ -9,13 +9,14 @@ mod sealing;
 mod ticket;
 mod watch;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::future::LocalBoxFuture;
 use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
 use tensorkeel_memory::{Arena, Draft, Extent, Full, footprint};
 use tensorkeel_protocol::Time;
@@ -52,7 +53,10 @@ pub struct Memory {
     admission_changed: Notify,
     verifying: tokio::sync::Mutex<()>,
     damaged_chunks: Cell<u64>,
+    audit: OnceCell<Audit>,
 }
+
+type Audit = Box<dyn Fn(u64) -> LocalBoxFuture<'static, ()>>;
 
 /// Who needs memory, and so what may be evicted for it.
 #[derive(Debug, Clone, Default)]
@@ -119,7 +123,13 @@ impl Memory {
             verifying: tokio::sync::Mutex::default(),
             damaged_chunks: Cell::new(0),
             admission_changed,
+            audit: OnceCell::new(),
         })
+    }
+
+    /// A reservation that may evict no only copy first awaits `audit` of its size, which may call [`Self::set_on_disk`].
+    pub(crate) fn audit_with(&self, audit: impl Fn(u64) -> LocalBoxFuture<'static, ()> + 'static) {
+        self.audit.get_or_init(|| Box::new(audit));
     }
 
     /// The memory itself.
@@ -203,6 +213,9 @@ impl Memory {
     }
 
     async fn request(self: &Rc<Self>, shape: Shape, bytes: u64, need: Need<'_>) -> Result<Grant> {
+        if let Some(audit) = self.audit.get().filter(|_| !need.is_urgent) {
+            audit(bytes).await;
+        }
         let (reply, mut outcome) = oneshot::channel();
         let claim = self.claim(bytes, &need);
         let request = Request { shape, while_held: need.while_held, obstacle: Cell::new(Full::Index), reply };

@@ -1,6 +1,7 @@
 //! The disk tier: what memory has lost comes back from the drives, and what was freed leaves them.
 
 mod faults;
+mod only_copies;
 mod stops;
 mod upkeep;
 
