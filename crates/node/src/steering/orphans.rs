@@ -2,6 +2,7 @@
 //!
 //! The owner waits a good while first. An engine that opens such a session soon after the crash must be told that
 //! its blocks were missed, and not find it empty. No engine opens a chain, so one that is not on disk is judged at once.
+//! A lifetime counts from when the owner first sees that the home is dead.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -50,7 +51,7 @@ impl Orphans {
         let (mut first_seen, mut pause) = (BTreeMap::new(), longest_pause);
         loop {
             let has_changed = timeout(pause, changed.notified()).await.is_ok();
-            let mut chains = 0;
+            let (mut chains, mut next_end) = (0, Duration::MAX);
             let before = std::mem::take(&mut first_seen);
             let mut due = Vec::new();
             for (id, session) in self.find() {
@@ -60,12 +61,16 @@ impl Orphans {
                 let is_in_memory_only =
                     id.as_chain().is_some() && session.chunks.iter().all(|chunk| chunk.stripe.is_none());
                 chains += u32::from(is_in_memory_only);
-                due.extend(
-                    (is_in_memory_only || since.elapsed() >= self.grace).then_some((id, session, since)),
-                );
+                let left = match session.retention {
+                    Retention::WhileUsed(lifetime) => lifetime.saturating_sub(since.elapsed()),
+                    _ => Duration::MAX,
+                };
+                next_end = next_end.min(left);
+                let is_due = is_in_memory_only || left.is_zero() || since.elapsed() >= self.grace;
+                due.extend(is_due.then_some((id, session, since)));
             }
             let is_unsettled = has_changed || chains > 0;
-            pause = longest_pause.min(if is_unsettled {
+            pause = longest_pause.min(next_end.max(MIN_PAUSE)).min(if is_unsettled {
                 MIN_PAUSE + PAUSE_PER_CHAIN * chains
             } else {
                 Duration::MAX

@@ -138,3 +138,19 @@ async fn a_dead_host_s_session_is_forgotten_only_if_it_is_not_on_disk() -> Resul
     assert_eq!(read(&cluster, 2, "on disk").await?, [0, 1]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_lifetime_ends_after_a_stop_of_the_whole_cluster_too() -> Result<()> {
+    let node_args = vec!["--forget-lost-after=1h".into()];
+    let cluster = start(ClusterOptions { node_args, ..with_disks(3) }).await?;
+    append(&cluster, 0, "kept", 0..1).await?;
+    append(&cluster, 0, "brief", 1..2).await?;
+    cluster.caches[0].retain("brief", Retention::WhileUsed(Duration::from_secs(5))).await?;
+
+    cluster.stop().await?;
+    cluster.start_again().await?;
+
+    eventually("one is freed", async || Ok(cluster.caches[1].sessions().await?.len() == 1)).await?;
+    assert_eq!(read(&cluster, 1, "kept").await?, [0]);
+    Ok(())
+}
