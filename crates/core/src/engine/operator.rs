@@ -98,6 +98,10 @@ pub struct Remains {
     pub saved_shards: u64,
     /// Fragments of the cache on its drives.
     pub fragments: u64,
+    /// Chunks that it has yet to get onto the drives.
+    pub unwritten_chunks: u64,
+    /// It has just started, and does not know its fragments yet.
+    pub is_opening_drives: bool,
     /// The last reason why something could not be handed over.
     pub obstacle: Option<String>,
 }
@@ -108,8 +112,13 @@ impl Remains {
         self.sessions + self.shards + self.backup_seats
     }
 
+    /// How many things it has in all.
+    pub fn total(&self) -> u64 {
+        self.in_memory() + self.saved_shards + self.fragments + self.unwritten_chunks
+    }
+
     /// Whether it can be stopped for good at no cost.
     pub fn is_drained(&self) -> bool {
-        self.draining && self.in_memory() + self.saved_shards + self.fragments == 0
+        self.draining && !self.is_opening_drives && self.total() == 0
     }
 }

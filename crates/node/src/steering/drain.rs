@@ -122,6 +122,9 @@ impl Drain {
             shards: self.owned().len() as u64,
             backup_seats: directory.topology().shards().filter(backs_up).count() as u64,
             saved_shards: self.saves.tally().saved_shards,
+            // In this order, since a chunk that is written and drives that open both add fragments.
+            unwritten_chunks: self.store.disks().unwritten_chunks(),
+            is_opening_drives: !self.store.disks().is_open(),
             fragments: self.store.disks().status().fragments,
             obstacle: self.obstacle.borrow().clone(),
         }

@@ -11,13 +11,15 @@
 //! | a holder | what it keeps, and what goes when it is full | [`References`] |
 //! | a holder | how often it asks what is still listed | [`SweepPace`] |
 //! | a holder | who takes its fragments when it leaves | [`adds_a_holder`] |
-//! | a holder | which lost fragments it makes again | [`Siblings`], [`to_rebuild`] |
+//! | a holder | when it looks after a stripe | [`Siblings`] |
+//! | a holder | which fragments it moves, drops or makes again | [`Placement`], [`to_rebuild`] |
 //! | a reader | whom to ask, and which fragments to read from whom | [`Search`], [`ReadPlan`] |
 //! | a reader | whom to wait for while the cluster starts | [`Latecomers`] |
 
 mod budget;
 mod latecomers;
 mod pace;
+mod placement;
 mod queue;
 mod reads;
 mod references;
@@ -32,12 +34,13 @@ use std::time::Duration;
 pub use budget::WriteBudget;
 pub use latecomers::Latecomers;
 pub use pace::SweepPace;
+pub use placement::{Placement, Step};
 pub use queue::{Queued, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
 pub use references::{Listing, Reference, References, Released, Stored};
 pub use repair::{Siblings, adds_a_holder, to_rebuild};
 pub use search::{Goal, Holdings, Locations, Search};
-pub use stripe::{Fragment, FragmentId, Layout, members, stripe_of, writable};
+pub use stripe::{Fragment, FragmentId, Layout, members, members_beyond, stripe_of, writable};
 
 /// The least time between the ticks of a [`Search`] or a [`ReadPlan`].
 ///

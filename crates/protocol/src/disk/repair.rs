@@ -1,14 +1,14 @@
 //! When a holder looks after a stripe, and what it then does for each chunk.
 //!
-//! Only a change among the members calls for repair. A fragment that a running holder has evicted is not made again, or full
-//! drives would wear each other out.
+//! Only a change among the members calls for a repair that may evict. Otherwise the fragment may be one that a running holder
+//! has evicted, and full drives would wear each other out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_core::{Member, NodeId, NodeKey, Stripe};
 
-use super::{Fragment, Layout, Locations, members};
+use super::{Fragment, Layout, Locations, members, writable};
 use crate::Time;
 use crate::directory::Topology;
 
@@ -27,6 +27,7 @@ pub struct Siblings {
 #[derive(Debug, Clone, Copy)]
 struct Seen {
     id: NodeId,
+    is_leaving: bool,
     presence: Presence,
 }
 
@@ -39,7 +40,7 @@ enum Presence {
 
 impl Siblings {
     /// Those of `stripes` that may lack fragments because of a member: it has restarted, was forgotten, has been stopped for
-    /// `grace` or silent for a part of that, or is back and can take what nobody could meanwhile.
+    /// `grace` or silent for a part of that, or can take fragments since it has joined, is back or drains no more.
     ///
     /// Each change is reported once. Call it regularly.
     pub fn review(
@@ -49,28 +50,52 @@ impl Siblings {
         stripes: impl IntoIterator<Item = Stripe>,
         layout: Layout,
         grace: Duration,
+        is_silent: impl Fn(NodeId) -> bool,
     ) -> Vec<Stripe> {
+        let is_first = self.members.is_empty();
         let forgotten = self.members.extract_if(.., |key, _| topology.member(*key).is_none());
         let mut changed: Vec<_> = forgotten.map(|(key, _)| key).collect();
-        for &Member { id, stopping, .. } in topology.members() {
-            let seen = self.members.entry(id.key).or_insert(Seen { id, presence: Presence::Here });
+        for &Member { id, stopping, draining, .. } in topology.members() {
+            let (is_leaving, has_joined) = (draining && !stopping, !is_first && !self.members.contains_key(&id.key));
+            let seen = self.members.entry(id.key).or_insert(Seen { id, is_leaving, presence: Presence::Here });
             let grace = if stopping { grace } else { grace / SILENCE_DIVISOR };
-            let (presence, is_news) = match (stopping || topology.is_deposed(id), seen.presence) {
+            let (presence, is_news) = match (stopping || is_silent(id), seen.presence) {
                 (false, before) => (Presence::Here, before != Presence::Here),
                 (true, Presence::Here) => (Presence::AwaySince(now), false),
                 (true, Presence::AwaySince(since)) if now.since(since) >= grace => (Presence::GivenUp, true),
                 (true, away) => (away, false),
             };
-            changed.extend((is_news || seen.id != id).then_some(id.key));
-            *seen = Seen { id, presence };
+            let is_undone = seen.is_leaving && !draining;
+            changed.extend((is_news || has_joined || is_undone || seen.id != id).then_some(id.key));
+            *seen = Seen { id, is_leaving, presence };
         }
         let is_hit = |stripe: &Stripe| {
             let distance = |key: NodeKey| key.0.wrapping_sub(u64::from(stripe.0.get()) << u32::BITS);
-            let (members, nearest) = (members(topology, *stripe), layout.fragments().len() + SUBSTITUTES);
-            let reach = members.get(..nearest).and_then(|it| it.iter().map(|it| distance(it.id.key)).max());
+            let nearest = self.nearest(topology, *stripe, layout);
+            let is_all = nearest.len() == topology.members().len() || nearest.len() < layout.fragments().len() + SUBSTITUTES;
+            let reach = nearest.iter().map(|it| distance(it.key)).max().filter(|_| !is_all);
             changed.iter().any(|key| reach.is_none_or(|reach| distance(*key) <= reach))
         };
         stripes.into_iter().filter(|_| !changed.is_empty()).filter(is_hit).collect()
+    }
+
+    /// The members that should have fragments of `stripe` or may stand in, and all that come before them.
+    pub fn nearest(&self, topology: &Topology, stripe: Stripe, layout: Layout) -> Vec<NodeId> {
+        let usable = writable(topology, stripe, &[], |node| !self.is_given_up(node));
+        let last = usable.get(..layout.fragments().len() + SUBSTITUTES);
+        let mut nearest = Vec::from_iter(members(topology, stripe).iter().map(|it| it.id));
+        while last.is_some_and(|last| nearest.pop_if(|it| !last.contains(it)).is_some()) {}
+        nearest
+    }
+
+    /// Whether `node` has stopped or is silent, as of the last review.
+    pub fn is_away(&self, node: NodeId) -> bool {
+        self.members.get(&node.key).is_some_and(|seen| seen.presence != Presence::Here)
+    }
+
+    /// Whether that has been so for too long.
+    pub fn is_given_up(&self, node: NodeId) -> bool {
+        self.members.get(&node.key).is_some_and(|seen| seen.presence == Presence::GivenUp)
     }
 }
 
@@ -90,13 +115,14 @@ pub fn to_rebuild(me: NodeId, locations: &Locations) -> Option<(Fragment, Vec<(N
 pub fn adds_a_holder(locations: &[(NodeId, Fragment)], new: (NodeId, Fragment)) -> bool {
     let same_layout = locations.iter().copied().filter(|(_, it)| it.needed() == new.1.needed());
     let before = Vec::from_iter(same_layout);
-    spread(&[&before[..], &[new]].concat(), new.1) > spread(&before, new.1)
+    matching(&[&before[..], &[new]].concat(), new.1).len() > matching(&before, new.1).len()
 }
 
-/// The size of a maximum matching of the holders with the fragments of the family of `one`.
-fn spread(locations: &[(NodeId, Fragment)], one: Fragment) -> usize {
+/// A maximum matching of the holders with the fragments of the family of `one`.
+pub(super) fn matching(locations: &[(NodeId, Fragment)], one: Fragment) -> BTreeMap<NodeId, Fragment> {
     let mut matched = BTreeMap::new();
-    one.family().filter(|&fragment| augment(locations, fragment, &mut matched, &mut BTreeSet::new())).count()
+    one.family().for_each(|fragment| _ = augment(locations, fragment, &mut matched, &mut BTreeSet::new()));
+    matched
 }
 
 fn augment(

@@ -1,6 +1,7 @@
 //! Finds out who holds the fragments of some chunks of one stripe.
 //!
 //! The members for which the fragments were meant are asked first. The others are asked only if that is not enough.
+//! Members beyond the horizon come last, for a chunk that would otherwise be missed.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -27,6 +28,8 @@ pub struct Search {
     members: Vec<Asked>,
     /// How many of the members may be asked so far.
     reach: usize,
+    /// How many of them are within the horizon.
+    near: usize,
     found: Vec<Locations>,
     ticks: u32,
 }
@@ -38,6 +41,8 @@ pub enum Goal {
     Readable,
     /// Each chunk has all of its fragments.
     Whole,
+    /// Each member has answered.
+    Census,
 }
 
 /// A holder's answer.
@@ -73,15 +78,24 @@ enum State {
 impl Search {
     /// For this many chunks, among a stripe's [`super::members`]. `layout` is the usual one.
     pub fn new(goal: Goal, layout: Layout, members: impl IntoIterator<Item = NodeId>, chunks: usize) -> Self {
-        let asked = |node| Asked { node, state: State::Due, silent_ticks: 0, pulse: 0 };
-        let members: Vec<_> = members.into_iter().map(asked).collect();
+        let members: Vec<_> = members.into_iter().map(Asked::new).collect();
         let reach = layout.fragments().len().min(members.len());
-        Self { goal, layout, members, reach, found: vec![Locations::default(); chunks], ticks: 0 }
+        let (near, found) = (members.len(), vec![Locations::default(); chunks]);
+        Self { goal, layout, members, reach, near, found, ticks: 0 }
+    }
+
+    /// Before it takes a chunk for lost, it asks [`super::members_beyond`] too.
+    pub fn and_beyond(mut self, members: impl IntoIterator<Item = NodeId>) -> Self {
+        self.members.extend(members.into_iter().map(Asked::new));
+        self
     }
 
     /// Somebody to ask about all of the chunks.
     pub fn poll_question(&mut self) -> Option<NodeId> {
         if (self.ticks >= LATE_TICKS || !self.is_waiting()) && !self.has_reached_goal() {
+            self.reach = self.reach.max(self.near);
+        }
+        if !self.is_waiting() && !self.found.iter().all(Locations::is_readable) {
             self.reach = self.members.len();
         }
         let member = self.members[..self.reach].iter_mut().find(|it| it.state == State::Due)?;
@@ -136,7 +150,7 @@ impl Search {
     /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment.
     pub fn is_all_lost(&self) -> bool {
         let unheard = self.members.iter().filter(|member| member.state != State::Answered).count();
-        let usual = self.layout.on_hosts(self.members.len()).fragments().next();
+        let usual = self.layout.on_hosts(self.near).fragments().next();
         self.found.iter().all(|Locations(found)| {
             let fragments =
                 found.iter().map(|(_, fragment)| *fragment).chain(usual.filter(|_| found.is_empty()));
@@ -160,8 +174,14 @@ impl Search {
     }
 
     fn has_reached_goal(&self) -> bool {
-        let wants_parity = self.goal == Goal::Whole && self.layout.on_hosts(self.members.len()).has_parity();
-        self.found.iter().all(|locations| locations.surplus() >= Some(wants_parity.into()))
+        let wants_parity = self.goal == Goal::Whole && self.layout.on_hosts(self.near).has_parity();
+        self.goal != Goal::Census && self.found.iter().all(|locations| locations.surplus() >= Some(wants_parity.into()))
+    }
+}
+
+impl Asked {
+    fn new(node: NodeId) -> Self {
+        Self { node, state: State::Due, silent_ticks: 0, pulse: 0 }
     }
 }
 

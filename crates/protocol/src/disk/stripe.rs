@@ -1,5 +1,6 @@
 //! Which members a stripe means, and the fragments into which a chunk is cut for them.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZeroU32;
 use std::str::FromStr;
@@ -9,7 +10,7 @@ use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, Stripe};
 
 use crate::directory::Topology;
 
-/// No fragment is put, or sought, further along the ring than this many members.
+/// No fragment is put further along the ring than this many members.
 const HORIZON: usize = 16;
 const MAX_DATA_FRAGMENTS: u8 = 12;
 
@@ -43,9 +44,8 @@ pub fn stripe_of(writer: NodeKey) -> Stripe {
 ///
 /// That is the order of the ring, except that no host or rack has a second turn before the others have had theirs.
 pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
-    let just_before = NodeKey((u64::from(stripe.0.get()) << u32::BITS) - 1);
     let mut ranked = Vec::<(_, &Member)>::new();
-    for member in topology.successors(just_before).take(HORIZON) {
+    for member in ring_from(topology, stripe).take(HORIZON) {
         let on_host = ranked.iter().filter(|(_, other)| other.host == member.host).count();
         let in_rack = ranked.iter().filter(|(_, other)| other.shares_rack_with(member));
         ranked.push(((on_host, in_rack.count()), member));
@@ -54,7 +54,16 @@ pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
     ranked.into_iter().map(|(_, member)| member).collect()
 }
 
-/// Those of them that may be given a fragment: one on each host, apart from the hosts of those that `have` one.
+/// All the others. Those that were within the horizon before more members joined may still have fragments.
+pub fn members_beyond(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &Member> {
+    ring_from(topology, stripe).skip(HORIZON)
+}
+
+fn ring_from(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &Member> {
+    topology.successors(NodeKey((u64::from(stripe.0.get()) << u32::BITS) - 1))
+}
+
+/// Those of a stripe's [`members`] that may be given a fragment: one on each host, apart from the hosts of those that `have` one.
 ///
 /// The racks with the fewest fragments come first, counting those of `have` and of all who come earlier.
 pub fn writable(
@@ -87,6 +96,13 @@ impl Layout {
         let is_first = |&at: &usize| members[..at].iter().all(|other| !other.shares_rack_with(members[at]));
         let racks = (0..members.len()).filter(is_first).count();
         self.on_hosts(if self.parity && racks > 1 { racks } else { holders.len() })
+    }
+
+    /// The same for all the [`members`] of `stripe`, whether or not they could take a fragment now.
+    pub fn for_members(self, topology: &Topology, stripe: Stripe) -> Self {
+        let mut hosts = BTreeSet::new();
+        let one_a_host = members(topology, stripe).into_iter().filter(|member| hosts.insert(&member.host));
+        self.among(topology, &Vec::from_iter(one_a_host.map(|member| member.id)))
     }
 
     /// The same or a narrower one, whose fragments fit on this many hosts. Parity is given up last.

@@ -111,7 +111,7 @@ mod stripes {
             let (mut siblings, grace) = (Siblings::default(), Duration::from_secs(30));
             let stripes = [stripe_of(node(0).key)];
             (0..60).find(|&it| {
-                !siblings.review(at(it.into()), topology, stripes, Layout::default(), grace).is_empty()
+                !siblings.review(at(it.into()), topology, stripes, Layout::default(), grace, |node| topology.is_deposed(node)).is_empty()
             })
         };
         let (mut stopped, mut silent) =
@@ -139,7 +139,7 @@ mod stripes {
             (ring(&["a", "b", "c", "d"].map(|it| (it, None))), Siblings::default());
         let (stripe, grace) = (stripe_of(node(0).key), Duration::from_secs(60));
         let mut review =
-            |topology: &_| siblings.review(at(1.0), topology, [stripe], Layout::default(), grace);
+            |topology: &_| siblings.review(at(1.0), topology, [stripe], Layout::default(), grace, |_| false);
         assert_eq!(review(&topology), []);
 
         topology.learn_member(member(NodeId { incarnation: Incarnation(2), ..node(0) }, "a", None));
@@ -161,6 +161,73 @@ mod stripes {
         assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (4, 3)], 0), [3, 4], "these two have the same one");
         assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (3, 0)], 0), [4], "its other copy has no host of its own");
         assert_eq!(heirs(&[(1, 1), (2, 2), (3, 3), (4, 0)], 0), [0; 0]);
+    }
+}
+
+mod placements {
+    use super::*;
+
+    /// Lets one holder after the other take its step, among the members `0..hosts`, until none has any.
+    fn settled(start: &[(u64, usize)], hosts: u64) -> Vec<(NodeId, Fragment)> {
+        let mut locations = Locations(start.iter().map(|&(at, index)| (node(at), fragment(index))).collect());
+        let (ranked, layout) = (&Vec::from_iter((0..hosts).map(node)), Layout::default());
+        for _ in 0..20 {
+            let step = |&(me, own): &(NodeId, Fragment)| {
+                let view = Placement { me, locations: &locations, ranked, unheard: &[], layout, may_recut: false };
+                Some((me, own, view.step(own))).filter(|(.., step)| *step != Step::Stay)
+            };
+            match locations.0.iter().find_map(step) {
+                Some((_, fragment, Step::Copy(to)) | (_, _, Step::Rebuild { lost: fragment, to, .. })) => {
+                    locations.0.push((to, fragment))
+                }
+                Some((me, own, Step::Drop)) => locations.0.retain(|it| *it != (me, own)),
+                Some(step) => panic!("{step:?}"),
+                None => return locations.0.to_vec(),
+            }
+            assert!(locations.is_readable(), "{start:?} has become {locations:?}");
+        }
+        panic!("{start:?} never settles")
+    }
+
+    #[test]
+    fn wherever_fragments_lie_they_end_on_the_first_members_one_on_each() {
+        // Member 5 lies beyond the horizon, and "6" has lost its fragment. The fifth is a duplicate.
+        for number in 0..7u64.pow(5) {
+            let start = (0..5).map(|place| (number / 7u64.pow(place) % 7, place as usize % 4));
+            let start = Vec::from_iter(BTreeSet::from_iter(start.filter(|(at, _)| *at < 6)));
+            if BTreeSet::from_iter(start.iter().map(|(_, index)| index)).len() >= 3 {
+                let end = settled(&start, 5);
+                let (holders, fragments): (BTreeSet<_>, BTreeSet<_>) = end.iter().copied().unzip();
+                assert!(end.len() == 4 && fragments.len() == 4, "{start:?} ends as {end:?}");
+                assert_eq!(holders, BTreeSet::from_iter((0..4).map(node)));
+            }
+        }
+    }
+
+    #[test]
+    fn two_fragments_stay_on_one_host_while_there_is_no_other() {
+        assert_eq!(settled(&[(0, 0), (1, 1), (2, 2), (2, 3)], 3).len(), 4);
+    }
+
+    #[test]
+    fn nothing_is_made_again_for_a_member_that_may_be_back_soon() {
+        let (locations, ranked) = (&on(&[0, 1, 2]), &Vec::from_iter((0..5).map(node)));
+        let (me, unheard, layout) = (node(0), &[node(3)], Layout::default());
+        let view = Placement { me, locations, ranked, unheard, layout, may_recut: false };
+        assert_eq!(view.step(fragment(0)), Step::Wait);
+    }
+
+    #[test]
+    fn a_chunk_is_not_lost_while_members_beyond_the_horizon_may_have_it() {
+        let mut search = Search::new(Goal::Readable, Layout::default(), (0..4).map(node), 1)
+            .and_beyond((4..8).map(node));
+        while let Some(member) = search.poll_question() {
+            assert!(!search.is_all_lost());
+            let has = (0..3).find(|index| node(4 + *index as u64) == member);
+            let fragments = Vec::from_iter(has.map(|index| (0, fragment(index))));
+            search.answered(member, Holdings { fragments, may_grow: false });
+        }
+        assert!(search.is_over() && !search.is_all_lost() && search.into_found()[0].is_readable());
     }
 }
 

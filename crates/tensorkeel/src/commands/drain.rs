@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use serde::Serialize;
-use tensorkeel_client::{Client, Remains};
+use tensorkeel_client::{Client, Error, Remains};
 use tokio::time::{Instant, sleep};
 
 use crate::output::{Output, counted};
@@ -51,11 +51,18 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::Result<()> {
     let (mut least, mut advanced, mut shown) = (u64::MAX, Instant::now(), None::<Instant>);
     loop {
-        let remains = client.remains(node).await?;
+        let remains = match client.remains(node).await {
+            Err(Error::Unavailable(_)) if advanced.elapsed() <= stall_timeout => {
+                sleep(POLL).await;
+                continue;
+            }
+            remains => remains?,
+        };
         if remains.is_drained() {
             return Ok(());
         }
-        let left = remains.in_memory() + remains.saved_shards + remains.fragments;
+        // The fragments that it then finds must not hide its progress.
+        let left = if remains.is_opening_drives { u64::MAX } else { remains.total() };
         if left < least {
             (least, advanced) = (left, Instant::now());
         } else if advanced.elapsed() > stall_timeout {
@@ -71,12 +78,16 @@ async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::R
 
 fn describe(remains: &Remains) -> String {
     let Remains { sessions, shards, backup_seats, saved_shards, fragments, obstacle, .. } = remains;
+    let on_disk = match (remains.is_opening_drives, remains.unwritten_chunks) {
+        (true, _) => "drives to open".into(),
+        (false, 0) => format!("{} on disk", counted(*fragments, "fragment")),
+        (false, chunks) => format!("{} on disk, {} to write", counted(*fragments, "fragment"), counted(chunks, "chunk")),
+    };
     format!(
-        "{} (or chains of keys), {}, {} of shards, {} on disk and {}{}",
+        "{} (or chains of keys), {}, {} of shards, {on_disk} and {}{}",
         counted(*sessions, "session"),
         counted(*shards, "shard"),
         counted(*backup_seats, "backup"),
-        counted(*fragments, "fragment"),
         counted(*saved_shards, "saved weight shard"),
         obstacle.as_ref().map_or(String::new(), |obstacle| format!(" ({obstacle})"))
     )

@@ -15,7 +15,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use super::locator::Locator;
+use super::locator::{Locator, Scope};
 use super::wire::MAX_ITEMS;
 use crate::store::Memory;
 
@@ -75,7 +75,7 @@ impl Audit {
     }
 
     async fn ask(&self, chunks: Vec<ChunkRef>) {
-        let found = self.locator.find(&chunks, &[], Goal::Readable).await;
+        let found = self.locator.find(&chunks, &[], Goal::Readable, Scope::Near).await;
         for (chunk, locations) in chunks.iter().zip(found.locations) {
             self.memory.set_on_disk(chunk.id, locations.is_readable());
             self.answered.borrow_mut().insert(chunk.id, Instant::now());

@@ -61,10 +61,8 @@ pub(super) struct Joined {
 impl Encoded {
     /// It reads all of the chunk.
     pub(super) fn new(chunk: Chunk, layout: Layout) -> Self {
-        let (mut header, packed) = (Vec::new(), packed(&chunk));
-        let encoding = if packed.is_some() { Encoding::Packed } else { Encoding::Raw };
-        frame::encode(&Header { encoding, blocks: chunk.infos() }, &mut header);
-        header.extend(checksum(&header[frame::HEADER_BYTES..]));
+        let packed = packed(&chunk);
+        let header = header(packed.is_some(), chunk.infos());
         let data = || layout.fragments().filter(|fragment| !fragment.is_parity());
         let block_bytes = packed.as_ref().map_or(chunk.bytes() as usize, Vec::len);
         let fragment_bytes = (header.len() + block_bytes).div_ceil(data().count());
@@ -170,6 +168,13 @@ pub(super) fn blocks_in(mut start: &[u8]) -> Option<Vec<BlockInfo>> {
     read_header(&mut start).map(|header| header.blocks)
 }
 
+fn header(is_packed: bool, blocks: Vec<BlockInfo>) -> Vec<u8> {
+    let (mut header, encoding) = (Vec::new(), if is_packed { Encoding::Packed } else { Encoding::Raw });
+    frame::encode(&Header { encoding, blocks }, &mut header);
+    header.extend(checksum(&header[frame::HEADER_BYTES..]));
+    header
+}
+
 fn read_header(bytes: &mut impl Read) -> Option<Header> {
     let (mut len, mut sum) = ([0; _], [0; _]);
     bytes.read_exact(&mut len).ok()?;
@@ -189,6 +194,25 @@ pub(super) fn rebuild(others: &[Bytes]) -> Option<Vec<u8>> {
     let mut lost = vec![0; slice(others.first()?).len()];
     xor_of(&mut lost, others.iter().map(slice));
     others.iter().all(|other| slice(other).len() == lost.len()).then_some(lost)
+}
+
+/// The fragments of `layout`, as a writer would have cut them, from enough fragments of any other.
+pub(super) fn recut(fragments: Vec<(Fragment, Bytes)>, layout: Layout) -> Option<Vec<Vec<u8>>> {
+    let (blocks, mut decoder) = Decoder::new(fragments)?;
+    let is_packed = matches!(decoder, Decoder::Packed(_));
+    let (lens, mut block) = (Vec::from_iter(blocks.iter().map(|it| u64::from(it.len))), Vec::new());
+    let mut string = header(is_packed, blocks);
+    for len in lens {
+        block.clear();
+        decoder.by_ref().take(len).read_to_end(&mut block).ok().filter(|read| *read as u64 == len)?;
+        if is_packed { pack(&block, &mut string) } else { string.extend(&block) }
+    }
+    let needed = layout.fragments().next()?.needed();
+    let fragment_bytes = string.len().div_ceil(needed);
+    string.resize(needed * fragment_bytes, 0);
+    let mut parity = vec![0; fragment_bytes];
+    xor_of(&mut parity, string.chunks(fragment_bytes));
+    Some(string.chunks(fragment_bytes).map(Vec::from).chain(layout.has_parity().then_some(parity)).collect())
 }
 
 pub(super) fn slice(bytes: &Bytes) -> &[u8] {
@@ -240,6 +264,21 @@ mod tests {
         let encoded = Encoded::new(chunk(&[100_000; 3]), layout);
         let lens = Vec::from_iter(layout.fragments().map(|it| encoded.parts(it).concat().len()));
         assert!(lens.iter().all(|len| (65_600..66_100).contains(len)), "{lens:?}");
+    }
+
+    #[test]
+    fn a_chunk_that_is_cut_anew_has_the_fragments_that_a_writer_would_make() {
+        for lens in [&[1][..], &[70_001, 1, 300], &[70_000, 1, 9001, 30_002]] {
+            let cut = |layout: Layout| {
+                let encoded = Encoded::new(chunk(lens), layout);
+                Vec::from_iter(layout.fragments().map(|it| encoded.parts(it).concat()))
+            };
+            for narrow in ["1+1", "2+1"].map(|it| it.parse::<Layout>().unwrap()) {
+                let wide = Layout::default().fragments().zip(cut(Layout::default())).skip(1);
+                let wide = wide.map(|(fragment, bytes)| (fragment, Box::new(bytes) as Bytes));
+                assert!(recut(wide.collect(), narrow) == Some(cut(narrow)));
+            }
+        }
     }
 
     #[test]

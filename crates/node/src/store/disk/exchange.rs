@@ -12,7 +12,7 @@ use tensorkeel_transport::{Service, Stream, Streams, Urgency};
 
 use super::encoding::Bytes;
 use super::holder::Holder;
-use super::wire::{MAX_EXCHANGE_BYTES, MAX_ITEMS, Put, Receipt, Request};
+use super::wire::{MAX_EXCHANGE_BYTES, MAX_ITEMS, Put, Reason, Receipt, Request};
 use crate::store::blocking::spawn_blocking;
 use crate::store::transfer_handle::TransferHandle;
 
@@ -28,6 +28,10 @@ pub(super) struct Exchange {
 pub(super) trait Payload: Send + Sync + 'static {
     /// Each with its bytes, in parts.
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>);
+
+    fn reason(&self) -> Reason {
+        Reason::New
+    }
 }
 
 /// The bytes of each fragment that was asked for, if its holder has it.
@@ -88,10 +92,10 @@ impl Exchange {
         let write = move |this: &Self, handle: &TransferHandle| {
             let (puts, parts) = payload.fragments();
             if to == this.me {
-                return Ok(this.holder.write(&puts, &parts, urgency));
+                return Ok(this.holder.write(&puts, &parts, urgency, payload.reason()));
             }
             let mut stream = handle.attach(this.streams.connect(to, Service::Fragments)?)?;
-            stream.send(&Request::Write(puts, urgency), urgency)?;
+            stream.send(&Request::Write(puts, urgency, payload.reason()), urgency)?;
             stream.write_all_vectored(parts.iter().flatten().copied(), urgency)?;
             let receipt = stream.receive(urgency)?;
             this.streams.release(stream);
@@ -145,13 +149,13 @@ fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
         Request::ReadStarts(fragments, len) if fragments.len() <= MAX_ITEMS => fragments
             .into_iter()
             .try_for_each(|id| send_fragment(stream, holder.read_start(id, len), Urgency::Turn)),
-        Request::Write(puts, urgency) if puts.len() <= MAX_ITEMS => {
+        Request::Write(puts, urgency, reason) if puts.len() <= MAX_ITEMS => {
             let bytes =
                 receive_bytes(stream, puts.iter().map(|it| u64::from(it.stored.bytes)).sum(), urgency)?;
             let mut rest = &bytes[..];
             let part = |put: &Put| Vec::from_iter(rest.split_off(..put.stored.bytes as usize));
             let parts: Vec<_> = puts.iter().map(part).collect();
-            stream.send(&holder.write(&puts, &parts, urgency), urgency)
+            stream.send(&holder.write(&puts, &parts, urgency, reason), urgency)
         }
         _ => Err(io::ErrorKind::InvalidData.into()),
     }

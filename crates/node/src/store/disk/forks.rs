@@ -14,7 +14,7 @@ use tensorkeel_protocol::disk::{Goal, Reference};
 use tensorkeel_protocol::residency::Class;
 use tokio::time::timeout;
 
-use super::locator::Locator;
+use super::locator::{Locator, Scope};
 use super::writer::Writer;
 use crate::store::{Cached, Memory};
 
@@ -51,6 +51,11 @@ impl Forks {
     /// Whether nothing is left to do for any fork.
     pub(super) fn is_idle(&self) -> bool {
         self.open.borrow().is_empty()
+    }
+
+    /// How many chunks that is about.
+    pub(super) fn chunks(&self) -> usize {
+        self.open.borrow().values().map(Vec::len).sum()
     }
 
     /// `chunks` have stripes, and their references are all of `session`.
@@ -102,7 +107,7 @@ impl Forks {
             self.open.borrow()[key].iter().map(|it| (it.chunk, it.reference.clone())).unzip();
         // A write that ends during the search may have come too late for it.
         let were_queued = Vec::from_iter(chunks.iter().map(|chunk| self.writer.is_queued(chunk.id)));
-        let found = self.locator.find(&chunks, &references, Goal::Whole).await.locations;
+        let found = self.locator.find(&chunks, &references, Goal::Whole, Scope::Near).await.locations;
         let found: BTreeMap<_, _> =
             chunks.iter().map(|chunk| chunk.id).zip(found.into_iter().zip(were_queued)).collect();
         let (is_hurried, mut awaited, mut absent) = (self.writer.is_flushing(), Vec::new(), Vec::new());

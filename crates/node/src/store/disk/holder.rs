@@ -20,7 +20,7 @@ use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, References, Sto
 use tensorkeel_transport::Urgency;
 use tracing::{error, info, warn};
 
-use super::wire::{Put, Receipt, Refusal};
+use super::wire::{Put, Reason, Receipt, Refusal};
 use crate::clock::Clock;
 
 /// Eviction begins when less than one part in this many would be free, and frees half as much again.
@@ -52,7 +52,16 @@ struct State {
     notes: HashMap<SessionId, Vec<RecordId>>,
     /// The last notes have been taken, so the next life may not know of a reference that is added now.
     is_closed: bool,
+    /// What is about to be erased if others have it, and for how many sessions.
+    leaving: HashMap<FragmentId, u32>,
+    /// The stripes of which other holders have passed fragments on to this one.
+    arrivals: BTreeSet<Stripe>,
+    /// Those that an earlier life has left.
+    found: BTreeSet<Stripe>,
 }
+
+/// While this lives, no other holder erases one of these fragments on the grounds that it is here.
+pub(super) struct Leaving<'a>(&'a Holder, Vec<FragmentId>);
 
 #[derive(Serialize, Deserialize)]
 enum Label {
@@ -125,7 +134,7 @@ impl Holder {
     }
 
     /// What is here of `chunks`. That gains `references`, of which there are none or one for each.
-    pub(super) fn locate(&self, chunks: &[ChunkId], references: &[Reference]) -> Holdings {
+    pub(super) fn locate(&self, chunks: &[ChunkId], references: &[Reference], is_leaving: bool) -> Holdings {
         if !self.is_open() {
             return Holdings { may_grow: true, ..Holdings::default() };
         }
@@ -138,7 +147,28 @@ impl Holder {
                 state.refer(self.clock.now(), stored, reference);
             }
         }
-        state.references.holdings(chunks)
+        let mut holdings = state.references.holdings(chunks);
+        holdings.fragments.retain(|&(index, fragment)| {
+            !is_leaving || !state.leaving.contains_key(&FragmentId { chunk: chunks[index as usize], fragment })
+        });
+        holdings
+    }
+
+    /// Call it before asking who else has `fragments`. Of two holders that would rely on each other, one then sees that.
+    pub(super) fn leave(&self, fragments: Vec<FragmentId>) -> Leaving<'_> {
+        let leaving = &mut self.state.lock().leaving;
+        fragments.iter().for_each(|id| *leaving.entry(*id).or_default() += 1);
+        Leaving(self, fragments)
+    }
+
+    /// The stripes of the fragments that have been passed on to this holder since the last call.
+    pub(super) fn take_arrivals(&self) -> BTreeSet<Stripe> {
+        std::mem::take(&mut self.state.lock().arrivals)
+    }
+
+    /// The stripes that were found on the drives. It gives them once.
+    pub(super) fn take_found(&self) -> BTreeSet<Stripe> {
+        std::mem::take(&mut self.state.lock().found)
     }
 
     /// It blocks.
@@ -163,7 +193,7 @@ impl Holder {
     }
 
     /// Keeps fragments, each given in parts. It blocks.
-    pub(super) fn write(&self, puts: &[Put], parts: &[Vec<&[u8]>], urgency: Urgency) -> Receipt {
+    pub(super) fn write(&self, puts: &[Put], parts: &[Vec<&[u8]>], urgency: Urgency, reason: Reason) -> Receipt {
         let drives = self.drives.wait().as_ref().ok_or(Refusal::NoDisk)?;
         let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode();
         let (labels, ids) =
@@ -179,7 +209,7 @@ impl Holder {
         drop(state);
 
         let _precedence = (urgency == Urgency::Turn).then(|| drives.precedence());
-        let written = self.write_records(drives, &records.collect::<Vec<_>>());
+        let written = self.write_records(drives, &records.collect::<Vec<_>>(), reason);
 
         let mut state = self.state.lock();
         for (Put { stored, reference }, was_present) in
@@ -191,6 +221,9 @@ impl Holder {
                 // Its label has this reference.
                 state.references.add(self.clock.now(), *stored, reference);
             }
+        }
+        if reason != Reason::New && written.is_ok() {
+            state.arrivals.extend(puts.iter().map(|put| put.stored.stripe));
         }
         if state.is_closed { Err(Refusal::Unable) } else { written }
     }
@@ -211,7 +244,7 @@ impl Holder {
             }
         }
         let records = notes.iter().map(|(_, id, label)| Record { id: *id, label, parts: &[] });
-        _ = self.write_records(drives, &records.collect::<Vec<_>>());
+        _ = self.write_records(drives, &records.collect::<Vec<_>>(), Reason::New);
         let mut state = self.state.lock();
         for (session, id, _) in notes {
             match state.references.knows(session) {
@@ -242,18 +275,22 @@ impl Holder {
         });
     }
 
-    fn write_records(&self, drives: &Drives, records: &[Record]) -> Receipt {
+    fn write_records(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
         let is_behind = self.writes.fetch_add(1, Ordering::Relaxed) >= MAX_WRITES;
-        let written = if is_behind { Err(Refusal::Unable) } else { self.evict_and_write(drives, records) };
+        let written = if is_behind { Err(Refusal::Unable) } else { self.evict_and_write(drives, records, reason) };
         self.writes.fetch_sub(1, Ordering::Relaxed);
         written
     }
 
-    fn evict_and_write(&self, drives: &Drives, records: &[Record]) -> Receipt {
+    fn evict_and_write(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
         let size =
             |record: &Record| record.label.len() + record.parts.iter().map(|it| it.len()).sum::<usize>();
         let (bytes, usage) = (records.iter().map(size).sum::<usize>() as u64, drives.usage());
         let headroom = usage.capacity_bytes / HEADROOM;
+        // What an eviction has just freed is no room: it is for the writes that follow.
+        if reason == Reason::Upkeep && usage.used_bytes + bytes + 2 * headroom > usage.capacity_bytes {
+            return Err(Refusal::NoRoom);
+        }
         if bytes + headroom > usage.capacity_bytes {
             return Err(Refusal::Unable);
         }
@@ -267,6 +304,7 @@ impl Holder {
             }
             match drives.write(records) {
                 Ok(()) => return Ok(()),
+                Err(WriteError::Full) if reason == Reason::Upkeep => return Err(Refusal::NoRoom),
                 Err(WriteError::Full) => shortfall = bytes,
                 Err(WriteError::Io(error)) => {
                     warn!(%error, "cannot write fragments");
@@ -275,6 +313,14 @@ impl Holder {
             }
         }
         Err(Refusal::Unable)
+    }
+}
+
+impl Drop for Leaving<'_> {
+    fn drop(&mut self) {
+        let leaving = &mut self.0.state.lock().leaving;
+        self.1.iter().for_each(|id| _ = leaving.entry(*id).and_modify(|count| *count -= 1));
+        leaving.retain(|_, count| *count > 0);
     }
 }
 
@@ -295,6 +341,7 @@ impl State {
             }
         }
         drives.remove(&useless);
+        this.found = this.references.stripes().collect();
         this
     }
 
@@ -363,7 +410,7 @@ mod tests {
         let (dirs, bytes_per_s, clock) = (vec![dir.path().into()], Some(500_000), Clock::start());
         let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s, owner: [0; _] };
         let holder = Holder::start(clock, Some(options)).unwrap();
-        let write = |puts: &[Put]| holder.write(puts, &vec![vec![&BYTES[..]]; puts.len()], Urgency::Turn);
+        let write = |puts: &[Put]| holder.write(puts, &vec![vec![&BYTES[..]]; puts.len()], Urgency::Turn, Reason::New);
         let (old, new) = (put("old", 0), [put("new", 0), put("new", 1)]);
         write(std::slice::from_ref(&old)).unwrap();
         let written_bytes = holder.usage().written_bytes;

@@ -1,16 +1,16 @@
 //! Asks a stripe's members which fragments they have, and answers when they ask. [`Search`] decides.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::disk::{
-    Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members,
+    Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
@@ -24,6 +24,9 @@ use crate::directory::{Directory, News};
 /// How often a search is repeated while it lacks the fragments of a member that has yet to start.
 const LATECOMER_POLL: Duration = Duration::from_millis(100);
 
+/// No search has this number.
+const PING: u64 = 0;
+
 /// Tells a search of answers, and with `None` of nodes that are gone.
 type Inbox = mpsc::UnboundedSender<(NodeId, Option<Holdings>)>;
 
@@ -36,6 +39,19 @@ pub(super) struct Locator {
     last_id: Cell<u64>,
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
+    /// Those that have answered a ping, with their drives open.
+    heard: RefCell<BTreeSet<NodeKey>>,
+}
+
+/// Whom a search asks, and why.
+#[derive(Clone, Copy)]
+pub(super) enum Scope<'a> {
+    /// Every member if need be, since a chunk that is not found is missed or given up.
+    Everywhere,
+    /// The stripe's members.
+    Near,
+    /// Those of them that are not `away`. `is_leaving` is as in [`Message::Locate`].
+    Siblings { away: &'a [NodeId], is_leaving: bool },
 }
 
 /// What has been found of some chunks.
@@ -44,6 +60,8 @@ pub(super) struct Found {
     pub(super) locations: Vec<Locations>,
     /// See [`Search::is_all_lost`].
     pub(super) is_all_lost: bool,
+    /// See [`Search::missing_members`].
+    pub(super) unheard: Vec<NodeId>,
 }
 
 impl Locator {
@@ -57,8 +75,8 @@ impl Locator {
         // A node that left a running cluster has handed its shards over, and saved none.
         let has_saved_shards = directory.machine().checkpoints().next().is_some();
         let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
-        let (last_id, searches) = Default::default();
-        let this = Rc::new(Self { clock, layout, links, directory, last_id, searches, latecomers });
+        let (last_id, searches, heard) = Default::default();
+        let this = Rc::new(Self { clock, layout, links, directory, last_id, searches, latecomers, heard });
         let locator = this.clone();
         this.directory.listen(move |news| {
             if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
@@ -67,8 +85,8 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate { search, chunks, references } => {
-                let holdings = holder.locate(&chunks[..chunks.len().min(MAX_ITEMS)], &references);
+            Message::Locate { search, chunks, references, is_leaving } => {
+                let holdings = holder.locate(&chunks[..chunks.len().min(MAX_ITEMS)], &references, is_leaving);
                 locator.links.send(from, Channel::Fragments, &Message::Located { search, holdings });
             }
             Message::Located { search, holdings } => {
@@ -76,6 +94,9 @@ impl Locator {
                     locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
                 {
                     latecomers.heard(from.key);
+                }
+                if search == PING && !holdings.may_grow {
+                    locator.heard.borrow_mut().insert(from.key);
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
@@ -90,7 +111,7 @@ impl Locator {
     }
 
     /// Who holds what of `chunks`. Each holder also gains `references`, of which there are none or one for each.
-    pub(super) async fn find(&self, chunks: &[ChunkRef], references: &[Reference], goal: Goal) -> Found {
+    pub(super) async fn find(&self, chunks: &[ChunkRef], references: &[Reference], goal: Goal, scope: Scope<'_>) -> Found {
         let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
         for (index, chunk) in chunks.iter().enumerate() {
             chunk.stripe.inspect(|stripe| by_stripe.entry(*stripe).or_default().push(index));
@@ -101,16 +122,18 @@ impl Locator {
             loop {
                 let references = indices.iter().filter_map(|&index| references.get(index).cloned()).collect();
                 let chunks = indices.iter().map(|&index| chunks[index].id).collect();
-                let search = self.search(stripe, chunks, references, goal).await;
-                if goal == Goal::Whole || !search.missing_members().any(|node| self.is_late(node)) {
+                let search = self.search(stripe, chunks, references, goal, scope).await;
+                let is_patient = goal == Goal::Readable && matches!(scope, Scope::Everywhere);
+                if !is_patient || !search.missing_members().any(|node| self.is_late(node)) {
                     return (indices.to_vec(), search);
                 }
                 sleep(LATECOMER_POLL).await;
             }
         });
-        let mut found = Found { locations: vec![Locations::default(); chunks.len()], is_all_lost: true };
+        let mut found = Found { locations: vec![Locations::default(); chunks.len()], is_all_lost: true, unheard: Vec::new() };
         for (indices, search) in join_all(searches).await {
             found.is_all_lost &= search.is_all_lost();
+            found.unheard.extend(search.missing_members());
             indices.into_iter().zip(search.into_found()).for_each(|(index, it)| found.locations[index] = it);
         }
         found
@@ -124,8 +147,28 @@ impl Locator {
 
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let (chunks, references) = Default::default();
-        self.links.send(node, Channel::Fragments, &Message::Locate { search: 0, chunks, references });
+        let (chunks, references, is_leaving) = Default::default();
+        self.links.send(node, Channel::Fragments, &Message::Locate { search: PING, chunks, references, is_leaving });
+    }
+
+    /// Those that have answered a ping since the last call, with their drives open.
+    pub(super) fn take_heard(&self) -> BTreeSet<NodeKey> {
+        self.heard.take()
+    }
+
+    fn begin(&self, stripe: Stripe, chunks: usize, goal: Goal, scope: Scope) -> Search {
+        let directory = self.directory.machine();
+        let topology = directory.topology();
+        let mut nodes = Vec::from_iter(members(topology, stripe).iter().map(|it| it.id));
+        let layout = self.layout.among(topology, &nodes);
+        if let Scope::Siblings { away, .. } = scope {
+            nodes.retain(|node| !away.contains(node));
+        }
+        let search = Search::new(goal, layout, nodes, chunks);
+        match scope {
+            Scope::Everywhere => search.and_beyond(members_beyond(topology, stripe).map(|it| it.id)),
+            _ => search,
+        }
     }
 
     fn is_late(&self, node: NodeId) -> bool {
@@ -141,17 +184,16 @@ impl Locator {
         chunks: Vec<ChunkId>,
         references: Vec<Reference>,
         goal: Goal,
+        scope: Scope<'_>,
     ) -> Search {
         self.last_id.update(|id| id + 1);
         let (id, (inbox, mut news)) = (self.last_id.get(), mpsc::unbounded_channel());
         self.searches.borrow_mut().insert(id, inbox);
         let _close = Close(self, id);
-        let nodes =
-            Vec::from_iter(members(self.directory.machine().topology(), stripe).iter().map(|it| it.id));
-        let layout = self.layout.among(self.directory.machine().topology(), &nodes);
-        let mut search = Search::new(goal, layout, nodes, chunks.len());
+        let mut search = self.begin(stripe, chunks.len(), goal, scope);
+        let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
         let (question, mut next_tick) =
-            (Message::Locate { search: id, chunks, references }, Instant::now() + TICK);
+            (Message::Locate { search: id, chunks, references, is_leaving }, Instant::now() + TICK);
         loop {
             while let Some(member) = search.poll_question() {
                 self.links.send(member, Channel::Fragments, &question);

@@ -4,7 +4,7 @@
 //! | as | a node has | which |
 //! |---|---|---|
 //! | a writer | `writer`, `forks`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
-//! | a holder | `holder`, `sweep`, `repair` | keep fragments while they are listed, and make up for lost ones |
+//! | a holder | `holder`, `sweep`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a reader | `reader`, `manifests` | bring chunks back, or say what they hold. Neither needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
@@ -20,6 +20,7 @@ mod manifests;
 mod placer;
 mod reader;
 mod repair;
+mod rounds;
 mod sweep;
 mod wire;
 mod writer;
@@ -43,10 +44,11 @@ use self::audit::Audit;
 use self::exchange::Exchange;
 use self::forks::Forks;
 use self::holder::Holder;
-use self::locator::Locator;
+use self::locator::{Locator, Scope};
 use self::placer::Placer;
 use self::reader::Reader;
 use self::repair::Repair;
+use self::rounds::Rounds;
 use self::sweep::Sweep;
 use self::writer::Writer;
 use super::Memory;
@@ -125,8 +127,8 @@ impl Disks {
             spawn_local(sweep.clone().confirm());
             spawn_local(sweep.clone().run());
             let grace = config.upkeep.repair_after;
-            let repair =
-                Repair { me, clock, layout, grace, directory, holder, exchange, locator, placer, sweep };
+            let rounds = Rounds::start(clock, layout, grace, directory.clone(), holder.clone(), locator.clone());
+            let repair = Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds };
             spawn_local(repair.run());
             spawn_local(this.clone().run_upkeep());
         }
@@ -171,18 +173,18 @@ impl Disks {
 
     /// The blocks of each of `chunks` that could be read now.
     pub(crate) async fn describe(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let found = self.locator.find(chunks, &[], Goal::Readable).await;
+        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await;
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
     /// Whether any of `chunks` could be read, now or once a member is back.
     pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
-        !self.locator.find(chunks, &[], Goal::Readable).await.is_all_lost
+        !self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await.is_all_lost
     }
 
     /// Who holds what of each of `chunks`.
     pub(crate) async fn locate(&self, chunks: &[ChunkRef]) -> Vec<Locations> {
-        self.locator.find(chunks, &[], Goal::Whole).await.locations
+        self.locator.find(chunks, &[], Goal::Whole, Scope::Everywhere).await.locations
     }
 
     /// Each is a share of memory, and allows the same share of the drives.
@@ -209,6 +211,16 @@ impl Disks {
             failed_drives: usage.failed_drives,
             slow_drives: usage.slow_drives,
         }
+    }
+
+    /// Whether it is known by now what is on this node's drives.
+    pub(crate) fn is_open(&self) -> bool {
+        self.holder.is_open()
+    }
+
+    /// How many chunks this node has yet to write, or to have kept for a fork.
+    pub(crate) fn unwritten_chunks(&self) -> u64 {
+        (self.writer.queued_chunks() + self.forks.chunks()) as u64
     }
 
     /// All that has been written to this node's drives, and read from them.

@@ -14,7 +14,7 @@ use tracing::debug;
 
 use super::exchange::{Exchange, Payload};
 use super::locator::Locator;
-use super::wire::Refusal;
+use super::wire::{Receipt, Refusal};
 use crate::directory::Directory;
 
 const PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -58,6 +58,11 @@ impl Placer {
         writable(topology, stripe, have, |node| !excluded.contains_key(&node))
     }
 
+    /// Whether `node` has not failed a write lately.
+    pub(super) fn is_usable(&self, node: NodeId) -> bool {
+        self.excluded.borrow().get(&node).is_none_or(|until| until.is_some_and(|it| it <= Instant::now()))
+    }
+
     /// Whether another member of `stripe` has drives or may have, even if it cannot take a fragment now.
     pub(super) fn has_other_disks(&self, stripe: Stripe) -> bool {
         let may_have = |node| self.excluded.borrow().get(&node) != Some(&None) && node != self.links.id();
@@ -73,20 +78,29 @@ impl Placer {
     ) -> bool {
         let payload = Arc::new(payload);
         for holder in holders {
-            let receipt = tokio::select! {
-                written = self.exchange.write(holder, payload.clone(), urgency) => {
-                    written.inspect_err(|error| debug!(?holder, %error, "a write of fragments failed")).ok()
-                }
-                () = self.timed_out(holder) => None,
-            };
-            let until = match receipt {
-                Some(Ok(())) => return true,
-                Some(Err(Refusal::NoDisk)) => None,
-                Some(Err(Refusal::Unable)) | None => Some(Instant::now() + BACKOFF),
-            };
-            self.excluded.borrow_mut().insert(holder, until);
+            if self.give(payload.clone(), holder, urgency).await.is_ok() {
+                return true;
+            }
         }
         false
+    }
+
+    /// Gives `payload` to `holder`.
+    pub(super) async fn give(&self, payload: Arc<dyn Payload>, holder: NodeId, urgency: Urgency) -> Receipt {
+        let receipt = tokio::select! {
+            written = self.exchange.write(holder, payload, urgency) => {
+                written.inspect_err(|error| debug!(?holder, %error, "a write of fragments failed")).ok()
+            }
+            () = self.timed_out(holder) => None,
+        };
+        let receipt = receipt.unwrap_or(Err(Refusal::Unable));
+        let until = match receipt {
+            Ok(()) | Err(Refusal::NoRoom) => return receipt,
+            Err(Refusal::NoDisk) => None,
+            Err(Refusal::Unable) => Some(Instant::now() + BACKOFF),
+        };
+        self.excluded.borrow_mut().insert(holder, until);
+        receipt
     }
 
     /// Returns once `holder` is silent or too slow. It counts pings and not time, so that a pause of this node is not blamed on `holder`.

@@ -1,10 +1,11 @@
-//! Makes lost fragments again, and hands this node's over while it is being drained. Both run in the background.
+//! Brings this node's fragments to where they belong, makes lost ones again, and hands all over while it is being drained.
+//! [`Placement`] decides, and [`Rounds`] says when. All of it runs in the background.
 //!
-//! Either goes through the sessions a few at a time. It tells the other holders of each reference as it asks what they
+//! It goes through the sessions a few at a time. It tells the other holders of each reference as it asks what they
 //! have, so a fragment that several sessions share is kept for all of them.
 
-use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,53 +15,68 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stripe};
 use tensorkeel_protocol::disk::{
-    FragmentId, Goal, Layout, Locations, Siblings, Stored, adds_a_holder, to_rebuild,
+    Fragment, FragmentId, Goal, Layout, Locations, Placement, Step, Stored, adds_a_holder, writable,
 };
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tracing::info;
 
-use super::encoding::{Bytes, rebuild, slice};
+use super::encoding::{Bytes, rebuild, recut, slice};
 use super::exchange::{Exchange, Payload};
 use super::holder::Holder;
-use super::locator::Locator;
+use super::locator::{Locator, Scope};
 use super::placer::Placer;
+use super::rounds::{Due, Rounds};
 use super::sweep::Sweep;
-use super::wire::Put;
-use crate::clock::Clock;
+use super::wire::{Put, Reason, Refusal};
 use crate::directory::{Directory, News};
 use crate::store::blocking::spawn_blocking;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// A member that has just restarted is given this long to find its files.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// A session has only a few fragments in the stripes that were hit, so alone it would mostly wait for answers.
+/// A session has only a few fragments in the stripes that are due, so alone it would mostly wait for answers.
 const SESSIONS_AT_ONCE: usize = 4;
 const FRAGMENTS_AT_ONCE: usize = 4;
+/// A fragment may take a rebuild, a copy and a drop, and some members may refuse.
+const MAX_STEPS: usize = 6;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// This holder's repairs and handovers.
 pub(super) struct Repair {
     pub(super) me: NodeId,
-    pub(super) clock: Clock,
     pub(super) layout: Layout,
-    /// How long a member may be away before its fragments are made again.
-    pub(super) grace: Duration,
     pub(super) directory: Rc<Directory>,
     pub(super) holder: Arc<Holder>,
     pub(super) exchange: Exchange,
     pub(super) locator: Rc<Locator>,
     pub(super) placer: Rc<Placer>,
     pub(super) sweep: Rc<Sweep>,
+    pub(super) rounds: Rc<Rounds>,
 }
 
-struct OneFragment(Put, Vec<u8>);
+/// One look at the stripes that are due.
+#[derive(Default)]
+struct Round {
+    due: BTreeMap<Stripe, Due>,
+    unfinished: RefCell<BTreeSet<Stripe>>,
+    /// The members that take nothing for which they may not evict.
+    full: RefCell<BTreeSet<NodeId>>,
+    written: Cell<u64>,
+}
+
+/// A fragment that is here, and what is known of its chunk.
+struct Surveyed {
+    put: Put,
+    locations: Locations,
+    unheard: Rc<[NodeId]>,
+}
+
+struct OneFragment(Put, Vec<u8>, Reason);
 
 impl Repair {
     pub(super) async fn run(self) {
-        let (mut siblings, changed) = (Siblings::default(), Rc::new(Notify::new()));
+        let changed = Rc::new(Notify::new());
         let wake = changed.clone();
         self.directory.listen(move |news| {
             if matches!(news, News::Members) {
@@ -68,25 +84,10 @@ impl Repair {
             }
         });
         loop {
-            let stripes = self.holder.look(|references| Vec::from_iter(references.stripes()));
-            let hit = siblings.review(
-                self.clock.now(),
-                self.directory.machine().topology(),
-                stripes,
-                self.layout,
-                self.grace,
-            );
             if self.is_leaving() {
                 self.each_session(async |session| self.hand_over(session).await).await;
-            } else if !hit.is_empty() && self.layout.has_parity() {
-                sleep(SETTLING_TIME).await;
-                let (rebuilt, start) = (Cell::new(0), self.clock.now());
-                self.each_session(async |session| {
-                    let made = self.repair(session, &hit).await;
-                    rebuilt.update(|count| count + made);
-                })
-                .await;
-                info!(rebuilt = rebuilt.get(), took = ?self.clock.now().since(start), "has looked for fragments that were lost with a member");
+            } else {
+                self.look_after(Round { due: self.rounds.take(), ..Round::default() }).await;
             }
             drop(timeout(INTERVAL, changed.notified()).await);
         }
@@ -98,22 +99,41 @@ impl Repair {
         directory.topology().member(self.me.key).is_some_and(|me| me.draining && !me.stopping)
     }
 
-    /// It ends early if a drain begins or ends.
-    async fn each_session(&self, visit: impl AsyncFn(&SessionId)) {
+    /// It ends early if a drain begins or ends, and returns whether it has seen all.
+    async fn each_session(&self, visit: impl AsyncFn(&SessionId)) -> bool {
         let after = |last: Option<&SessionId>| self.holder.look(|it| it.sessions(last).next().cloned());
-        let (sessions, was_leaving) =
-            (std::iter::successors(after(None), |last| after(Some(last))), self.is_leaving());
-        let sessions = stream::iter(sessions).take_while(|_| ready(self.is_leaving() == was_leaving));
+        let (sessions, was_leaving, goes_on) =
+            (std::iter::successors(after(None), |last| after(Some(last))), self.is_leaving(), Cell::new(true));
+        let sessions = stream::iter(sessions).take_while(|_| {
+            goes_on.set(self.is_leaving() == was_leaving);
+            ready(goes_on.get())
+        });
         sessions
             .for_each_concurrent(SESSIONS_AT_ONCE, async |session| {
                 visit(&session).await;
                 yield_now().await;
             })
             .await;
+        goes_on.get()
     }
 
-    /// What `session` refers to here in the stripes that are `wanted`, and who else has what of those chunks.
-    async fn survey(&self, session: &SessionId, wanted: impl Fn(Stripe) -> bool) -> Vec<(Put, Locations)> {
+    async fn look_after(&self, round: Round) {
+        if round.due.is_empty() {
+            return;
+        }
+        let began = Instant::now();
+        let has_seen_all = self.each_session(async |session| self.mend(session, &round).await).await;
+        let unfinished = round.unfinished.take();
+        for (stripe, due) in round.due.iter().filter(|(it, _)| !has_seen_all || unfinished.contains(it)) {
+            self.rounds.again(*stripe, *due);
+        }
+        if let written @ 1.. = round.written.get() {
+            info!(written, took = ?began.elapsed(), "has moved fragments, or made lost ones again");
+        }
+    }
+
+    /// What `session` refers to here in the stripes that are `wanted`.
+    async fn listed(&self, session: &SessionId, wanted: impl Fn(Stripe) -> bool) -> Vec<Put> {
         let puts = || {
             let all = self.holder.look(|references| Vec::from_iter(references.of_session(session)));
             let all = all.into_iter().map(|(stored, reference)| Put { stored, reference });
@@ -123,45 +143,148 @@ impl Repair {
             // Nothing that was freed is written again.
             self.sweep.judge(std::slice::from_ref(session)).await;
         }
-        let puts = puts();
+        puts()
+    }
+
+    /// Who has what of the chunks of `puts`. `is_leaving` leaves out what other holders are about to erase.
+    async fn survey(&self, puts: Vec<Put>, goal: Goal, is_leaving: bool) -> Vec<Surveyed> {
+        if puts.is_empty() {
+            return Vec::new();
+        }
         let chunk = |stored: Stored| ChunkRef {
             stripe: Some(stored.stripe),
             ..ChunkRef::bare(stored.id.chunk, 1, 0)
         };
         let (chunks, references): (Vec<_>, Vec<_>) =
             puts.iter().map(|it| (chunk(it.stored), it.reference.clone())).unzip();
-        let found = self.locator.find(&chunks, &references, Goal::Whole).await;
-        puts.into_iter().zip(found.locations).collect()
+        let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
+        let away = Vec::from_iter(members.into_iter().filter(|it| self.rounds.siblings().is_away(*it)));
+        let scope = Scope::Siblings { away: &away, is_leaving };
+        let found = self.locator.find(&chunks, &references, goal, scope).await;
+        let unheard = Rc::<[_]>::from([away, found.unheard].concat());
+        let surveyed = |(put, mut locations): (Put, Locations)| {
+            // This node is not asked if it lies beyond the horizon.
+            let own = (self.me, put.stored.id.fragment);
+            if !locations.0.contains(&own) {
+                locations.0.push(own);
+            }
+            Surveyed { put, locations, unheard: unheard.clone() }
+        };
+        puts.into_iter().zip(found.locations).map(surveyed).collect()
     }
 
-    /// Returns how many fragments it has made.
-    async fn repair(&self, session: &SessionId, stripes: &[Stripe]) -> usize {
-        let chunks = stream::iter(self.survey(session, |stripe| stripes.contains(&stripe)).await);
-        let repairs =
-            chunks.map(|(put, locations)| self.rebuild(put, locations)).buffer_unordered(FRAGMENTS_AT_ONCE);
-        repairs.fold(0, async |count, made| count + usize::from(made == Some(true))).await
+    async fn mend(&self, session: &SessionId, round: &Round) {
+        let puts = self.listed(session, |stripe| round.due.contains_key(&stripe)).await;
+        // Nearly always the first few members have it all, and no other needs to be asked.
+        let surveyed = self.survey(puts, Goal::Whole, false).await.into_iter();
+        let mut puts = Vec::from_iter(surveyed.filter(|it| self.step(it, round).0 != Step::Stay).map(|it| it.put));
+        for _ in 0..MAX_STEPS {
+            // A survey would bring back the references that have ended meanwhile.
+            puts.retain(|put| self.holder.look(|it| it.knows(session) && it.has(put.stored.id)));
+            let (surplus, rest): (Vec<_>, Vec<_>) = self
+                .survey(puts, Goal::Census, false)
+                .await
+                .into_iter()
+                .partition(|it| self.step(it, round).0 == Step::Drop);
+            self.drop_surplus(session, surplus.into_iter().map(|it| it.put).collect(), round).await;
+            let steps = stream::iter(rest).map(async |it| self.take_step(&it, round).await.then_some(it.put));
+            puts = steps.buffer_unordered(FRAGMENTS_AT_ONCE).filter_map(ready).collect().await;
+        }
+        round.unfinished.borrow_mut().extend(puts.iter().map(|put| put.stored.stripe));
     }
 
-    async fn rebuild(&self, mut put: Put, locations: Locations) -> Option<bool> {
-        let (lost, left) = to_rebuild(self.me, &locations)?;
-        let have: Vec<_> = locations.0.iter().map(|(holder, _)| *holder).collect();
-        let candidates =
-            Some(self.placer.candidates(put.stored.stripe, &have)).filter(|it| !it.is_empty())?;
-        let reads = left
-            .into_iter()
-            .map(|(holder, fragment)| self.read(holder, FragmentId { fragment, ..put.stored.id }));
-        let others: Vec<_> = join_all(reads).await.into_iter().collect::<Option<_>>()?;
+    /// The step for a fragment, with the layout and the holders for a [`Step::Recut`].
+    fn step(&self, surveyed: &Surveyed, round: &Round) -> (Step, Layout, Vec<NodeId>) {
+        let Stored { id, stripe, .. } = surveyed.put.stored;
+        let decide = |full: &BTreeSet<_>| {
+            self.placement(surveyed, full, |it| (it.step(id.fragment), it.layout, it.ranked.to_vec()))
+        };
+        // A member without room is passed over, unless a lost fragment may make room there.
+        match round.due[&stripe].is_hit.then(|| decide(&BTreeSet::new())) {
+            Some(step @ (Step::Rebuild { .. }, ..)) => step,
+            _ => decide(&round.full.borrow()),
+        }
+    }
+
+    fn placement<T>(&self, surveyed: &Surveyed, full: &BTreeSet<NodeId>, look: impl Fn(Placement) -> T) -> T {
+        let Surveyed { put, locations, unheard } = surveyed;
+        let (directory, siblings) = (self.directory.machine(), self.rounds.siblings());
+        let (topology, stripe) = (directory.topology(), put.stored.stripe);
+        let has_room = |node| self.placer.is_usable(node) && !full.contains(&node);
+        let ranked = &writable(topology, stripe, &[], |node| {
+            locations.0.iter().any(|(holder, _)| *holder == node) || has_room(node) && !siblings.is_given_up(node)
+        });
+        let layout = self.layout.for_members(topology, stripe);
+        let may_recut = layout.among(topology, ranked) == layout
+            && ranked.iter().take(layout.fragments().len()).all(|it| has_room(*it) && !unheard.contains(it));
+        look(Placement { me: self.me, locations, ranked, unheard, layout, may_recut })
+    }
+
+    /// Returns whether to look at the fragment again at once.
+    async fn take_step(&self, surveyed: &Surveyed, round: &Round) -> bool {
+        let (put, (step, layout, ranked)) = (&surveyed.put, self.step(surveyed, round));
+        let is_loss = matches!(step, Step::Rebuild { .. }) && round.due[&put.stored.stripe].is_hit;
+        let made = match step {
+            Step::Stay => return false,
+            Step::Drop => return true,
+            Step::Wait => None,
+            Step::Copy(to) => {
+                let bytes = self.read(self.me, put.stored.id).await;
+                bytes.map(|bytes| vec![(to, put.stored.id.fragment, slice(&bytes).into())])
+            }
+            Step::Rebuild { lost, from, to } => self.rebuild(put, from).await.map(|it| vec![(to, lost, it)]),
+            Step::Recut(from) => self.recut(put, from, layout).await.map(|parts| {
+                let homes = ranked.into_iter().zip(layout.fragments());
+                homes.zip(parts).map(|((to, fragment), bytes)| (to, fragment, bytes)).collect()
+            }),
+        };
+        let Some(made) = made else {
+            round.unfinished.borrow_mut().insert(put.stored.stripe);
+            return false;
+        };
+        for (to, fragment, bytes) in made {
+            let id = FragmentId { fragment, ..put.stored.id };
+            let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored }, ..put.clone() };
+            let (stripe, reason) = (put.stored.stripe, if is_loss { Reason::New } else { Reason::Upkeep });
+            match self.placer.give(Arc::new(OneFragment(put, bytes, reason)), to, Urgency::Background).await {
+                Ok(()) => round.written.update(|count| count + 1),
+                Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
+                Err(Refusal::NoDisk) => {}
+                Err(Refusal::Unable) => _ = round.unfinished.borrow_mut().insert(stripe),
+            }
+        }
+        true
+    }
+
+    async fn drop_surplus(&self, session: &SessionId, puts: Vec<Put>, round: &Round) {
+        let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
+        let (surplus, rest): (Vec<_>, Vec<_>) =
+            self.survey(puts, Goal::Census, true).await.into_iter().partition(|it| self.step(it, round).0 == Step::Drop);
+        round.unfinished.borrow_mut().extend(rest.iter().map(|it| it.put.stored.stripe));
+        let surplus = BTreeSet::from_iter(surplus.iter().map(|it| it.put.stored.id));
+        if !surplus.is_empty() {
+            self.holder.change(|references| references.handed_over(session, &surplus));
+        }
+    }
+
+    async fn rebuild(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<u8>> {
+        let others = Vec::from_iter(self.read_all(put, from).await?.into_iter().map(|(_, bytes)| bytes));
         let bytes = spawn_blocking(move || rebuild(&others)).await.ok()?;
-        let bytes = bytes.filter(|bytes| bytes.len() == put.stored.bytes as usize)?;
-        put.stored.id.fragment = lost;
-        Some(self.placer.place(OneFragment(put, bytes), candidates.into_iter(), Urgency::Background).await)
+        bytes.filter(|bytes| bytes.len() == put.stored.bytes as usize)
+    }
+
+    async fn recut(&self, put: &Put, from: Vec<(NodeId, Fragment)>, layout: Layout) -> Option<Vec<Vec<u8>>> {
+        let fragments = self.read_all(put, from).await?;
+        spawn_blocking(move || recut(fragments, layout)).await.ok()?
     }
 
     async fn hand_over(&self, session: &SessionId) {
-        let fragments = stream::iter(self.survey(session, |_| true).await);
-        let handovers = fragments.map(async |(put, locations)| {
-            let id = put.stored.id;
-            self.pass_on(put, locations).await.then_some(id)
+        let puts = self.listed(session, |_| true).await;
+        let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
+        let fragments = stream::iter(self.survey(puts, Goal::Census, true).await);
+        let handovers = fragments.map(async |surveyed| {
+            let id = surveyed.put.stored.id;
+            self.pass_on(surveyed).await.then_some(id)
         });
         let handed: Vec<_> = handovers.buffer_unordered(FRAGMENTS_AT_ONCE).collect().await;
         let handed: BTreeSet<_> = handed.into_iter().flatten().collect();
@@ -169,8 +292,15 @@ impl Repair {
     }
 
     /// Returns whether the fragment is no longer needed here.
-    async fn pass_on(&self, put: Put, Locations(mut locations): Locations) -> bool {
-        let Stored { id, stripe, .. } = put.stored;
+    async fn pass_on(&self, surveyed: Surveyed) -> bool {
+        // After an undo this node would be its own heir.
+        if !self.is_leaving() {
+            return false;
+        }
+        let Stored { id, stripe, .. } = surveyed.put.stored;
+        // Holders that drain together must not all choose the same.
+        let first = self.placement(&surveyed, &BTreeSet::new(), |it| it.heir(id.fragment));
+        let Surveyed { put, locations: Locations(mut locations), .. } = surveyed;
         locations.retain(|(holder, _)| *holder != self.me);
         let have: Vec<_> = locations.iter().map(|(holder, _)| *holder).collect();
         let staying = self.placer.candidates(stripe, &[]);
@@ -181,16 +311,24 @@ impl Repair {
         if !self.placer.has_other_disks(stripe) || is_kept && heirs.is_empty() {
             return true;
         }
+        heirs.sort_by_key(|heir| Some(*heir) != first);
         // Two fragments on one host are better than one fewer.
         heirs.extend(others.into_iter().filter(|_| !is_kept));
         match self.read(self.me, id).await {
             Some(bytes) => {
-                let fragment = OneFragment(put, slice(&bytes).into());
+                let fragment = OneFragment(put, slice(&bytes).into(), Reason::Handover);
                 self.placer.place(fragment, heirs.into_iter(), Urgency::Background).await || is_kept
             }
             // A drive that fails must not hold up its own replacement.
-            None => true,
+            None => self.is_leaving(),
         }
+    }
+
+    async fn read_all(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<(Fragment, Bytes)>> {
+        let reads = from.into_iter().map(async |(holder, fragment)| {
+            Some((fragment, self.read(holder, FragmentId { fragment, ..put.stored.id }).await?))
+        });
+        join_all(reads).await.into_iter().collect()
     }
 
     async fn read(&self, holder: NodeId, id: FragmentId) -> Option<Bytes> {
@@ -202,5 +340,9 @@ impl Repair {
 impl Payload for OneFragment {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
         (vec![self.0.clone()], vec![vec![&self.1]])
+    }
+
+    fn reason(&self) -> Reason {
+        self.2
     }
 }

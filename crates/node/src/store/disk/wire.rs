@@ -19,6 +19,8 @@ pub(super) enum Message {
         chunks: Vec<ChunkId>,
         /// None, or one for each chunk, which the holder adds to whatever it has of that.
         references: Vec<Reference>,
+        /// The asker is about to erase its own, so what the holder is about to erase must be left out.
+        is_leaving: bool,
     },
     Located {
         search: u64,
@@ -34,7 +36,18 @@ pub(super) enum Request {
     /// The same for no more than so many first bytes of each, which the holder has not checked.
     ReadStarts(Vec<FragmentId>, u32),
     /// Their bytes follow. The reply is a [`Receipt`].
-    Write(Vec<Put>, Urgency),
+    Write(Vec<Put>, Urgency, Reason),
+}
+
+/// Why fragments are written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Reason {
+    /// They are new, or were lost with a member.
+    New,
+    /// Their holder is being drained.
+    Handover,
+    /// They only improve on what there is, so nothing is evicted for them.
+    Upkeep,
 }
 
 /// A fragment to keep.
@@ -54,4 +67,6 @@ pub(super) enum Refusal {
     NoDisk,
     /// Its drives are full of what is pinned, are failing or are far behind, or it does not answer.
     Unable,
+    /// It would soon have to evict, which their [`Reason`] does not allow.
+    NoRoom,
 }

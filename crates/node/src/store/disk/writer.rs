@@ -167,6 +167,10 @@ impl Writer {
         self.is_flushing.get()
     }
 
+    pub(super) fn queued_chunks(&self) -> usize {
+        self.queued.borrow().len()
+    }
+
     pub(super) fn queued_bytes(&self) -> u64 {
         self.queue.borrow().queued_bytes()
     }

@@ -1,7 +1,9 @@
 //! The disk tier: what memory has lost comes back from the drives, and what was freed leaves them.
 
+mod drains;
 mod faults;
 mod only_copies;
+mod placement;
 mod stops;
 mod upkeep;
 

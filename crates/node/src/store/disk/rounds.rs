@@ -1,0 +1,147 @@
+//! When a holder compares where the fragments of a stripe are with where they should be.
+//!
+//! That is after its start, after a change among the members ([`Siblings`]), after it has been given fragments, and now and then.
+//! A stripe stays due until a round has found nothing left to do.
+
+use std::cell::{Ref, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tensorkeel_core::{NodeId, NodeKey, Stripe};
+use tensorkeel_protocol::disk::{Layout, Siblings};
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout_at};
+
+use super::holder::Holder;
+use super::locator::Locator;
+use crate::clock::Clock;
+use crate::directory::{Directory, News};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A member is silent once it has left this many pings in a row unanswered.
+const SILENT_PINGS: u32 = 2;
+/// Without any news, a stripe is looked at after this many times the grace.
+const GRACES_A_ROUND: u32 = 20;
+
+/// The stripes that are due.
+pub(super) struct Rounds {
+    longest_pause: Duration,
+    siblings: RefCell<Siblings>,
+    due: RefCell<BTreeMap<Stripe, Due>>,
+}
+
+/// Why and when a stripe is due.
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    /// Fragments may have been lost with a member, and others may be evicted to make them again.
+    pub(super) is_hit: bool,
+    at: Instant,
+    /// Before the next try, if this one leaves something to do.
+    pause: Duration,
+}
+
+/// Tells which members are silent, whether or not they have owned shards.
+struct Pings {
+    next: Instant,
+    /// Those of the last time.
+    awaited: BTreeSet<NodeKey>,
+    unanswered: BTreeMap<NodeKey, u32>,
+}
+
+impl Rounds {
+    /// `grace` is how long a member may be away before its fragments are made again.
+    pub(super) fn start(
+        clock: Clock,
+        layout: Layout,
+        grace: Duration,
+        directory: Rc<Directory>,
+        holder: Arc<Holder>,
+        locator: Rc<Locator>,
+    ) -> Rc<Self> {
+        let (siblings, due) = Default::default();
+        let longest_pause = grace.saturating_mul(GRACES_A_ROUND).max(INTERVAL);
+        let this = Rc::new(Self { longest_pause, siblings, due });
+        let (rounds, changed) = (this.clone(), Rc::new(Notify::new()));
+        let wake = changed.clone();
+        directory.listen(move |news| {
+            if matches!(news, News::Members) {
+                wake.notify_one();
+            }
+        });
+        spawn_local(async move {
+            let (mut pings, mut last_round) = (Pings::new(), Instant::now());
+            loop {
+                let stripes = holder.look(|references| Vec::from_iter(references.stripes()));
+                let (all, is_tick) = (stripes.iter().copied(), pings.collect(&locator));
+                {
+                    let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
+                    let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
+                    rounds.add(siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent), true);
+                    if is_tick {
+                        pings.send(&locator, all.flat_map(|it| siblings.nearest(topology, it, layout)).collect());
+                    }
+                }
+                // Nothing says what an earlier life has left undone.
+                rounds.add(holder.take_found(), true);
+                rounds.add(holder.take_arrivals(), false);
+                if last_round.elapsed() >= longest_pause {
+                    last_round = Instant::now();
+                    rounds.add(stripes, false);
+                }
+                drop(timeout_at(pings.next, changed.notified()).await);
+            }
+        });
+        this
+    }
+
+    pub(super) fn siblings(&self) -> Ref<'_, Siblings> {
+        self.siblings.borrow()
+    }
+
+    /// Those that are due now. What is not finished must be [given back](Self::again).
+    pub(super) fn take(&self) -> BTreeMap<Stripe, Due> {
+        let now = Instant::now();
+        self.due.borrow_mut().extract_if(.., |_, due| due.at <= now).collect()
+    }
+
+    pub(super) fn again(&self, stripe: Stripe, Due { is_hit, pause, .. }: Due) {
+        let later = Due { is_hit, at: Instant::now() + pause, pause: self.longest_pause.min(2 * pause) };
+        self.due.borrow_mut().entry(stripe).or_insert(later).is_hit |= is_hit;
+    }
+
+    fn add(&self, stripes: impl IntoIterator<Item = Stripe>, is_hit: bool) {
+        let mut due = self.due.borrow_mut();
+        for stripe in stripes {
+            let is_hit = is_hit || due.get(&stripe).is_some_and(|due| due.is_hit);
+            due.insert(stripe, Due { is_hit, at: Instant::now(), pause: INTERVAL });
+        }
+    }
+}
+
+impl Pings {
+    fn new() -> Self {
+        Self { next: Instant::now(), awaited: BTreeSet::new(), unanswered: BTreeMap::new() }
+    }
+
+    /// Counts the answers, and returns true, if it is time for the next pings.
+    fn collect(&mut self, locator: &Locator) -> bool {
+        let is_time = Instant::now() >= self.next;
+        if is_time {
+            let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
+            self.unanswered = self.awaited.difference(&locator.take_heard()).map(count).collect();
+        }
+        is_time
+    }
+
+    fn send(&mut self, locator: &Locator, nodes: BTreeSet<NodeId>) {
+        nodes.iter().for_each(|node| locator.ping(*node));
+        (self.next, self.awaited) = (Instant::now() + INTERVAL, nodes.iter().map(|node| node.key).collect());
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.unanswered.get(&node.key).is_some_and(|pings| *pings >= SILENT_PINGS)
+    }
+}

@@ -1,0 +1,103 @@
+//! Fragments find their way to the hosts that should have them.
+
+use futures::future::try_join_all;
+
+use super::*;
+
+fn with_quick_repair(hosts: usize) -> ClusterOptions {
+    ClusterOptions { node_args: vec!["--repair-after=6s".into()], ..with_disks(hosts) }
+}
+
+async fn come_to(cluster: &Fixture, hosts: impl IntoIterator<Item = usize> + Clone, counts: &[u64]) -> Result<()> {
+    let what = format!("the hosts have {counts:?} fragments");
+    eventually(&what, async || Ok(fragments(cluster, hosts.clone()).await? == counts)).await
+}
+
+/// The fragments on a host that has joined later.
+async fn fragments_on(cluster: &Fixture, host: usize) -> Result<u64> {
+    Ok(cluster.connect(host).await?.status().await?.disk.fragments)
+}
+
+#[tokio::test]
+async fn what_a_growth_has_put_out_of_reach_is_read_and_is_moved_back_within_it() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    for host in 0..4 {
+        append(&cluster, host, &format!("agent-{host}"), host as u32..host as u32 + 1).await?;
+        push_out(&cluster, host).await?;
+    }
+
+    let added = try_join_all((0..24).map(|_| cluster.add_host())).await?;
+
+    for host in 0..4 {
+        assert_eq!(read(&cluster, 0, &format!("agent-{host}")).await?, [host]);
+    }
+    eventually("the newcomers have their share, and none is kept twice", async || {
+        let new: u64 = try_join_all(added.iter().map(|host| fragments_on(&cluster, *host))).await?.iter().sum();
+        Ok(new >= 8 && new + fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 16)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_host_gets_its_fragments_back_when_its_drain_is_undone() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    cluster.caches[0].fork("agent", "child", Some(2)).await?;
+    push_out(&cluster, 0).await?;
+    assert_eq!(cluster.command(0, &["drain", "host-1"]).await?["drained"], true);
+
+    cluster.clients[0].set_draining("host-1", false).await?;
+
+    come_to(&cluster, 0..4, &[3; 4]).await?;
+    cluster.caches[0].free("agent").await?;
+    come_to(&cluster, 0..4, &[2; 4]).await?;
+    cluster.terminate(2).await?;
+    assert_eq!(read(&cluster, 3, "child").await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_holder_that_starts_makes_again_what_was_lost_while_it_was_away() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    cluster.stop().await?;
+    std::fs::remove_dir_all(cluster.data_dir(1)?.join("cache"))?;
+    cluster.metadata().restart(tensorkeel_cluster::Members::All, false).await?;
+
+    // Host 0 has the first fragments, so the repair is its to make. It never sees another member change.
+    try_join_all([1, 2, 3].map(|host| cluster.restart(host, false))).await?;
+    cluster.restart(0, false).await?;
+
+    come_to(&cluster, 0..4, &[3; 4]).await
+}
+
+#[tokio::test]
+async fn the_fragments_of_a_dead_host_that_owned_no_shard_are_made_again() -> Result<()> {
+    let cluster = start(with_quick_repair(4)).await?;
+    cluster.clients[0].switch_policy("shards", false).await?;
+    let late = cluster.add_host().await?;
+    for host in 0..4 {
+        append(&cluster, host, &format!("agent-{host}"), host as u32..host as u32 + 1).await?;
+    }
+    assert!(fragments_on(&cluster, late).await? > 0);
+
+    cluster.kill(late).await?;
+
+    come_to(&cluster, 0..4, &[4; 4]).await
+}
+
+#[tokio::test]
+async fn what_was_written_before_a_second_rack_joined_comes_to_outlast_the_first() -> Result<()> {
+    let racks = ["a", "a", "a", "b"].map(String::from).into();
+    let cluster = start(ClusterOptions { racks, ..with_disks(3) }).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+
+    let late = cluster.add_host().await?;
+
+    come_to(&cluster, 0..3, &[3, 0, 0]).await?;
+    assert_eq!(fragments_on(&cluster, late).await?, 3);
+    cluster.kill(0).await?;
+    assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
+    Ok(())
+}
