@@ -1,4 +1,6 @@
 //! Buffers that are aligned for direct I/O. A few are kept, since a fresh one costs a page fault for every page.
+//!
+//! Only those in use lately stay, or the heap would stand at the largest burst so far.
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
@@ -32,7 +34,13 @@ impl AsRef<[u8]> for Contents {
 
 /// Idle buffers, oldest first.
 #[derive(Clone, Default)]
-pub(crate) struct Pool(Arc<Mutex<Vec<Vec<u8>>>>);
+pub(crate) struct Pool(Arc<Mutex<Vec<Idle>>>);
+
+struct Idle {
+    bytes: Vec<u8>,
+    /// It has come back since the last trim.
+    is_recent: bool,
+}
 
 impl Pool {
     /// A buffer of `len` bytes, which may hold anything.
@@ -41,12 +49,17 @@ impl Pool {
         let needed = len + page;
         let kept = {
             let mut idle = self.0.lock();
-            let fitting = idle.iter().rposition(|bytes| (needed..4 * needed).contains(&bytes.len()));
-            fitting.map(|at| idle.remove(at))
+            let fitting = idle.iter().rposition(|it| (needed..4 * needed).contains(&it.bytes.len()));
+            fitting.map(|at| idle.remove(at).bytes)
         };
         let bytes = kept.unwrap_or_else(|| vec![0; needed.next_multiple_of(needed.next_power_of_two() / 8)]);
         let start = bytes.as_ptr().addr().wrapping_neg() % page;
         Buffer { bytes, range: start..start + len, pool: self.clone() }
+    }
+
+    /// Frees the buffers that nobody has used since the last call.
+    pub(crate) fn trim(&self) {
+        self.0.lock().retain_mut(|it| std::mem::take(&mut it.is_recent));
     }
 }
 
@@ -77,9 +90,27 @@ impl Drop for Buffer {
             return;
         }
         let mut idle = self.pool.0.lock();
-        idle.push(std::mem::take(&mut self.bytes));
-        while idle.len() > MAX_KEPT_BUFFERS || idle.iter().map(Vec::len).sum::<usize>() > MAX_KEPT_BYTES {
+        idle.push(Idle { bytes: std::mem::take(&mut self.bytes), is_recent: true });
+        while idle.len() > MAX_KEPT_BUFFERS || idle.iter().map(|it| it.bytes.len()).sum::<usize>() > MAX_KEPT_BYTES {
             idle.remove(0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_buffers_of_a_burst_are_freed_and_the_one_in_steady_use_is_kept() {
+        let pool = Pool::default();
+        drop(Vec::from_iter((0..40).map(|_| pool.take(PAGE))));
+
+        for _ in 0..2 {
+            drop(pool.take(PAGE));
+            pool.trim();
+        }
+
+        assert_eq!(pool.0.lock().len(), 1);
     }
 }

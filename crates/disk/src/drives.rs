@@ -153,6 +153,12 @@ impl Drives {
         results.into_iter().collect()
     }
 
+    /// Frees the buffers that have not been used since the last call. This is cheap.
+    pub fn trim(&self) {
+        // They all have the same.
+        self.all().take(1).for_each(|drive| drive.device.pool.trim());
+    }
+
     /// This is cheap.
     pub fn usage(&self) -> Usage {
         let mut usage =

@@ -49,7 +49,8 @@ struct State {
     references: References,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
-    notes: HashMap<SessionId, Vec<RecordId>>,
+    /// A tree, since a hash table doubles some time after its size has settled, as sessions come and go.
+    notes: BTreeMap<SessionId, Vec<RecordId>>,
     /// The last notes have been taken, so the next life may not know of a reference that is added now.
     is_closed: bool,
     /// What is about to be erased if others have it, and for how many sessions.

@@ -58,7 +58,7 @@ use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
 
-/// How often notes are written and quotas enforced.
+/// How often notes are written, quotas enforced and idle buffers freed.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
@@ -259,6 +259,7 @@ impl Disks {
                 Some((*self.quotas.borrow().get(namespace)? as f64 * self.quota_factor) as u64)
             };
             self.holder.enforce_quotas(quota);
+            self.holder.drives().inspect(|drives| drives.trim());
             if self.holder.has_unnoted() {
                 let holder = self.holder.clone();
                 drop(spawn_blocking(move || holder.write_notes()).await);
