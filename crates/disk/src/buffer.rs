@@ -91,7 +91,9 @@ impl Drop for Buffer {
         }
         let mut idle = self.pool.0.lock();
         idle.push(Idle { bytes: std::mem::take(&mut self.bytes), is_recent: true });
-        while idle.len() > MAX_KEPT_BUFFERS || idle.iter().map(|it| it.bytes.len()).sum::<usize>() > MAX_KEPT_BYTES {
+        while idle.len() > MAX_KEPT_BUFFERS
+            || idle.iter().map(|it| it.bytes.len()).sum::<usize>() > MAX_KEPT_BYTES
+        {
             idle.remove(0);
         }
     }

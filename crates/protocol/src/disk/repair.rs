@@ -56,8 +56,10 @@ impl Siblings {
         let forgotten = self.members.extract_if(.., |key, _| topology.member(*key).is_none());
         let mut changed: Vec<_> = forgotten.map(|(key, _)| key).collect();
         for &Member { id, stopping, draining, .. } in topology.members() {
-            let (is_leaving, has_joined) = (draining && !stopping, !is_first && !self.members.contains_key(&id.key));
-            let seen = self.members.entry(id.key).or_insert(Seen { id, is_leaving, presence: Presence::Here });
+            let (is_leaving, has_joined) =
+                (draining && !stopping, !is_first && !self.members.contains_key(&id.key));
+            let seen =
+                self.members.entry(id.key).or_insert(Seen { id, is_leaving, presence: Presence::Here });
             let grace = if stopping { grace } else { grace / SILENCE_DIVISOR };
             let (presence, is_news) = match (stopping || is_silent(id), seen.presence) {
                 (false, before) => (Presence::Here, before != Presence::Here),
@@ -72,7 +74,8 @@ impl Siblings {
         let is_hit = |stripe: &Stripe| {
             let distance = |key: NodeKey| key.0.wrapping_sub(u64::from(stripe.0.get()) << u32::BITS);
             let nearest = self.nearest(topology, *stripe, layout);
-            let is_all = nearest.len() == topology.members().len() || nearest.len() < layout.fragments().len() + SUBSTITUTES;
+            let is_all = nearest.len() == topology.members().len()
+                || nearest.len() < layout.fragments().len() + SUBSTITUTES;
             let reach = nearest.iter().map(|it| distance(it.key)).max().filter(|_| !is_all);
             changed.iter().any(|key| reach.is_none_or(|reach| distance(*key) <= reach))
         };

@@ -175,7 +175,8 @@ impl Search {
 
     fn has_reached_goal(&self) -> bool {
         let wants_parity = self.goal == Goal::Whole && self.layout.on_hosts(self.near).has_parity();
-        self.goal != Goal::Census && self.found.iter().all(|locations| locations.surplus() >= Some(wants_parity.into()))
+        self.goal != Goal::Census
+            && self.found.iter().all(|locations| locations.surplus() >= Some(wants_parity.into()))
     }
 }
 

@@ -111,7 +111,11 @@ mod stripes {
             let (mut siblings, grace) = (Siblings::default(), Duration::from_secs(30));
             let stripes = [stripe_of(node(0).key)];
             (0..60).find(|&it| {
-                !siblings.review(at(it.into()), topology, stripes, Layout::default(), grace, |node| topology.is_deposed(node)).is_empty()
+                !siblings
+                    .review(at(it.into()), topology, stripes, Layout::default(), grace, |node| {
+                        topology.is_deposed(node)
+                    })
+                    .is_empty()
             })
         };
         let (mut stopped, mut silent) =
@@ -173,7 +177,8 @@ mod placements {
         let (ranked, layout) = (&Vec::from_iter((0..hosts).map(node)), Layout::default());
         for _ in 0..20 {
             let step = |&(me, own): &(NodeId, Fragment)| {
-                let view = Placement { me, locations: &locations, ranked, unheard: &[], layout, may_recut: false };
+                let view =
+                    Placement { me, locations: &locations, ranked, unheard: &[], layout, may_recut: false };
                 Some((me, own, view.step(own))).filter(|(.., step)| *step != Step::Stay)
             };
             match locations.0.iter().find_map(step) {
@@ -219,8 +224,8 @@ mod placements {
 
     #[test]
     fn a_chunk_is_not_lost_while_members_beyond_the_horizon_may_have_it() {
-        let mut search = Search::new(Goal::Readable, Layout::default(), (0..4).map(node), 1)
-            .and_beyond((4..8).map(node));
+        let mut search =
+            Search::new(Goal::Readable, Layout::default(), (0..4).map(node), 1).and_beyond((4..8).map(node));
         while let Some(member) = search.poll_question() {
             assert!(!search.is_all_lost());
             let has = (0..3).find(|index| node(4 + *index as u64) == member);

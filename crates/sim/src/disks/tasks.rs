@@ -137,7 +137,9 @@ impl Tasks {
     pub(super) fn repair(&mut self, held: &References, context: &mut Context) {
         if !self
             .siblings
-            .review(context.now, context.topology(), held.stripes(), self.layout, REPAIR_AFTER, |node| context.topology().is_deposed(node))
+            .review(context.now, context.topology(), held.stripes(), self.layout, REPAIR_AFTER, |node| {
+                context.topology().is_deposed(node)
+            })
             .is_empty()
         {
             for session in held.sessions(None) {

@@ -81,7 +81,9 @@ fn describe(remains: &Remains) -> String {
     let on_disk = match (remains.is_opening_drives, remains.unwritten_chunks) {
         (true, _) => "drives to open".into(),
         (false, 0) => format!("{} on disk", counted(*fragments, "fragment")),
-        (false, chunks) => format!("{} on disk, {} to write", counted(*fragments, "fragment"), counted(chunks, "chunk")),
+        (false, chunks) => {
+            format!("{} on disk, {} to write", counted(*fragments, "fragment"), counted(chunks, "chunk"))
+        }
     };
     format!(
         "{} (or chains of keys), {}, {} of shards, {on_disk} and {}{}",

@@ -150,7 +150,8 @@ impl Holder {
         }
         let mut holdings = state.references.holdings(chunks);
         holdings.fragments.retain(|&(index, fragment)| {
-            !is_leaving || !state.leaving.contains_key(&FragmentId { chunk: chunks[index as usize], fragment })
+            !is_leaving
+                || !state.leaving.contains_key(&FragmentId { chunk: chunks[index as usize], fragment })
         });
         holdings
     }
@@ -194,7 +195,13 @@ impl Holder {
     }
 
     /// Keeps fragments, each given in parts. It blocks.
-    pub(super) fn write(&self, puts: &[Put], parts: &[Vec<&[u8]>], urgency: Urgency, reason: Reason) -> Receipt {
+    pub(super) fn write(
+        &self,
+        puts: &[Put],
+        parts: &[Vec<&[u8]>],
+        urgency: Urgency,
+        reason: Reason,
+    ) -> Receipt {
         let drives = self.drives.wait().as_ref().ok_or(Refusal::NoDisk)?;
         let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode();
         let (labels, ids) =
@@ -278,7 +285,8 @@ impl Holder {
 
     fn write_records(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
         let is_behind = self.writes.fetch_add(1, Ordering::Relaxed) >= MAX_WRITES;
-        let written = if is_behind { Err(Refusal::Unable) } else { self.evict_and_write(drives, records, reason) };
+        let written =
+            if is_behind { Err(Refusal::Unable) } else { self.evict_and_write(drives, records, reason) };
         self.writes.fetch_sub(1, Ordering::Relaxed);
         written
     }
@@ -411,7 +419,9 @@ mod tests {
         let (dirs, bytes_per_s, clock) = (vec![dir.path().into()], Some(500_000), Clock::start());
         let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s, owner: [0; _] };
         let holder = Holder::start(clock, Some(options)).unwrap();
-        let write = |puts: &[Put]| holder.write(puts, &vec![vec![&BYTES[..]]; puts.len()], Urgency::Turn, Reason::New);
+        let write = |puts: &[Put]| {
+            holder.write(puts, &vec![vec![&BYTES[..]]; puts.len()], Urgency::Turn, Reason::New)
+        };
         let (old, new) = (put("old", 0), [put("new", 0), put("new", 1)]);
         write(std::slice::from_ref(&old)).unwrap();
         let written_bytes = holder.usage().written_bytes;

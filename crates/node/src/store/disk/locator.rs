@@ -111,7 +111,13 @@ impl Locator {
     }
 
     /// Who holds what of `chunks`. Each holder also gains `references`, of which there are none or one for each.
-    pub(super) async fn find(&self, chunks: &[ChunkRef], references: &[Reference], goal: Goal, scope: Scope<'_>) -> Found {
+    pub(super) async fn find(
+        &self,
+        chunks: &[ChunkRef],
+        references: &[Reference],
+        goal: Goal,
+        scope: Scope<'_>,
+    ) -> Found {
         let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
         for (index, chunk) in chunks.iter().enumerate() {
             chunk.stripe.inspect(|stripe| by_stripe.entry(*stripe).or_default().push(index));
@@ -130,7 +136,11 @@ impl Locator {
                 sleep(LATECOMER_POLL).await;
             }
         });
-        let mut found = Found { locations: vec![Locations::default(); chunks.len()], is_all_lost: true, unheard: Vec::new() };
+        let mut found = Found {
+            locations: vec![Locations::default(); chunks.len()],
+            is_all_lost: true,
+            unheard: Vec::new(),
+        };
         for (indices, search) in join_all(searches).await {
             found.is_all_lost &= search.is_all_lost();
             found.unheard.extend(search.missing_members());
@@ -148,7 +158,11 @@ impl Locator {
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
         let (chunks, references, is_leaving) = Default::default();
-        self.links.send(node, Channel::Fragments, &Message::Locate { search: PING, chunks, references, is_leaving });
+        self.links.send(
+            node,
+            Channel::Fragments,
+            &Message::Locate { search: PING, chunks, references, is_leaving },
+        );
     }
 
     /// Those that have answered a ping since the last call, with their drives open.

@@ -127,7 +127,8 @@ impl Disks {
             spawn_local(sweep.clone().confirm());
             spawn_local(sweep.clone().run());
             let grace = config.upkeep.repair_after;
-            let rounds = Rounds::start(clock, layout, grace, directory.clone(), holder.clone(), locator.clone());
+            let rounds =
+                Rounds::start(clock, layout, grace, directory.clone(), holder.clone(), locator.clone());
             let repair = Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds };
             spawn_local(repair.run());
             spawn_local(this.clone().run_upkeep());

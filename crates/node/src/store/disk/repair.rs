@@ -102,8 +102,11 @@ impl Repair {
     /// It ends early if a drain begins or ends, and returns whether it has seen all.
     async fn each_session(&self, visit: impl AsyncFn(&SessionId)) -> bool {
         let after = |last: Option<&SessionId>| self.holder.look(|it| it.sessions(last).next().cloned());
-        let (sessions, was_leaving, goes_on) =
-            (std::iter::successors(after(None), |last| after(Some(last))), self.is_leaving(), Cell::new(true));
+        let (sessions, was_leaving, goes_on) = (
+            std::iter::successors(after(None), |last| after(Some(last))),
+            self.is_leaving(),
+            Cell::new(true),
+        );
         let sessions = stream::iter(sessions).take_while(|_| {
             goes_on.set(self.is_leaving() == was_leaving);
             ready(goes_on.get())
@@ -177,7 +180,8 @@ impl Repair {
         let puts = self.listed(session, |stripe| round.due.contains_key(&stripe)).await;
         // Nearly always the first few members have it all, and no other needs to be asked.
         let surveyed = self.survey(puts, Goal::Whole, false).await.into_iter();
-        let mut puts = Vec::from_iter(surveyed.filter(|it| self.step(it, round).0 != Step::Stay).map(|it| it.put));
+        let mut puts =
+            Vec::from_iter(surveyed.filter(|it| self.step(it, round).0 != Step::Stay).map(|it| it.put));
         for _ in 0..MAX_STEPS {
             // A survey would bring back the references that have ended meanwhile.
             puts.retain(|put| self.holder.look(|it| it.knows(session) && it.has(put.stored.id)));
@@ -212,7 +216,8 @@ impl Repair {
         let (topology, stripe) = (directory.topology(), put.stored.stripe);
         let has_room = |node| self.placer.is_usable(node) && !full.contains(&node);
         let ranked = &writable(topology, stripe, &[], |node| {
-            locations.0.iter().any(|(holder, _)| *holder == node) || has_room(node) && !siblings.is_given_up(node)
+            locations.0.iter().any(|(holder, _)| *holder == node)
+                || has_room(node) && !siblings.is_given_up(node)
         });
         let layout = self.layout.for_members(topology, stripe);
         let may_recut = layout.among(topology, ranked) == layout
@@ -258,8 +263,11 @@ impl Repair {
 
     async fn drop_surplus(&self, session: &SessionId, puts: Vec<Put>, round: &Round) {
         let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
-        let (surplus, rest): (Vec<_>, Vec<_>) =
-            self.survey(puts, Goal::Census, true).await.into_iter().partition(|it| self.step(it, round).0 == Step::Drop);
+        let (surplus, rest): (Vec<_>, Vec<_>) = self
+            .survey(puts, Goal::Census, true)
+            .await
+            .into_iter()
+            .partition(|it| self.step(it, round).0 == Step::Drop);
         round.unfinished.borrow_mut().extend(rest.iter().map(|it| it.put.stored.stripe));
         let surplus = BTreeSet::from_iter(surplus.iter().map(|it| it.put.stored.id));
         if !surplus.is_empty() {

@@ -79,9 +79,15 @@ impl Rounds {
                 {
                     let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
                     let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
-                    rounds.add(siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent), true);
+                    rounds.add(
+                        siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent),
+                        true,
+                    );
                     if is_tick {
-                        pings.send(&locator, all.flat_map(|it| siblings.nearest(topology, it, layout)).collect());
+                        pings.send(
+                            &locator,
+                            all.flat_map(|it| siblings.nearest(topology, it, layout)).collect(),
+                        );
                     }
                 }
                 // Nothing says what an earlier life has left undone.
@@ -130,7 +136,8 @@ impl Pings {
     fn collect(&mut self, locator: &Locator) -> bool {
         let is_time = Instant::now() >= self.next;
         if is_time {
-            let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
+            let count =
+                |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
             self.unanswered = self.awaited.difference(&locator.take_heard()).map(count).collect();
         }
         is_time

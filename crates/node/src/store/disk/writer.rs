@@ -199,7 +199,8 @@ impl Writer {
         let (stripe, bytes) = (batch[0].chunk.stripe, batch.iter().map(|it| size(&it.chunk)).sum::<u64>());
         let mut unwritten = bytes;
         // The references are kept to the end, so that a reservation knows what it is waiting for.
-        let resident = |it: &Queued<Unwritten>| Some((it.bytes.cached.get()?, it.chunk, it.reference.clone()));
+        let resident =
+            |it: &Queued<Unwritten>| Some((it.bytes.cached.get()?, it.chunk, it.reference.clone()));
         let (batch, references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {

@@ -32,7 +32,8 @@ async fn a_drain_waits_for_what_has_yet_to_be_written() -> Result<()> {
 #[tokio::test]
 async fn a_drain_waits_for_drives_that_are_being_opened() -> Result<()> {
     let node_args = vec!["--cache-stripe=1+0".into()];
-    let cluster = start(ClusterOptions { node_args, disk_bytes_per_s: Some(1 << 20), ..with_disks(3) }).await?;
+    let cluster =
+        start(ClusterOptions { node_args, disk_bytes_per_s: Some(1 << 20), ..with_disks(3) }).await?;
     cluster.caches[0].open("agent").await?.append(blocks(0..1, 256 << 10)).await?;
     written(&cluster, 0).await?;
     cluster.kill(0).await?;

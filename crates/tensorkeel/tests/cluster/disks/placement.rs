@@ -8,7 +8,11 @@ fn with_quick_repair(hosts: usize) -> ClusterOptions {
     ClusterOptions { node_args: vec!["--repair-after=6s".into()], ..with_disks(hosts) }
 }
 
-async fn come_to(cluster: &Fixture, hosts: impl IntoIterator<Item = usize> + Clone, counts: &[u64]) -> Result<()> {
+async fn come_to(
+    cluster: &Fixture,
+    hosts: impl IntoIterator<Item = usize> + Clone,
+    counts: &[u64],
+) -> Result<()> {
     let what = format!("the hosts have {counts:?} fragments");
     eventually(&what, async || Ok(fragments(cluster, hosts.clone()).await? == counts)).await
 }
@@ -32,7 +36,8 @@ async fn what_a_growth_has_put_out_of_reach_is_read_and_is_moved_back_within_it(
         assert_eq!(read(&cluster, 0, &format!("agent-{host}")).await?, [host]);
     }
     eventually("the newcomers have their share, and none is kept twice", async || {
-        let new: u64 = try_join_all(added.iter().map(|host| fragments_on(&cluster, *host))).await?.iter().sum();
+        let new: u64 =
+            try_join_all(added.iter().map(|host| fragments_on(&cluster, *host))).await?.iter().sum();
         Ok(new >= 8 && new + fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 16)
     })
     .await
