@@ -6,7 +6,8 @@
 A put then worked with a chunk that was not its own. With other keys it could contend until its deadline.
 
 **Fix.** `Memory::seal` gives a resident chunk only if its namespace, keys, lengths and bytes are the draft's. Otherwise the false one is refused as `Invalid`, or quarantined if it came first.
+A put also replaces a listed chunk whose resident namesake begins with another key.
 
-**Test.** `a_false_version_is_not_taken_for_the_chunk_that_has_it` in `crates/node/tests/engines`.
+**Test.** `a_false_version_is_not_taken_for_the_chunk_that_has_it` in `crates/node/tests/engines`, and `false_versions.rs` in the cluster tests.
 
 **Cost.** As for [the rotten copy](bug-append-of-sound-bytes-gets-rotten-copy.md).

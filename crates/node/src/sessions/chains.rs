@@ -199,7 +199,11 @@ impl Sessions {
     ) -> Result<Option<Vec<Chunk>>> {
         let lock = self.lock(chain, deadline).await?;
         let place = self.holdings.with_copy(chain, |copy| {
-            let (at, kept) = putting.place(copy, epoch, is_resident)?;
+            // A chunk that was listed under false versions has no bytes, even if their true chunk is resident.
+            let is_here = |held: &Held<Cached>| {
+                resident(held).is_some_and(|it| it.whole().first_key == held.chunk.first_key)
+            };
+            let (at, kept) = putting.place(copy, epoch, is_here)?;
             Some((copy.handle(), at, Vec::from_iter(kept.into_iter().filter_map(resident))))
         });
         let Some((handle, at, mut kept)) = place.flatten() else { return Ok(None) };

@@ -12,6 +12,7 @@ mod exits;
 mod explain;
 mod failover;
 mod fallback;
+mod false_versions;
 mod fixture;
 mod forwarding;
 mod hints;
