@@ -106,6 +106,8 @@ pub async fn run(options: Options) -> Result<Record> {
     stage.clients[0].switch_policy("sessions", false).await?;
     stage.clients[0].switch_policy("memory", options.migrates).await?;
     let watcher = tokio::spawn(tokens::watch(stage.clone()));
+    // A call cannot be judged without its shard's group.
+    tokens::catch_up(&stage).await?;
 
     let mut seeds = SmallRng::seed_from_u64(options.seed);
     let (names, mut load) = (Arc::new(Names::new(&stage)), JoinSet::new());

@@ -20,6 +20,8 @@ async fn the_promises_hold_under_faults_and_a_doctored_record_fails() -> Result<
     let (passed, report) = check(&["--seconds=15", "--seed=1", "--rate=1500", "--record", path]).await?;
     assert!(passed && report["faults"].as_u64() > Some(0), "{report:#}");
     assert_eq!(check(&["--again", path]).await?, (true, report));
+    let saved = tensorkeel_check::Record::load(record.path())?;
+    assert!(saved.calls.iter().all(|call| saved.tokens[0].seen <= call.start), "a call's group is unknown");
 
     // Every confirmed read now claims that its session has one more block.
     let lie = |line: &str| match line.contains(r#""Read""#) {
