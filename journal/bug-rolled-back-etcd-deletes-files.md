@@ -8,6 +8,7 @@ The holders then joined, took the saved upload for an abandoned one, and deleted
 **Fix.** A node writes its refusal into the store, and every transaction of every node checks for one. It goes with that history, so a restore clears it and the latest state never had it.
 A refusal on the node's disk alone could not tell those two histories apart. The disk keeps it only if the write failed.
 The watermark also has the latest record of each model that the node has read, and `Model::follows` must hold of the store's. That needs no low revision. Every transaction now has an operation, and so goes through a quorum.
+A low revision is confirmed by an empty write before the store is refused. No test provokes the stale read that this guards against.
 
 **Test.** In `crates/catalog/tests/etcd/regressions.rs`: `a_store_that_was_refused_once_is_refused_by_all_until_its_latest_state_is_back`,
 `a_store_that_has_forgotten_a_version_is_refused_although_its_revision_has_caught_up` and `a_lagging_member_without_a_quorum_is_not_taken_for_a_store_that_went_backwards`.

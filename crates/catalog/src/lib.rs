@@ -116,6 +116,12 @@ impl Catalog {
             let response = self.etcd.call(txn.through_quorum(self.keys.all())).await?;
             let revision = response.revision();
             if revision < floor {
+                // A refusal stops the whole cluster, so it must not rest on one member's stale read. A write goes
+                // through the log, even this one, which changes nothing.
+                let again = self.etcd.call(Txn::when([], [Op::delete(self.keys.all())], [])).await;
+                if again.is_ok_and(|again| again.revision() >= floor) {
+                    return Err(CatalogError::Unavailable("a member answered from an old state".into()));
+                }
                 let reason = format!("it is at revision {revision}, but this node has seen {floor}");
                 return Err(self.condemn(reason).await);
             }
