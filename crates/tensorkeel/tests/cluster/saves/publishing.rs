@@ -231,3 +231,21 @@ async fn a_node_that_was_paused_after_it_took_an_offer_does_not_reopen_what_was_
     assert_eq!(models.values().flat_map(|model| model.versions.keys()).count(), 1, "{models:?}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publish_that_waits_behind_one_on_a_hung_disk_ends_too() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    let (client, files) = (cluster.connect(0).await?, Files::new([0]));
+    files.publish(&client, "1").await?;
+    // Whoever opens a pipe that has no writer waits for ever.
+    for path in files_on(&cluster, 0) {
+        fs::remove_file(&path)?;
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU)?;
+    }
+
+    let impatient = client.with_timeout(Duration::from_secs(1));
+    for _ in 0..2 {
+        assert!(tokio::time::timeout(TIMEOUT, files.publish(&impatient, "1")).await?.is_err());
+    }
+    Ok(())
+}
