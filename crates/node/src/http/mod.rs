@@ -33,7 +33,8 @@ use crate::NodeError;
 use crate::certificates::Certificates;
 use crate::inspect::Inspector;
 
-/// A further connection closes the oldest. So idlers neither use up descriptors nor keep a health probe waiting.
+/// A further connection closes the oldest of the address that has the most.
+/// So idlers neither use up descriptors nor keep a health probe waiting.
 const MAX_CONNECTIONS: usize = 256;
 /// A connection serves one request, and is closed after this long even if its client is still reading.
 const CONNECTION_TIME: Duration = Duration::from_secs(15);
@@ -96,7 +97,7 @@ impl Http {
 }
 
 async fn accept(listener: TcpListener, tls: Tls, routes: Arc<Routes>) {
-    let mut open = VecDeque::<JoinHandle<_>>::new();
+    let mut open = VecDeque::<(IpAddr, JoinHandle<_>)>::new();
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
             sleep(ACCEPT_RETRY).await;
@@ -109,13 +110,15 @@ async fn accept(listener: TcpListener, tls: Tls, routes: Arc<Routes>) {
                 Some(it) => serve(timeout(HEADER_TIME, it.accept(stream)).await??, peer.ip(), routes).await,
             }
         };
-        open.retain(|connection| !connection.is_finished());
-        if open.len() == MAX_CONNECTIONS
-            && let Some(oldest) = open.pop_front()
-        {
-            oldest.abort();
+        open.retain(|(_, connection)| !connection.is_finished());
+        if open.len() == MAX_CONNECTIONS {
+            let mut counts = foldhash::HashMap::<IpAddr, usize>::default();
+            open.iter().for_each(|&(client, _)| *counts.entry(client).or_default() += 1);
+            let most = counts.values().max();
+            let oldest = open.iter().position(|(client, _)| counts.get(client) == most);
+            oldest.and_then(|at| open.remove(at)).inspect(|(_, connection)| connection.abort());
         }
-        open.push_back(tokio::spawn(timeout(CONNECTION_TIME, connection)));
+        open.push_back((peer.ip(), tokio::spawn(timeout(CONNECTION_TIME, connection))));
     }
 }
 

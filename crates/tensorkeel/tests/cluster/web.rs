@@ -213,3 +213,38 @@ async fn promtool(args: &[&str], input: &str) -> Result<()> {
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
     Ok(())
 }
+
+#[tokio::test]
+async fn idlers_from_one_address_displace_only_each_other() -> Result<()> {
+    let cluster = Fixture::with(ClusterOptions { http: Some("127.0.0.1:0".into()), ..options(1) }).await?;
+    let address =
+        cluster.status(0).await?.url.context("it has no address")?.replace("http://", "").parse()?;
+    let connect = async |from: &str| {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.bind(from.parse()?)?;
+        anyhow::Ok(socket.connect(address).await?)
+    };
+    let ask = async |mut stream: TcpStream| {
+        let mut response = String::new();
+        stream.write_all(b"GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n").await?;
+        stream.read_to_string(&mut response).await.map(|_| response.starts_with("HTTP/1.1 200"))
+    };
+
+    // The port waits three seconds for a question, so on a busy machine a round may prove nothing.
+    for _ in 0..3 {
+        let (prober, mut idlers) = (connect("127.0.0.1:0").await?, Vec::new());
+        let began = std::time::Instant::now();
+        for _ in 0..6 {
+            for _ in 0..50 {
+                idlers.push(connect("127.0.0.66:0").await?);
+            }
+            // Once this is answered, all before it have been accepted.
+            ask(connect("127.0.0.66:0").await?).await.ok();
+        }
+        if ask(prober).await.unwrap_or(false) {
+            break;
+        }
+        assert!(began.elapsed().as_secs() >= 2, "the prober was displaced");
+    }
+    Ok(())
+}
