@@ -131,6 +131,19 @@ impl Catalog {
         }
     }
 
+    /// Whether a node with `mark`, if that is of the store's cluster, would find that it has gone backwards.
+    ///
+    /// Unlike joining, this writes nothing.
+    pub async fn has_gone_backwards(&self, mark: Option<&Watermark>) -> Result<bool> {
+        let reply = self.transact(vec![Op::get(self.keys.refusal())]).await?;
+        let Some(mark) = mark.filter(|_| reply.records.is_empty()) else {
+            return Ok(!reply.records.is_empty());
+        };
+        let (models, none) = (self.models().await?, Model::default());
+        let is_lost = |(name, known)| !models.get(name).unwrap_or(&none).follows(&read(known));
+        Ok(mark.has_refused || reply.revision < mark.revision || mark.models.iter().any(is_lost))
+    }
+
     /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
     pub(crate) async fn resume(&self, mark: &Watermark) -> Result<()> {
         self.guard.observe(mark.revision);
@@ -171,7 +184,6 @@ impl Catalog {
         if floor == record.map(|record| &record.value) {
             return Ok(model);
         }
-        let read = |known: &Bytes| postcard::from_bytes::<Model>(known).unwrap_or_default();
         if floor.is_some_and(|floor| !model.follows(&read(floor))) {
             return Err(self
                 .condemn(format!("it has lost a change of {name} that this node has seen"))
@@ -249,6 +261,10 @@ impl Guard {
         });
         refusal.clone()
     }
+}
+
+fn read(known: &Bytes) -> Model {
+    postcard::from_bytes(known).unwrap_or_default()
 }
 
 #[cfg(test)]

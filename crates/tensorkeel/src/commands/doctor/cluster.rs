@@ -19,6 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_NAMED_MEMBERS: usize = 5;
 const UNREACHABLE: &str =
     "check that it runs and has a leader, and check --etcd-endpoints, --etcd-certs and the firewall";
+const GONE_BACKWARDS: &str =
+    "etcd has gone backwards: bring back its latest state, or use `tensorkeel metadata restore`";
 const UNSETTLED: &str = "start the missing members (a new cluster waits for --initial-hosts), or forget those that are gone for good";
 const REFUSED: &str = "see that no other node has its name, and that it has its peers' release, their --certs and a clock at which those are valid; then restart it";
 
@@ -91,20 +93,24 @@ pub(super) async fn metadata(config: &Config) -> Vec<Finding> {
     };
     let whole = async {
         let voters = Quorum::connect(&config.etcd_endpoints, credentials)?.voters().await?;
-        let census =
-            Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials)?.census().await?;
-        Ok::<_, CatalogError>((voters, census))
+        let catalog = Catalog::connect(&config.etcd_endpoints, &config.etcd_prefix, credentials)?;
+        let (mark, census) = (Watermark::load(&config.data_dir).ok().flatten(), catalog.census().await?);
+        let of_this_cluster =
+            mark.as_ref().filter(|mark| census.as_ref().is_some_and(|it| it.cluster == mark.cluster));
+        let lineage = lineage(config, mark.as_ref(), census.as_ref())
+            .fail_if(catalog.has_gone_backwards(of_this_cluster).await?, GONE_BACKWARDS);
+        Ok::<_, CatalogError>((voters, census, lineage))
     };
     let (answers, whole) = tokio::join!(join_all(config.etcd_endpoints.iter().map(ask)), whole);
     let mut findings = etcd_members(&config.etcd_endpoints, answers);
     match whole {
         Err(error) => findings.push(Finding::new("quorum", error).fail_if(true, UNREACHABLE)),
-        Ok((voters, census)) => {
+        Ok((voters, census, lineage)) => {
             findings.push(
                 Finding::new("quorum", format!("etcd answers, and has {}", counted(voters, "voting member")))
                     .warn_if(voters < 3, "run three, or one failure stops takeovers and publishing"),
             );
-            findings.push(lineage(config, census.as_ref()));
+            findings.push(lineage);
             findings.extend(join_all(census.as_ref().map(members)).await);
         }
     }
@@ -138,8 +144,8 @@ fn etcd_release(version: &str) -> Finding {
 }
 
 /// Whether the node's disk belongs to the cluster that etcd holds.
-fn lineage(config: &Config, census: Option<&Census>) -> Finding {
-    let remembered = Watermark::load(&config.data_dir).ok().flatten().map(|mark| mark.cluster);
+fn lineage(config: &Config, mark: Option<&Watermark>, census: Option<&Census>) -> Finding {
+    let remembered = mark.map(|mark| mark.cluster);
     let held = census.map(|census| census.cluster);
     let found = held.map_or(format!("none under {} yet", config.etcd_prefix), |id| {
         format!("generation {}", id.generation())

@@ -1,6 +1,7 @@
 //! Checks of this machine. Limits are those of this process, so run it as the node is run.
 
 use std::fs::read_to_string;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
@@ -32,7 +33,16 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
         directory("socket", config.socket.parent().unwrap_or(Path::new("/"))),
     ];
     findings.extend(config.cache_disk.iter().flat_map(|disk| drives(disk, is_running)));
+    let ports = config.http.iter().map(|http| http.listen).chain([config.listen]);
+    findings.extend(ports.filter(|_| !is_running).filter_map(port));
     findings
+}
+
+/// Only a port that cannot be had is worth a line.
+fn port(address: SocketAddr) -> Option<Finding> {
+    let error = TcpListener::bind(address).err()?;
+    let fix = "stop what listens there, which may be a node that waits for etcd, or give another address";
+    Some(Finding::new("port", format!("cannot listen on {address}: {error}")).fail_if(true, fix))
 }
 
 fn security(config: &Config) -> Finding {

@@ -236,3 +236,23 @@ async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards() -> 
     assert!(std::fs::read(report["kept"].as_str().unwrap())? == good);
     Ok(())
 }
+
+#[tokio::test]
+async fn the_doctor_fails_a_node_whose_etcd_has_gone_backwards_or_whose_port_is_taken() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    cluster.metadata().snapshot(Members::All).await?;
+    publish(&cluster, "1").await?;
+    let mark = cluster.data_dir(1)?.join("watermark");
+    let names_the_model = |file: Vec<u8>| String::from_utf8_lossy(&file).contains(MODEL);
+    eventually("host 1 has noted it", async || Ok(std::fs::read(&mark).is_ok_and(names_the_model))).await?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
+    assert_eq!(diagnosis(&cluster, "cluster").await?["verdict"], "ok");
+
+    cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
+
+    assert_eq!(diagnosis(&cluster, "cluster").await?["verdict"], "failure");
+    let taken = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let output = run(&cluster, &["doctor", &format!("--listen={}", taken.local_addr()?)]).await?;
+    assert!(String::from_utf8(output.stdout)?.contains(r#""check":"port","verdict":"failure""#));
+    Ok(())
+}
