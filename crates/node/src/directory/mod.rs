@@ -128,13 +128,15 @@ impl Directory {
     ) -> Result<T> {
         self.await_recovery(slot, deadline).await?;
         let (sender, receiver) = oneshot::channel();
+        // That verdict is all that such a command asks for.
+        let is_cancel = matches!(command, Command::Cancel(_));
         let id = self.machine.borrow_mut().submit(self.clock.now(), slot, command);
         let answer = |reply: Reply| drop(sender.send((reply.verdict, on_reply(reply))));
         self.waiting.borrow_mut().insert(id, Box::new(answer));
         self.carry_out();
         if let Some(Ok((verdict, outcome))) = self.wait_on(slot, deadline, receiver).await {
             return match verdict {
-                Verdict::Cancelled => {
+                Verdict::Cancelled if !is_cancel => {
                     Err(Error::Unconfirmed("its shard was lost while it was under way".into()))
                 }
                 Verdict::Full => Err(Error::Full(format!(
