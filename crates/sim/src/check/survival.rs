@@ -18,7 +18,7 @@ const WAIT_LEASES: u32 = 20;
 pub(crate) struct Survival {
     /// The processes that saved their checkpoints, on a disk that has not been lost since.
     saved: BTreeSet<NodeId>,
-    /// The owners' checkpoints on each node's disk.
+    /// The owners' checkpoints that each node has had on its disk ever since it was in their groups.
     cuts: BTreeMap<NodeKey, BTreeSet<ReplicaId>>,
     newest: BTreeMap<NodeKey, NodeId>,
     /// Until when each node was last down, paused or behind a barrier.
@@ -46,7 +46,11 @@ impl Survival {
     }
 
     pub(crate) fn saved(&mut self, id: NodeId, file: &[Checkpoint]) {
+        let before = self.cuts.remove(&id.key).unwrap_or_default();
         let cuts = file.iter().filter(|it| it.member == it.config.owner);
+        // One that returns with an old disk, or after a forget, may come after the shard has rightly been given up.
+        let cuts = cuts
+            .filter(|it| it.config.members().any(|node| node == id) || before.contains(&(&it.config).into()));
         self.cuts.insert(id.key, cuts.map(|it| ReplicaId::from(&it.config)).collect());
         self.saved.insert(id);
     }
