@@ -10,7 +10,8 @@ import logging
 import shutil
 import sys
 import tempfile
-from pathlib import Path
+from collections.abc import Sequence
+from pathlib import Path, PurePosixPath
 
 import tensorkeel as tk
 from tensorkeel._types import StrPath
@@ -56,6 +57,33 @@ def open_weights(client: tk.Client, folder: StrPath) -> tk.Weights:
     return weights
 
 
+def indexed_shards(weights: tk.Weights, index: str) -> list[str]:
+    """The shards that an index such as ``model.safetensors.index.json`` names."""
+    names = json.loads(bytes(weights.shards[index]))["weight_map"].values()
+    shards = sorted({str(PurePosixPath(index).parent / name) for name in names})
+    if absent := [shard for shard in shards if shard not in weights.shards]:
+        raise ValueError(f"tensorkeel cannot load version {weights.version}: it lacks {absent[0]}")
+    return shards
+
+
+def open_tensors(
+    client: tk.Client, folder: StrPath, weights: tk.Weights, shards: Sequence[str]
+) -> tk.Weights:
+    """Only these ``shards`` of what `open_weights` gave, since a folder may also hold earlier saves."""
+    if not shards or not all(shard.endswith(".safetensors") for shard in shards):
+        raise ValueError(f"tensorkeel cannot load version {weights.version}: its model is not in safetensors")
+    seen: dict[str, tuple[str, object]] = {}
+    for shard in shards:
+        for name, tensor in _tensors_in(weights.shards[shard]).items():
+            other, same = seen.setdefault(name, (shard, tensor))
+            if other != shard and same != tensor:
+                raise ValueError(
+                    f"tensorkeel cannot load version {weights.version}: {other} and {shard} differ in {name}"
+                )
+    model = json.loads((Path(folder) / CHECKOUT_MARKER).read_text())["model"]
+    return client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description="Prints a folder that engines accept as a published model.")
     parser.add_argument("model", metavar="MODEL[@VERSION]", help="the version or alias, latest by default")
@@ -76,6 +104,14 @@ def _warn_if_stale(model: str, weights: tk.Weights) -> None:
             model,
             weights.version,
         )
+
+
+def _tensors_in(shard: memoryview) -> dict[str, object]:
+    """The dtype, shape and bytes of each."""
+    start = 8 + int.from_bytes(shard[:8], "little")
+    header, data = json.loads(bytes(shard[8:start])), shard[start:]
+    header.pop("__metadata__", None)
+    return {name: (it["dtype"], it["shape"], data[slice(*it["data_offsets"])]) for name, it in header.items()}
 
 
 def _write_whole(folder: Path, files: dict[str, bytes]) -> None:

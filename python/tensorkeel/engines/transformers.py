@@ -4,6 +4,7 @@ import hashlib
 from array import array
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import PurePosixPath
 from typing import Any, NoReturn
 
 import torch
@@ -18,7 +19,7 @@ from transformers.cache_utils import (
 
 import tensorkeel as tk
 from tensorkeel.engines import identity
-from tensorkeel.engines.checkout import checkout, open_weights
+from tensorkeel.engines.checkout import checkout, indexed_shards, open_tensors, open_weights
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
@@ -41,15 +42,23 @@ def load(
 
     With ``shared``, parameters that need no conversion stay in the node's memory, one copy for all processes.
     That memory is read-only: changing such a parameter in place ends the process.
+    Raises `ValueError` unless the version has safetensors for all parameters.
     """
-    folder = checkout(client, model, version)
+    root, subfolder = checkout(client, model, version), options.pop("subfolder", None) or ""
+    folder = root / subfolder
     config = transformers.AutoConfig.from_pretrained(folder)
-    with open_weights(client, folder) as weights:
-        state = {name: t.torch() if shared else t.torch().clone() for name, t in weights.tensors.items()}
+    with open_weights(client, root) as weights:
+        shards = _shards_of(weights, config, PurePosixPath(subfolder), options.pop("variant", None))
+        with open_tensors(client, root, weights, shards) as chosen:
+            state = {name: t.torch() if shared else t.torch().clone() for name, t in chosen.tensors.items()}
     if (folder / "generation_config.json").exists():
         options.setdefault("generation_config", transformers.GenerationConfig.from_pretrained(folder))
     architecture = getattr(transformers, config.architectures[0])
-    loaded = architecture.from_pretrained(None, config=config, state_dict=state, **options)
+    loaded, report = architecture.from_pretrained(
+        None, config=config, state_dict=state, output_loading_info=True, **options
+    )
+    if missing := report["missing_keys"]:
+        raise ValueError(f"tensorkeel cannot load {model}@{version}: it lacks the tensor {min(missing)}")
     loaded.name_or_path = str(folder)
     return loaded
 
@@ -201,6 +210,18 @@ class Turn:
     def _checkpoint_keys(self, blocks: int) -> list[bytes]:
         tensors = len(_checkpoint_of(self._sessions.sample_cache))
         return [b"%s/%d" % (self._keys[blocks - 1], index) for index in range(tensors)]
+
+
+def _shards_of(weights: tk.Weights, config: Any, folder: PurePosixPath, variant: str | None) -> list[str]:
+    """Those that ``from_pretrained`` would read from the folder."""
+    infix = f".{variant}" if variant else ""
+    names = [f"model{infix}.safetensors", f"model.safetensors.index{infix}.json"]
+    if explicit := getattr(config, "transformers_weights", None):
+        names = [explicit]
+    for name in names:
+        if (shard := str(folder / name)) in weights.shards:
+            return indexed_shards(weights, shard) if shard.endswith(".json") else [shard]
+    raise ValueError(f"tensorkeel cannot load version {weights.version}: it has no {' and no '.join(names)}")
 
 
 def _full_layers(cache: DynamicCache) -> list[Any]:

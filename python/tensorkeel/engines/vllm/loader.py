@@ -2,13 +2,14 @@
 
 import time
 from collections.abc import Iterator
+from pathlib import PurePosixPath
 from typing import Any
 
 import torch
 from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 
 import tensorkeel as tk
-from tensorkeel.engines.checkout import open_weights
+from tensorkeel.engines.checkout import indexed_shards, open_tensors, open_weights
 
 
 class TensorkeelLoader(DefaultModelLoader):
@@ -20,9 +21,32 @@ class TensorkeelLoader(DefaultModelLoader):
 
     def _get_weights_iterator(self, source: Any) -> Iterator[tuple[str, torch.Tensor]]:
         self.counter_before_loading_weights = time.perf_counter()
-        with open_weights(tk.connect(), source.model_or_path) as weights:
-            if not weights.tensors:
-                raise ValueError(f"version {weights.version} has no safetensors shards")
-            for name, tensor in weights.tensors.items():
+        client, folder = tk.connect(), source.model_or_path
+        with (
+            open_weights(client, folder) as weights,
+            open_tensors(client, folder, weights, _shards_of(weights, source)) as chosen,
+        ):
+            for name, tensor in chosen.tensors.items():
                 # Some models change or keep what they are given, and the node's memory is read-only.
                 yield source.prefix + name, tensor.torch().clone()
+
+
+def _shards_of(weights: tk.Weights, source: Any) -> list[str]:
+    """Those that vLLM would read from the folder."""
+    folder = PurePosixPath(source.subfolder or "")
+
+    def matching(pattern: str) -> list[str]:
+        whole = PurePosixPath("/") / folder / pattern
+        shards = [name for name in weights.shards if PurePosixPath("/", name).match(str(whole))]
+        return [name for name in shards if not PurePosixPath(name).name.startswith(".")]
+
+    if source.allow_patterns_overrides is not None:
+        return next(filter(None, map(matching, source.allow_patterns_overrides)), [])
+    if index := matching("model.safetensors.index.json"):
+        return indexed_shards(weights, *index)
+    # Mistral's folders have the model twice. A checkout gives vLLM no reason to expect their own format.
+    mistrals = matching("consolidated*.safetensors")
+    if shards := [name for name in matching("*.safetensors") if name not in mistrals]:
+        return shards
+    index = matching("consolidated.safetensors.index.json")
+    return indexed_shards(weights, *index) if index else mistrals
