@@ -86,7 +86,9 @@ class Context:
                 return cache.put(keys, buffers, after=after, timeout=timeout)
             return turn.append(keys, buffers, at=position, timeout=timeout)
 
-        if not self.accepts(position) or self._layer.attempt(self._namespace, store) is None:
+        if not self.accepts(position):
+            return False
+        if self._layer.write(self._namespace, store, to_session=turn is not None) is None:
             return False
         self._keys[position:] = keys
         self.stored, self._carried = len(self._keys), 0
@@ -99,8 +101,8 @@ class Context:
         """
         turn, at, timeout = self._turn, self.stored + self._carried, self._layer.timeout
         if turn is not None and not turn.fell_back:
-            stored = self._layer.attempt(
-                self._namespace, lambda _: turn.append(keys, buffers, at=at, timeout=timeout)
+            stored = self._layer.write(
+                self._namespace, lambda _: turn.append(keys, buffers, at=at, timeout=timeout), to_session=True
             )
             self._carried += len(stored or ())
 

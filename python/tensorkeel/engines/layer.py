@@ -14,6 +14,8 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_S = 5.0
 _WATCH_INTERVAL_S = 0.25
 _WARNING_INTERVAL_S = 10.0
+# For so many timeouts no write is tried, after one has failed slowly.
+_PAUSE_TIMEOUTS = 2
 # A ValueError is what the node calls invalid: a name or a block that is too long, or another release of ours.
 _FAILURES = (tk.Error, ValueError)
 
@@ -43,6 +45,8 @@ class Layer:
         self._client: tk.Client | None = None
         self._closed = threading.Event()
         self._quiet_until = 0.0
+        # A session's write has a way round a shard that is down, and a put has none.
+        self._breakers = {to_session: _Breaker(timeout) for to_session in (False, True)}
         self._check()
         self._watcher = threading.Thread(target=self._watch, name="tensorkeel-watch", daemon=True)
         self._watcher.start()
@@ -70,6 +74,13 @@ class Layer:
             self._warn(error)
             return None
 
+    def write(self, namespace: str, call: Callable[[tk.Cache], T], *, to_session: bool = False) -> T | None:
+        """As `attempt`, but not even tried while such writes run into their timeout.
+
+        They do so on a node that answers but is cut off, and an engine holds its own memory for each.
+        """
+        return self._breakers[to_session].call(lambda: self.attempt(namespace, call))
+
     def close(self) -> None:
         """From now on every attempt is a miss."""
         self._closed.set()
@@ -93,3 +104,28 @@ class Layer:
         if (now := time.monotonic()) >= self._quiet_until:
             self._quiet_until = now + _WARNING_INTERVAL_S
             logger.warning("tensorkeel: serving without the shared cache: %s", error)
+
+
+class _Breaker:
+    """A circuit breaker. A slow failure opens it. After a pause it lets one call through, as a trial."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout = timeout
+        self._open_until: float | None = None
+        self._trial = threading.Lock()
+
+    def call(self, attempt: Callable[[], T | None]) -> T | None:
+        start, open_until = time.monotonic(), self._open_until
+        is_trial = open_until is not None
+        if open_until is not None and (start < open_until or not self._trial.acquire(blocking=False)):
+            return None
+        try:
+            result = attempt()
+            if result is None and (now := time.monotonic()) - start > self._timeout / 2:
+                self._open_until = now + _PAUSE_TIMEOUTS * self._timeout
+            elif is_trial:
+                self._open_until = None
+            return result
+        finally:
+            if is_trial:
+                self._trial.release()
