@@ -24,6 +24,7 @@ from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import copy_blocks
+from tensorkeel.engines.transformers_inputs import Inputs, Rules
 
 # Not their other subclasses, which hold more than we would store.
 _KNOWN_LAYERS = (
@@ -83,13 +84,14 @@ class Sessions:
             _refuse(f"it has layers of the kind {min(unknown)}")
         if not (layers := _full_layers(cache)):
             _refuse("it has no layer with full attention")
-        self.sample_cache = cache
+        self.sample_cache, self.rules = cache, Rules(model)
         self.is_hybrid = bool(_checkpoint_of(cache))
         # One token's keys and values, [1, heads, 1, width], layer after layer.
         self.samples = [tensor for one in layers for tensor in (one.keys, one.values)]
         self.sizes = [tensor.nbytes * block_tokens for tensor in self.samples]
         layout = {
             "model": identity.model_settings(model.config.to_dict()),
+            "adapters": self.rules.adapters,
             "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
         self.namespace = identity.namespace(
@@ -106,6 +108,7 @@ class Sessions:
 
         Without a ``session``, its blocks are shared by their keys alone. With a hybrid model, this also
         computes the prompt up to the end of its last whole block, to take a checkpoint there.
+        A prompt whose tokens do not decide its cache, such as one with a picture, is not restored or saved.
         """
         return Turn(self, session, tokens)
 
@@ -126,6 +129,9 @@ class Turn:
 
     def __init__(self, sessions: Sessions, session: str | None, tokens: Sequence[int]) -> None:
         self._sessions = sessions
+        self._is_shared = sessions.rules.may_share(tokens)
+        if not self._is_shared:
+            session, tokens = None, []
         self._context = Context(sessions.layer, sessions.namespace, sum(sessions.sizes), session)
         # The last token is always computed, for its logits.
         self._keys = _keys(tokens[:-1], sessions.block_tokens)
@@ -147,19 +153,27 @@ class Turn:
             for layer in _full_layers(self.cache):
                 layer.update(next(tensors), next(tensors))
         self._checkpoint = self._take_checkpoint(tokens) if sessions.is_hybrid else []
+        self._inputs = Inputs(sessions.rules, self.cache, tokens[: self.cache.get_seq_length()])
 
     def save(self, tokens: Sequence[int]) -> bool:
         """Appends the new whole blocks. ``tokens`` are the prompt and what was generated from it.
 
         False if the layer failed, or the session has been restored again since. Nothing is lost but time.
+        False too if the model was given anything but those tokens, in their order: only what came before
+        that is saved.
         """
-        keys = _keys(tokens[: self.cache.get_seq_length()], self._sessions.block_tokens)
+        size, held = self._sessions.block_tokens, self.cache.get_seq_length()
+        keys = _keys(tokens, size)
         tensors = [tensor for layer in _full_layers(self.cache) for tensor in (layer.keys, layer.values)]
-        if keys[: len(self._keys)] != self._keys or any(len(tensor) != 1 for tensor in tensors):
+        if keys[: len(self._keys)] != self._keys or (held and any(len(tensor) != 1 for tensor in tensors)):
             raise ValueError("the cache must hold one sequence, which continues the prompt")
-        if self._sessions.is_hybrid:
-            keys = self._keys  # Nobody can resume from a block after the checkpoint.
-        return self._save_blocks(keys, tensors) and self._save_checkpoint()
+        whole = min(len(keys), held // size)
+        sound = min(whole, self._inputs.agreement(tokens) // size)
+        if not self._is_shared or sound < len(self._keys):
+            return False
+        # Nobody can resume from a block after a hybrid's checkpoint.
+        keys = self._keys if self._sessions.is_hybrid else keys[:sound]
+        return self._save_blocks(keys, tensors) and self._save_checkpoint() and sound == whole
 
     def _save_blocks(self, keys: list[bytes], tensors: list[torch.Tensor]) -> bool:
         first, size = self._context.stored, self._sessions.block_tokens
@@ -201,7 +215,7 @@ class Turn:
         if not self._checkpoint:
             return True
         layer, keys = self._sessions.layer, self._checkpoint_keys(len(self._keys))
-        stored = layer.attempt(
+        stored = layer.write(
             self._sessions.namespace, lambda cache: cache.put(keys, self._checkpoint, timeout=layer.timeout)
         )
         self._context.carry(keys, self._checkpoint)

@@ -1,0 +1,187 @@
+"""A block is shared only if the model computed it from the tokens that its key covers, and nothing else."""
+
+from contextlib import closing
+
+import pytest
+import torch
+from harness.models import TINY, WINDOWED
+from harness.process import TIMEOUT_S
+from support import cluster_of, prompt
+from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.transformers import Sessions
+from transformers import (
+    AutoConfig,
+    AutoModelForCausalLM,
+    LlamaConfig,
+    SmolVLMConfig,
+    SmolVLMForConditionalGeneration,
+)
+
+torch.set_num_threads(1)
+
+SMALL = {"hidden_size": 128, "intermediate_size": 256, "num_hidden_layers": 2, "num_attention_heads": 4}
+TEXT = {**SMALL, "vocab_size": 40000, "initializer_range": 0.1, "pad_token_id": None}
+LONG_ROPE = {
+    **{"rope_type": "longrope", "rope_theta": 1e4, "original_max_position_embeddings": 256},
+    **{"short_factor": [1.0] * 16, "long_factor": [1.0 + 2 * at for at in range(16)]},
+}
+IMAGE_TOKEN = 50
+
+
+@pytest.fixture(scope="module")
+def hosts():
+    """Makes the `Sessions` of a model on each of two hosts."""
+    with (
+        cluster_of(2) as cluster,
+        closing(Layer(cluster.socket(0), TIMEOUT_S)) as here,
+        closing(Layer(cluster.socket(1), TIMEOUT_S)) as there,
+    ):
+        yield lambda model: (Sessions(model, here), Sessions(model, there))
+
+
+def generate(model, tokens, cache=None, count=8, **options):
+    # A dynamic rotary embedding keeps the frequencies of the longest sequence, until it sees a short one.
+    model(torch.tensor([tokens[:1]]))
+    options |= {"min_new_tokens": count, "max_new_tokens": count, "do_sample": False}
+    return model.generate(torch.tensor([tokens]), past_key_values=cache, **options)[0].tolist()
+
+
+def take_turn(sessions, tokens, session=None, **options):
+    """Checks its answer against one without a cache. Gives that, and how many tokens were cached."""
+    turn = sessions.restore(session, tokens)
+    answer = generate(sessions.model, tokens, turn.cache, **options)
+    turn.save(answer)
+    assert answer == generate(sessions.model, tokens, **options)
+    return answer, turn.cached_tokens
+
+
+@pytest.mark.parametrize(("folder", "cached"), [(TINY, 128), (WINDOWED, 96)], ids=["dense", "windowed"])
+@pytest.mark.parametrize(
+    "options", [{"prompt_lookup_num_tokens": 4}, {"prefill_chunk_size": 16}, {"use_cache": False}], ids=str
+)
+def test_options_that_feed_the_prompt_again_spoil_neither_the_turn_nor_the_next(
+    hosts, folder, cached, options
+):
+    here, there = hosts(AutoModelForCausalLM.from_pretrained(folder))
+    tokens = prompt(str(options), 100)
+    take_turn(here, tokens[:70])
+
+    answer, restored = take_turn(here, tokens, count=40, **options)
+
+    assert (restored, take_turn(there, answer + prompt("next", 5))[1]) == (64, cached)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"attention_mask": torch.tensor([[1] * 70 + [0] * 8 + [1] * 22])},
+        {"position_ids": torch.tensor([[*range(70), *range(170, 200)]])},
+    ],
+    ids=["mask", "positions"],
+)
+def test_nothing_is_saved_that_depends_on_a_mask_or_on_other_positions(hosts, options):
+    here, there = hosts(AutoModelForCausalLM.from_pretrained(TINY))
+    tokens = prompt(str(list(options)), 100)
+    take_turn(here, tokens[:70])
+
+    answer, _ = take_turn(here, tokens, count=40, **options)
+
+    assert take_turn(there, answer + prompt("next", 5))[1] == 64
+
+
+def test_a_restored_cache_is_refused_to_a_call_that_would_have_computed_another(hosts):
+    here, _ = hosts(model := AutoModelForCausalLM.from_pretrained(TINY))
+    tokens = prompt("refused", 100)
+    take_turn(here, tokens)
+
+    for options in (
+        {"attention_mask": torch.tensor([[0] * 8 + [1] * 92])},
+        {"inputs_embeds": torch.randn(1, 100, model.config.hidden_size)},
+    ):
+        with pytest.raises(ValueError, match="tensorkeel cannot use a restored cache"):
+            generate(model, tokens, here.restore(None, tokens).cache, **options)
+
+
+def test_an_answer_that_was_edited_is_saved_only_as_far_as_it_was_generated(hosts):
+    here, there = hosts(AutoModelForCausalLM.from_pretrained(TINY))
+    tokens = prompt("edited", 70)
+    turn = here.restore(None, tokens)
+    edited = generate(here.model, tokens, turn.cache, 70)[:100] + prompt("the edit", 40)
+
+    assert not turn.save(edited)
+    assert take_turn(there, edited)[1] == 96
+
+
+def test_nobody_is_answered_about_anothers_picture(hosts):
+    torch.manual_seed(0)
+    config = SmolVLMConfig(
+        vision_config={"image_size": 64, "patch_size": 4, "initializer_range": 0.2, **SMALL},
+        text_config=LlamaConfig(**TEXT),
+        **{"image_token_id": IMAGE_TOKEN, "scale_factor": 2, "pad_token_id": 0},
+    )
+    here, there = hosts(SmolVLMForConditionalGeneration(config).eval())
+    text = prompt("system", 40)
+    tokens = text + [IMAGE_TOKEN] * 64 + prompt("what is this?", 30)
+    alices, bobs = torch.randn(2, 1, 1, 3, 64, 64)
+
+    for_alice, _ = take_turn(here, tokens, "alice", pixel_values=alices)
+    for_bob, cached = take_turn(there, tokens, "bob", pixel_values=bobs)
+
+    assert (for_bob != for_alice, cached) == (True, 0)
+    assert [take_turn(sessions, text)[1] for sessions in (here, there)] == [0, 32]
+
+
+@pytest.mark.parametrize(
+    ("family", "settings"),
+    [
+        ("llama", {"max_position_embeddings": 4096, "rope_parameters": LONG_ROPE}),
+        (
+            "phi3",
+            {
+                "max_position_embeddings": 4096,
+                "original_max_position_embeddings": 256,
+                "rope_parameters": LONG_ROPE,
+            },
+        ),
+        (
+            "llama",
+            {
+                "max_position_embeddings": 256,
+                "rope_parameters": {"rope_type": "dynamic", "rope_theta": 1e4, "factor": 4.0},
+            },
+        ),
+    ],
+    ids=["longrope", "phi3", "dynamic"],
+)
+def test_a_short_prompt_and_a_long_one_share_no_rotated_key(hosts, family, settings):
+    torch.manual_seed(0)
+    here, there = hosts(
+        AutoModelForCausalLM.from_config(AutoConfig.for_model(family, **TEXT, **settings)).eval()
+    )
+    system = prompt("system", 130)
+    long, short = system + prompt("a document", 400), system + prompt("a question", 10)
+
+    turns = [(here, long), (there, short), (here, short), (there, long)]
+
+    assert [take_turn(*turn)[1] for turn in turns] == [0, 0, 128, 0]
+
+
+class Tuned(torch.nn.Linear):
+    """As PEFT's layers, whose parameters stay the same when the adapter is switched."""
+
+    adapter_layer_names = ("lora_A", "lora_B")
+    disable_adapters = False
+
+    def forward(self, states):
+        return super().forward(states) * (1 if self.disable_adapters else -1)
+
+
+def test_another_adapter_meets_no_block_of_the_first(hosts):
+    model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt("adapter", 100)
+    (layer := model.model.layers[0].self_attn.v_proj).__class__ = Tuned
+    here, there = hosts(model)
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [0, 96]
+
+    layer.disable_adapters = True
+
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]

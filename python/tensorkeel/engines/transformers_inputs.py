@@ -1,0 +1,184 @@
+"""What a transformers model was given for a cache.
+
+A key covers only tokens. So it may name a block only if the model computed that from those tokens alone, each
+at its position. `generate` does otherwise for many of its options, so the model's calls are watched.
+"""
+
+import inspect
+import math
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import torch
+import transformers
+
+# Arguments that are checked one by one, or that leave keys and values as they are.
+_KNOWN_ARGUMENTS = frozenset(
+    {"input_ids", "attention_mask", "position_ids", "cache_position", "past_key_values", "use_cache"}
+    | {"labels", "logits_to_keep", "num_logits_to_keep", "return_dict"}
+    | {"output_attentions", "output_hidden_states", "output_router_logits"}
+)
+_PLACEHOLDER = re.compile(r"(image|img|video|audio)(_context)?_token_(id|index)")
+_ATTRIBUTE = "_tensorkeel_inputs"
+
+
+class Rules:
+    """When tokens decide one model's keys and values. It has the model report its calls to `Inputs`."""
+
+    def __init__(self, model: Any) -> None:
+        # Wrappers, such as PEFT's, leave `generate` to the model within.
+        inner = next((one for one in model.modules() if isinstance(one, transformers.PreTrainedModel)), model)
+        self.config = inner.config
+        self.placeholders = _placeholders(inner.config.to_dict())
+        """The tokens that stand for a picture or a sound, whichever it is."""
+        self.max_tokens = _max_tokens(inner.config.get_text_config(decoder=True))
+        """Beyond this length the rotary embedding of each token depends on how many follow."""
+        self._tuned = [one for one in model.modules() if hasattr(one, "adapter_layer_names")]
+        self.adapters = self._adapters()
+        """Which of PEFT's adapters apply, and how strongly. The parameters do not tell."""
+        if _before not in inner._forward_pre_hooks.values():
+            inner.register_forward_pre_hook(_before, with_kwargs=True)
+            inner.register_forward_hook(_after, with_kwargs=True)
+
+    def may_share(self, tokens: Sequence[int], start: int = 0) -> bool:
+        """Whether keys can name what is computed now for ``tokens``, which follow ``start`` others."""
+        return (
+            start + len(tokens) <= self.max_tokens
+            and (not self.placeholders or self.placeholders.isdisjoint(map(int, tokens)))
+            and self._adapters() == self.adapters
+        )
+
+    def __deepcopy__(self, memo: object) -> "Rules":
+        return self  # A copy of a cache must not copy the model.
+
+    def _adapters(self) -> list[str]:
+        return [
+            repr([getattr(one, name, None) for name in ("active_adapters", "disable_adapters", "scaling")])
+            for one in self._tuned
+        ]
+
+
+class Inputs:
+    """The tokens from which the start of one cache is known to have been computed."""
+
+    def __init__(self, rules: Rules, cache: Any, restored: Sequence[int]) -> None:
+        self._rules, self._tokens = rules, list(map(int, restored))
+        self._restored = len(self._tokens)
+        self._under_way: list[int] = []
+        setattr(cache, _ATTRIBUTE, self)
+
+    def agreement(self, tokens: Sequence[int]) -> int:
+        """How many of ``tokens`` the cache holds, as their keys promise."""
+        pairs = enumerate(zip(self._tokens, map(int, tokens), strict=False))
+        return next(
+            (at for at, (ours, theirs) in pairs if ours != theirs), min(len(self._tokens), len(tokens))
+        )
+
+    def begin(self, cache: Any, call: Mapping[str, Any]) -> None:
+        """The model is about to extend ``cache``. Raises `ValueError` if what was restored does not fit."""
+        ids, mask, start = call.get("input_ids"), call.get("attention_mask"), cache.get_seq_length()
+        positions = [call[name] for name in ("position_ids", "cache_position") if call.get(name) is not None]
+        self._under_way = []
+        # Some options of `generate` feed the whole prompt again, whatever the cache holds.
+        if start and positions and not any(one[..., 0].any() for one in positions) and _attends(mask, start):
+            self._empty(cache)
+            start = 0
+        del self._tokens[start:]
+        others = [name for name, value in call.items() if self._is_foreign(name, value)]
+        if start and start == self._restored:
+            if others:
+                _refuse(others[0])
+            if not _attends(mask, start):
+                _refuse("an attention_mask that hides some of its tokens")
+            if not all((one[..., 0] == start).all() for one in positions) and _attends(mask, start + 1):
+                _refuse("positions that do not continue it")
+        if others or ids is None or ids.shape[:-1] != (1,) or start != len(self._tokens):
+            return
+        tokens = ids[0].tolist()
+        end = start + len(tokens)
+        if (
+            self._rules.may_share(tokens, start)
+            and (mask is None or (_attends(mask, end) and mask.shape[1] == end))
+            and all(_counts(one, start, end) for one in positions)
+        ):
+            self._under_way = tokens
+
+    def end(self, cache: Any) -> None:
+        """The call has succeeded."""
+        if cache.get_seq_length() == len(self._tokens) + len(self._under_way):
+            self._tokens += self._under_way
+        self._under_way = []
+
+    def _is_foreign(self, name: str, value: Any) -> bool:
+        if name in _KNOWN_ARGUMENTS:
+            return False
+        if not isinstance(value, torch.Tensor):
+            return bool(value)
+        # A model for pictures marks text with zeros. Another may have an embedding for each type.
+        return not (name.endswith("token_type_ids") and self._rules.placeholders and not value.any())
+
+    def _empty(self, cache: Any) -> None:
+        is_recording = any(getattr(layer, "record_past", False) for layer in cache.layers)
+        cache.layers = transformers.DynamicCache(config=self._rules.config).layers
+        if is_recording:
+            cache.activate_past_recording()
+        self._restored = 0
+
+
+def _before(model: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+    call = _by_name(model, arguments, options)
+    if inputs := getattr(cache := call.get("past_key_values"), _ATTRIBUTE, None):
+        inputs.begin(cache, call)
+
+
+def _after(model: Any, arguments: tuple[Any, ...], options: dict[str, Any], output: Any) -> None:
+    cache = _by_name(model, arguments, options).get("past_key_values")
+    if inputs := getattr(cache, _ATTRIBUTE, None):
+        inputs.end(cache)
+
+
+def _by_name(model: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> dict[str, Any]:
+    names = inspect.signature(model.forward).parameters if arguments else ()
+    return dict(zip(names, arguments, strict=False)) | options
+
+
+def _attends(mask: Any, tokens: int) -> bool:
+    """Whether the mask is known to hide none of the first ``tokens``."""
+    return mask is None or (
+        isinstance(mask, torch.Tensor) and mask.dim() == 2 and bool(mask[:, :tokens].all())
+    )
+
+
+def _counts(positions: torch.Tensor, start: int, end: int) -> bool:
+    expected = torch.arange(start, end, device=positions.device)
+    return positions.shape[-1] == len(expected) and bool((positions == expected).all())
+
+
+def _placeholders(config: Mapping[str, Any]) -> set[int]:
+    found = {
+        value
+        for name, value in config.items()
+        if isinstance(value, int) and _PLACEHOLDER.fullmatch(str(name))
+    }
+    return found.union(*(_placeholders(value) for value in config.values() if isinstance(value, dict)))
+
+
+def _max_tokens(config: Any) -> float:
+    rope, limit = getattr(config, "rope_parameters", None) or {}, math.inf
+    # It may have one entry for each type of layer.
+    for one in [rope, *(value for value in rope.values() if isinstance(value, dict))]:
+        kind = str(one.get("rope_type"))
+        if kind == "longrope":
+            limit = min(limit, one.get("original_max_position_embeddings") or config.max_position_embeddings)
+        elif "dynamic" in kind:
+            # At the very limit, it keeps the frequencies of the longest sequence before.
+            limit = min(limit, config.max_position_embeddings - 1)
+    return limit
+
+
+def _refuse(what: str) -> None:
+    raise ValueError(
+        f"tensorkeel cannot use a restored cache with {what}: it was computed from the tokens alone. "
+        "Leave out past_key_values for this call."
+    )
