@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
+from os import ST_RDONLY, statvfs
 from pathlib import Path
 
 from tensorkeel._types import StrPath
@@ -19,11 +20,16 @@ from tensorkeel._types import StrPath
 WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
 # In a checkout, this file stands for the weights. It names a version, and has the digest of its contents.
 CHECKOUT_MARKER = "tensorkeel.json"
+_PROCESSOR_FILES = "*processor*.json"
+# Beside the configuration, these choose the shards, or decide what is computed from them.
+_SETTINGS_FILES = ("*.index*.json", "*quant*.json", "params.json", "*.py", _PROCESSOR_FILES)
 _HASHING_THREADS = 8
 # A file system's clock is coarse. For this long a file may change again, and keep its time of change.
 _TICK_S = 2.0
 # Smaller files are hashed every time, which is quicker than waiting for a tick.
 _REMEMBERED_BYTES = 16 << 20
+_SAMPLES, _SAMPLE_BYTES = 64, 4096
+_PROCESS = os.urandom(16)
 
 
 def namespace(
@@ -40,20 +46,71 @@ def namespace(
 def weights_at(model: StrPath, revision: str | None = None, config: str = "config.json") -> str:
     """The identity of the weights in a folder, a file, or a repository in Hugging Face's local cache.
 
-    It covers the file ``config`` too, and not where they are. Raises `ValueError` if there are none.
+    It covers the file ``config`` and its like too, and not where they are. Raises `ValueError` if there are
+    none. For weights that an engine has loaded, use `weights_since`.
     """
     path = Path(model)
     if not path.exists():
         path = _downloaded(str(model), revision, config)
     if path.is_file():
         return _hash_files([path])[0][:32]
-    files = sorted(
-        file for file in path.rglob("*") if file.suffix in WEIGHT_SUFFIXES or file.name == CHECKOUT_MARKER
-    )
-    if not files:
+    if not (files := _weight_files(path)):
         raise ValueError(f"there are no weights in {path}")
-    files += path.glob(config)
+    files += _settings_files(path, config)
     return digest([[file.relative_to(path) for file in files], _hash_files(files)])
+
+
+def stamp(model: StrPath, revision: str | None = None, config: str = "config.json") -> str:
+    """Changes whenever a file that `weights_at` reads is touched or replaced. It reads none of them."""
+    path = Path(model).absolute()
+    try:
+        if not path.exists():
+            # A repository's folder is named by its commit, and the engine may still have to fill it.
+            return str(_downloaded(str(model), revision, config))
+        stats = _stats(path, config)
+    except ValueError:
+        return ""
+    except OSError:
+        return os.urandom(16).hex()  # They are changing right now.
+    return digest([[name, it.st_dev, it.st_ino, it.st_size, it.st_ctime_ns] for name, it in stats])
+
+
+def changed_at(model: StrPath) -> float:
+    """When its files, or the links to them, last changed by their file system's clock. 0 if it is no path."""
+    path = Path(model).absolute()
+    return max((stat.st_ctime for _, stat in _stats(path, "config.json")), default=0.0)
+
+
+def weights_since(
+    before: str, model: StrPath, revision: str | None = None, config: str = "config.json"
+) -> str | None:
+    """As `weights_at`, for files that were loaded after `stamp` gave ``before``.
+
+    `None` if they have changed since, because nobody can then tell what was loaded.
+    """
+
+    def is_unchanged() -> bool:
+        is_first_download = not before and not Path(model).exists()
+        return is_first_download or stamp(model, revision, config) == before
+
+    if not is_unchanged():
+        return None
+    try:
+        weights = weights_at(model, revision, config)
+    except (OSError, ValueError):
+        if is_unchanged():
+            raise
+        return None
+    return weights if is_unchanged() else None
+
+
+def processor_at(model: StrPath, revision: str | None = None) -> str:
+    """The identity of the files that say how a model's pictures and sounds are prepared, if it has any."""
+    try:
+        path = Path(model) if Path(model).exists() else _downloaded(str(model), revision, "config.json")
+        return digest({file.name: file.read_text() for file in path.glob(_PROCESSOR_FILES)})
+    except (OSError, ValueError):
+        return ""
 
 
 def model_settings(config: dict[str, object]) -> dict[str, object]:
@@ -73,6 +130,22 @@ def digest(value: object) -> str:
 def cache_dir() -> Path:
     """Where the adapters keep files that can be made again."""
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "tensorkeel"
+
+
+def _stats(path: Path, config: str) -> list[tuple[Path, os.stat_result]]:
+    files = [path] if path.is_file() else _weight_files(path) + _settings_files(path, config)
+    # A link that was turned away and back leads to the same files, but is another link.
+    links = [one for one in (*files, path, *path.parents) if files and one.is_symlink()]
+    return [(file, file.stat()) for file in files] + [(link, link.lstat()) for link in links]
+
+
+def _weight_files(folder: Path) -> list[Path]:
+    files = folder.rglob("*")
+    return sorted(file for file in files if file.suffix in WEIGHT_SUFFIXES or file.name == CHECKOUT_MARKER)
+
+
+def _settings_files(folder: Path, config: str) -> list[Path]:
+    return sorted({file for pattern in (config, *_SETTINGS_FILES) for file in folder.glob(pattern)})
 
 
 def _downloaded(repository: str, revision: str | None, config: str) -> Path:
@@ -117,7 +190,17 @@ def _note_for(path: Path) -> Path | None:
     # Opening it makes a network file system ask its server afresh.
     with target.open("rb") as file:
         stat = os.fstat(file.fileno())
-    if stat.st_size < _REMEMBERED_BYTES:
-        return None
+        if stat.st_size < _REMEMBERED_BYTES:
+            return None
+        # An image's times are what its builder chose, often the same whole second for every version.
+        is_whole = stat.st_ctime_ns % 10**9 == 0
+        if is_whole and statvfs(target).f_flag & ST_RDONLY:
+            return None
+        # A writable overlay passes such times on, and the next process may have another image under it.
+        samples = hashlib.sha256(_PROCESS if is_whole else b"")
+        for sample in range(1, _SAMPLES + 1):
+            file.seek(stat.st_size * sample // _SAMPLES - _SAMPLE_BYTES)
+            samples.update(file.read(_SAMPLE_BYTES))
     # Unlike the time of modification, the time of change cannot be set back by a copying tool.
-    return cache_dir() / "hashes" / digest([target, stat.st_ino, stat.st_size, stat.st_ctime_ns])
+    name = digest([target, stat.st_ino, stat.st_size, stat.st_ctime_ns, samples.hexdigest()])
+    return cache_dir() / "hashes" / name
