@@ -23,10 +23,10 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransferResult,
     l3_page_span,
 )
-from sglang.srt.runtime_context import get_lora, get_model, get_serving
+from sglang.srt.runtime_context import get_context, get_lora, get_mm, get_model
 
 import tensorkeel as tk
-from tensorkeel.engines import identity
+from tensorkeel.engines import identity, sglang_plugin
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
 
@@ -39,6 +39,11 @@ Page = Sequence[torch.Tensor]
 
 # Besides the KV pool. A request needs only their last pages.
 _CHECKPOINT_POOLS = (PoolName.SWA, PoolName.MAMBA)
+# The others take their weights from somewhere else than the model's folder, or may.
+_FORMATS_FROM_THE_FOLDER = frozenset(
+    {"auto", "mistral", "pt", "npcache", "safetensors", "fastsafetensors", "instanttensor", "gguf", "layered"}
+    | {"bitsandbytes", "sharded_state", "presharded", "runai_streamer"}
+)
 
 
 class TensorkeelStorage(HiCacheStorage):
@@ -48,7 +53,7 @@ class TensorkeelStorage(HiCacheStorage):
         self._config = config
         self._options = config.extra_config or {}
         self._layer = Layer.from_options(self._options)
-        self._weights_at_start = _weights_in_use()
+        self._has_left = False
         self._suffixes: dict[str, str] = {}
 
     def register_mem_pool_host(self, pool: Any) -> None:
@@ -56,7 +61,11 @@ class TensorkeelStorage(HiCacheStorage):
         zero_copy = bool(self._options.get("interface_v1"))
         self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
         self._namespace = _namespace(self._config, pool, self._options.get("weights"), self._parts)
-        logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
+        if self._namespace is None:
+            logger.warning("tensorkeel: the weights or their files have changed since they were loaded")
+            self.clear()
+        else:
+            logger.info("tensorkeel: sharing the KV cache in the namespace %s", self._namespace)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: Any) -> None:
         name = str(host_pool_name)
@@ -68,7 +77,8 @@ class TensorkeelStorage(HiCacheStorage):
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
         # Each rank has states of its own, even where all have the same KV pool.
         rank = self._config.tp_rank if name == PoolName.MAMBA else None
-        layout = [type(host_pool).__name__, host_pool.layout, host_pool.size_per_token, rank]
+        dtypes = [getattr(host_pool, name, None) for name in ("dtype", "conv_dtype", "temporal_dtype")]
+        layout = [type(host_pool).__name__, host_pool.layout, host_pool.size_per_token, dtypes, rank]
         self._suffixes[name] = f"{name}/{identity.digest(layout)}"
 
     def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
@@ -111,9 +121,7 @@ class TensorkeelStorage(HiCacheStorage):
             pages = [
                 pool.get_data_page(start).view(torch.uint8).numpy() for start in _page_starts(pool, transfer)
             ]
-            stored = self._attempt(
-                partial(tk.Cache.put, keys=keys, buffers=pages, timeout=self._layer.timeout)
-            )
+            stored = self._put(partial(tk.Cache.put, keys=keys, buffers=pages, timeout=self._layer.timeout))
             results[transfer.name] = [stored is not None] * len(keys)
         return results
 
@@ -155,17 +163,25 @@ class TensorkeelStorage(HiCacheStorage):
 
     def clear(self) -> None:
         """Other engines may rely on these blocks, so this one stops using them instead."""
-        logger.warning("tensorkeel: this engine no longer uses the shared cache")
+        sglang_plugin.process.has_left = self._has_left = True
         self.close()
+        logger.warning("tensorkeel: this engine no longer uses the shared cache")
 
     def close(self) -> None:
         self._layer.close()
 
     def _attempt(self, call: Callable[[tk.Cache], T]) -> T | None:
-        if (weights := _weights_in_use()) != self._weights_at_start:
-            self._weights_at_start = weights
+        namespace = self._namespace_in_use()
+        return None if namespace is None else self._layer.attempt(namespace, call)
+
+    def _put(self, call: Callable[[tk.Cache], T]) -> T | None:
+        namespace = self._namespace_in_use()
+        return None if namespace is None else self._layer.write(namespace, call)
+
+    def _namespace_in_use(self) -> str | None:
+        if not self._has_left and _must_leave():
             self.clear()
-        return self._layer.attempt(self._namespace, call)
+        return None if self._has_left else self._namespace
 
     def _pool_keys(self, pool: str, keys: list[str] | None) -> list[bytes]:
         return [f"{key}/{self._suffixes[pool]}".encode() for key in keys or ()]
@@ -212,7 +228,7 @@ class TensorkeelStorage(HiCacheStorage):
         buffers = [part.numpy() for page in pages for part in page]
         earlier = _earlier_pages(extra_info)
         after = self._keys(earlier[-1:])[-1] if earlier else None
-        stored = self._attempt(lambda cache: cache.put(blocks, buffers, after=after, timeout=timeout))
+        stored = self._put(lambda cache: cache.put(blocks, buffers, after=after, timeout=timeout))
         return stored is not None
 
 
@@ -224,36 +240,66 @@ def _earlier_pages(extra_info: Any) -> list[str]:
     return (extra_info and extra_info.prefix_keys) or []
 
 
-def _weights_in_use() -> tuple[str, str]:
-    return get_model().model_path, get_serving().weight_version
+def _must_leave() -> bool:
+    """It asks the process, because SGLang makes a new backend each time that one is attached."""
+    return sglang_plugin.process.has_left or any(
+        "model_path" in fields or "weight_version" in fields for _, fields in get_context().overrides_log()
+    )
 
 
-def _adapters() -> dict[str, str]:
+def _loaded(path: str, revision: str | None = None, config: str = "config.json") -> str | None:
+    """The identity of files that were loaded at the start, or `None` if they have changed since."""
+    if (before := sglang_plugin.process.stamps.get(path)) is None:
+        raise ValueError(
+            f"tensorkeel cannot tell what was loaded from {path}: its plugin for SGLang has not run."
+        )
+    return identity.weights_since(before, path, revision, config)
+
+
+def _adapters() -> dict[str, str | None]:
     """The LoRA adapters of the command line, which keys know only by name and path."""
     lora = get_lora()
     return {
-        adapter.lora_id: identity.weights_at(adapter.lora_path, config="adapter_config.json")
+        adapter.lora_id: _loaded(adapter.lora_path, config="adapter_config.json")
         for adapter in (lora.lora_paths if lora.enable_lora else ())
     }
 
 
-def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str:
-    model = get_model()
-    if not weights and model.load_format == "dummy":
-        raise ValueError('these weights come from no local file: name them with the option "weights"')
+def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str | None:
+    """`None` if the engine may have other weights than any that could be named."""
+    model, lora, media = get_model(), get_lora(), get_mm()
+    if _must_leave():
+        return None
+    if not weights and (
+        model.load_format not in _FORMATS_FROM_THE_FOLDER
+        or model.weight_cache_mode == "client"
+        or model.modelopt_checkpoint_restore_path
+    ):
+        raise ValueError(
+            "tensorkeel cannot tell which weights these are: they come from no local file. "
+            'Name them with the option "weights".'
+        )
+    weights, adapters = weights or _loaded(model.model_path, model.revision), _adapters()
+    scales = _loaded(model.quantization_param_path) if model.quantization_param_path else ""
+    if weights is None or scales is None or None in adapters.values():
+        return None
     # Where all ranks have the same cache, one writes and all read.
     rank = config.dcp_rank if config.is_rank_replicated else config.tp_rank
     layout = {
         "sglang": version("sglang"),
         "model": [model.dtype, model.quantization, model.json_model_override_args, model.context_length],
-        "cache": [model.kv_cache_dtype, model.quantization_param_path],
+        # A folder may hold several saves, and the format chooses among them.
+        "loader": [model.load_format, model.model_impl, model.modelopt_quant],
+        "loops": [model.training_free_loop, model.inkling2_loop_num_passes, model.inkling2_loop_share_cache],
+        "media": [media.mm_process_config, media.image_processor_backend],
+        "cache": [model.kv_cache_dtype, scales],
         "pool": [type(pool).__name__, pool.layout, pool.storage_format_tag, pool.size_per_token, parts],
         "parallel": [config.tp_size, config.pp_size, config.attn_cp_size, config.dcp_size],
-        "adapters": _adapters(),
+        "adapters": [adapters, sorted(lora.lora_target_modules or ()) if adapters else None],
     }
     return identity.namespace(
         "sglang",
-        weights or identity.weights_at(model.model_path, model.revision),
+        weights,
         # The pool holds every kind of 8-bit float as uint8, and only this name tells them apart.
         dtype=config.model_name.rpartition("dtype_")[2],
         block_tokens=pool.page_size,

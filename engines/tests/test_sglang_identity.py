@@ -1,0 +1,154 @@
+"""An engine whose weights are not those that its namespace would name stays out of the shared cache."""
+
+import base64
+import json
+import pickle
+import urllib.request
+from types import SimpleNamespace
+
+import pytest
+import torch
+from harness.models import TINY, TINY_RETRAINED
+from harness.process import TIMEOUT_S, running, until
+from harness.sglang_server import Sglang
+from safetensors.torch import load_file
+from sglang.srt.mem_cache.hicache_storage import PoolName
+from sglang.srt.runtime_context import get_context
+from support import cluster_of, prompt
+from tensorkeel.engines import sglang
+from tensorkeel.engines.sglang import TensorkeelStorage
+from test_sglang import stored_keys
+
+ADMIN_KEY = "the-key-of-this-test"
+STORAGE = "/hicache/storage-backend"
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    """Each engine has loaded the same weights, except the one that a release has overtaken."""
+    models = tmp_path_factory.mktemp("models")
+    (models / "current").symlink_to(TINY_RETRAINED)
+    (models / "draft").symlink_to(TINY)
+    with cluster_of(2) as cluster:
+        engines = (
+            Sglang(models / "current", cluster.socket(0), module="releasing"),
+            *(Sglang(TINY, cluster.socket(0), flags=["--admin-api-key", ADMIN_KEY]) for _ in range(2)),
+            Sglang(TINY, cluster.socket(1)),
+        )
+        with running(*engines) as (overtaken, *trained, untouched):
+            yield SimpleNamespace(cluster=cluster, overtaken=overtaken, trained=trained, untouched=untouched)
+
+
+def send(engine, method, path, body=None):
+    headers = {"Content-Type": "application/json", "Authorization": f"Bearer {ADMIN_KEY}"}
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(f"http://127.0.0.1:{engine.port}{path}", data, headers, method=method)
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+        request, timeout=TIMEOUT_S
+    ) as answer:
+        return answer.read()
+
+
+def attach_again(engine):
+    options = json.loads(send(engine, "GET", STORAGE))["hicache_storage_backend_extra_config"]
+    backend = {"hicache_storage_backend": "dynamic", "hicache_storage_backend_extra_config_json": options}
+
+    def has_detached():
+        """It is refused until the engine is idle."""
+        try:
+            return send(engine, "DELETE", STORAGE)
+        except OSError:
+            return False
+
+    until(has_detached)
+    send(engine, "PUT", STORAGE, backend)
+
+
+def store(site, name):
+    """The untouched engine computes a prompt. Gives that and its answer, once its pages are in the layer."""
+    tokens, cache = prompt(name), site.cluster.connect(0).cache(site.untouched.namespace)
+    answer, _ = site.untouched.generate(tokens, tokens=4)
+    stored_keys(SimpleNamespace(cache=cache, parts=8), tokens)
+    return tokens, answer
+
+
+def test_an_engine_that_a_release_overtakes_in_its_start_shares_nothing(site):
+    tokens, expected = store(site, "release")
+
+    answer, cached = site.overtaken.generate(tokens, tokens=4)
+
+    assert (cached, answer != expected) == (0, True)
+    assert site.trained[0].generate(tokens, tokens=4) == (expected, 640)
+
+
+@pytest.mark.parametrize(("index", "version"), [(0, {"weight_version": "step 100"}), (1, {})])
+def test_attaching_again_keeps_an_engine_in_the_cache_only_with_its_first_weights(site, index, version):
+    engine = site.trained[index]
+    attach_again(engine)
+    tokens, expected = store(site, f"before update {index}")
+    assert engine.generate(tokens, tokens=4) == (expected, 640)
+
+    tensors = [
+        item for item in load_file(TINY_RETRAINED / "model.safetensors").items() if ".layers." in item[0]
+    ]
+    update = {"serialized_named_tensors": [base64.b64encode(pickle.dumps(tensors)).decode()]}
+    send(engine, "POST", "/begin_weight_update", {})
+    send(engine, "POST", "/update_weights_from_tensor", update | version)
+    send(engine, "POST", "/end_weight_update", {})
+
+    for name in ("after the update", "after attaching"):
+        tokens, expected = store(site, f"{name} {index}")
+        answer, cached = engine.generate(tokens, tokens=4)
+        assert (cached, answer != expected) == (0, True)
+        attach_again(engine)
+
+
+def namespace(**arguments):
+    """That of an engine that starts with these arguments."""
+    config = SimpleNamespace(model_name="dtype_float32", is_rank_replicated=False)
+    vars(config).update(dict.fromkeys(("tp_rank", "pp_rank", "attn_cp_rank", "dcp_rank"), 0))
+    vars(config).update(dict.fromkeys(("tp_size", "pp_size", "attn_cp_size", "dcp_size"), 1))
+    pool = SimpleNamespace(layout="layer_first", storage_format_tag="", size_per_token=1, page_size=32)
+    with get_context().override_server_args(model_path=str(TINY), **arguments):
+        sglang.sglang_plugin._before_load()
+        return sglang._namespace(config, pool, None, 1)
+
+
+def test_scales_count_by_their_contents(tmp_path):
+    scales, seen = tmp_path / "scales.json", []
+    for contents in ("1", "2", "1"):
+        scales.write_text(contents)
+        seen.append(namespace(quantization_param_path=str(scales)))
+
+    assert seen[0] == seen[2] != seen[1]
+
+
+@pytest.mark.parametrize("load_format", ["remote_instance", "remote", "dummy"])
+def test_weights_that_are_not_those_of_the_folder_must_be_named(load_format):
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* no local file"):
+        namespace(load_format=load_format)
+
+
+def test_states_of_one_size_and_another_dtype_have_other_keys():
+    seen = []
+    for dtype in (torch.float16, torch.bfloat16, torch.float16):
+        storage = TensorkeelStorage(SimpleNamespace(extra_config={"socket": "no node"}, tp_rank=0))
+        pool = SimpleNamespace(layout="layer_first", size_per_token=64, temporal_dtype=dtype)
+        storage.register_mem_host_pool_v2(pool, PoolName.MAMBA)
+        seen.append(storage._pool_keys(PoolName.MAMBA, ["page"]))
+        storage.close()
+
+    assert seen[0] == seen[2] != seen[1]
+
+
+def test_no_call_gets_through_while_another_thread_is_leaving(site, monkeypatch):
+    storage = TensorkeelStorage(SimpleNamespace(extra_config={"socket": site.cluster.socket(0)}))
+    storage._namespace, slipped, close = "leaving", [], storage.close
+    monkeypatch.setattr(storage, "close", lambda: slipped.append(storage._attempt(lambda _: True)) or close())
+    monkeypatch.setattr(sglang.sglang_plugin, "process", sglang.sglang_plugin.Process())
+    with get_context().override_server_args(model_path=str(TINY)):
+        assert storage._attempt(lambda _: True)
+        get_context().override("test", weight_version="step 100")
+
+        assert storage._attempt(lambda _: True) is None
+        assert slipped == [None]

@@ -1,0 +1,44 @@
+"""What SGLang's storage backend must know of the time before it was attached. SGLang loads this by itself."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from tensorkeel.engines import identity
+
+
+@dataclass
+class Process:
+    """What has happened in one of SGLang's schedulers."""
+
+    stamps: dict[str, str] = field(default_factory=dict)
+    """By path, the `identity.stamp` of the files that it loads at the start, from before it did."""
+    has_left: bool = False
+    """Whether it must stay out of the shared cache."""
+
+
+process = Process()
+
+
+def register() -> None:
+    """Has SGLang tell us before it loads or updates weights."""
+    from sglang.srt.plugins.hook_registry import HookRegistry, HookType
+
+    managers = "sglang.srt.managers"
+    updater = f"{managers}.scheduler_components.weight_updater.SchedulerWeightUpdaterManager"
+    HookRegistry.register(f"{managers}.scheduler.Scheduler.__init__", _before_load, HookType.BEFORE)
+    HookRegistry.register(f"{updater}._observe_weight_load", _before_update, HookType.BEFORE)
+
+
+def _before_load(*_: Any, **__: Any) -> None:
+    from sglang.srt.runtime_context import get_lora, get_model
+
+    model, lora = get_model(), get_lora()
+    process.stamps[model.model_path] = identity.stamp(model.model_path, model.revision)
+    if scales := model.quantization_param_path:
+        process.stamps[scales] = identity.stamp(scales)
+    for adapter in lora.lora_paths if lora.enable_lora else ():
+        process.stamps[adapter.lora_path] = identity.stamp(adapter.lora_path, config="adapter_config.json")
+
+
+def _before_update(*_: Any, **__: Any) -> None:
+    process.has_left = True
