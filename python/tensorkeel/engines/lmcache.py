@@ -8,10 +8,10 @@ A conversation's heads form one chain of keys, and its parts another.
 import json
 import logging
 import threading
+import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
 from itertools import count, islice, pairwise
 from typing import Any, NamedTuple
 
@@ -55,7 +55,9 @@ class TensorkeelAdapter(L2AdapterInterface):
         self._locks: Counter[Any] = Counter()
         self._order = _Order()
         self._stored_bytes = 0
-        self._weights_at = cache(identity.weights_at)
+        self._models: dict[str, tuple[str, str | None]] = {}
+        self._started_at = time.time()
+        self._left: set[str] = set()
 
     def get_store_event_fd(self) -> int:
         return self._stores.fileno()
@@ -111,8 +113,10 @@ class TensorkeelAdapter(L2AdapterInterface):
         self._pinned.clear()
 
     def _store(self, keys: list[Any], objects: list[Any]) -> Any:
-        by_key = dict(zip(keys, objects, strict=True))
-        for namespace, group in self._by_namespace(keys).items():
+        by_key, groups = dict(zip(keys, objects, strict=True)), self._by_namespace(keys)
+        if sum(map(len, groups.values())) < len(by_key):
+            return L2StoreResult(False, 0)
+        for namespace, group in groups.items():
             for parent, stretch in self._order.stretches(group):
                 if not self._store_after(namespace, parent, {key: by_key[key] for key in stretch}):
                     return L2StoreResult(False, 0)
@@ -175,7 +179,7 @@ class TensorkeelAdapter(L2AdapterInterface):
         def put(cache: tk.Cache) -> list[bytes]:
             return cache.put(blocks, blocks.values(), after=after, timeout=self._layer.timeout)
 
-        return bool(self._layer.attempt(namespace, put))
+        return bool(self._layer.write(namespace, put))
 
     def _resolve(self, namespace: str, keys: list[bytes]) -> list[tk.Block]:
         layer = self._layer
@@ -189,7 +193,7 @@ class TensorkeelAdapter(L2AdapterInterface):
         return {
             identity.namespace(
                 "lmcache",
-                self._weights or self._weights_at(model),
+                weights,
                 dtype="any",
                 block_tokens=None,
                 rank=f"{rank:x}.{group}",
@@ -197,7 +201,24 @@ class TensorkeelAdapter(L2AdapterInterface):
                 layout=model if self._weights else None,
             ): members
             for (model, rank, group), members in groups.items()
+            if (weights := self._weights or self._weights_at(model))
         }
+
+    def _weights_at(self, model: str) -> str | None:
+        """`None` once the files have changed, since engines with the old and the new ones have one name."""
+        if model in self._left:
+            return None
+        now = identity.stamp(model)
+        if model not in self._models:
+            # An engine has loaded them some time before we hear of it.
+            is_settled = identity.changed_at(model) < self._started_at
+            self._models.setdefault(model, (now, identity.weights_since(now, model) if is_settled else None))
+        first, weights = self._models[model]
+        if weights is None or now != first:
+            logger.warning("tensorkeel: %s has changed, and is not shared until this server restarts", model)
+            self._left.add(model)
+            return None
+        return weights
 
 
 class _Order:
