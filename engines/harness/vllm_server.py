@@ -93,7 +93,7 @@ class Vllm(Server):
         return Answer(generated, text, cached, first_token_s)
 
     def forget(self) -> None:
-        """Empties vLLM's own prefix cache, which it refuses while saves are under way."""
+        """Empties vLLM's own prefix cache, once the saves under way are done and no request runs."""
         until(lambda: self.call("/reset_prefix_cache", {})["success"])
 
     def metric(self, name: str) -> float:

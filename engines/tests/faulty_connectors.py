@@ -52,6 +52,19 @@ class Gated(TensorkeelConnector):
         self._worker._save = save_when_let
 
 
+class Slow(TensorkeelConnector):
+    """Each load and save holds its pages for a while, as that of a large model would."""
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+
+        def slowed(copy):
+            return lambda *arguments: time.sleep(0.3) or copy(*arguments)
+
+        pages = self._worker._pages
+        pages.load, pages.read = slowed(pages.load), slowed(pages.read)
+
+
 class Watched(TensorkeelConnector):
     """Logs how many blocks each copy takes to the pages."""
 

@@ -10,9 +10,12 @@ def register() -> None:
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
     from vllm.model_executor.model_loader import register_model_loader
 
+    from tensorkeel.engines.vllm import lmcache_salts, stamps
     from tensorkeel.engines.vllm.loader import TensorkeelLoader
 
     KVConnectorFactory.register_connector(
         "TensorkeelConnector", "tensorkeel.engines.vllm.connector", "TensorkeelConnector"
     )
     register_model_loader("tensorkeel")(TensorkeelLoader)
+    stamps.install()
+    lmcache_salts.install()

@@ -1,5 +1,6 @@
 """vLLM's connector interface, passed on to the scheduler's half or to a worker's."""
 
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -12,12 +13,12 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.logger import init_logger
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
-from tensorkeel.engines.layer import Layer
+from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages
-from tensorkeel.engines.vllm import layout
+from tensorkeel.engines.vllm import layout, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
-from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports
+from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
 from tensorkeel.engines.vllm.scheduler import Scheduler
 from tensorkeel.engines.vllm.worker import Worker
 
@@ -33,6 +34,16 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
 
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
+        parallel = vllm_config.parallel_config
+        if (
+            self._may_share()
+            and parallel.distributed_executor_backend == "external_launcher"
+            and parallel.world_size > 1
+        ):
+            raise ValueError(
+                "tensorkeel cannot share the cache under the external launcher: each rank has a scheduler of "
+                "its own, and they would not find the same blocks. Start vLLM without this connector."
+            )
         self._groups = Groups.of(vllm_config, kv_cache_config) if self._may_share() else None
         # vLLM's default would fail a request over a cache. Its scheduler reads this after making us.
         self._kv_transfer_config.kv_load_failure_policy = "recompute"
@@ -58,17 +69,22 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         config = self._vllm_config
         groups = self._groups or Groups(config.cache_config.block_size)
         workers, saves = config.parallel_config.world_size, self._kv_transfer_config.is_kv_producer
-        self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves)
+        timeout = float(self._kv_transfer_config.kv_connector_extra_config.get("timeout", DEFAULT_TIMEOUT_S))
+        self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
+        resets.install()
         if not self._groups:
             logger.warning("tensorkeel: prefix caching is off, so this engine does not use the shared cache")
             self._scheduler.retire()
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:
         """The first rank runs beside the scheduler, and stands for all in what routers are told."""
-        if self._announcer and self._groups:
+        if Greeting(None) in metadata.values():
+            # One rank's weights decide the blocks of all.
+            self._retire()
+        elif self._announcer and self._groups:
             layer = Layer.from_options(self._kv_transfer_config.kv_connector_extra_config, lightly=True)
             kind, _ = self._kv_cache_manager.kv_cache_event_metadata[self._groups.full]
-            self._announcer.start(layer, metadata[0, 0].namespace, kind)
+            self._announcer.start(layer, str(metadata[0, 0].namespace), kind)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler.queued(request)
@@ -110,10 +126,17 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def reset_cache(self) -> bool:
         """vLLM asks for this when its weights may change, and we could not tell what they then are."""
         logger.warning("tensorkeel: the cache was reset, so this engine no longer uses the shared one")
+        self._retire()
+        return True
+
+    def settle(self, on_workers: Callable[[list[Save]], list[Reports | None]]) -> None:
+        """Lets go of every page. ``on_workers`` must call each one's `settle_worker`."""
+        self._scheduler.settle(on_workers)
+
+    def _retire(self) -> None:
         self._scheduler.retire()
         if self._announcer:
             self._announcer.retire()
-        return True
 
     # In a worker.
 
@@ -123,14 +146,27 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         config, transfer = self._vllm_config, self._kv_transfer_config
         rank = config.parallel_config.rank % config.parallel_config.world_size
         views = layout.page_views(self._kv_cache_config, kv_caches)
-        namespace = layout.namespace(config, self._kv_cache_config, views, rank)
+        processor = layout.processor(config)
+        weights = layout.weights(config)
+        namespace = layout.namespace(
+            config, self._kv_cache_config, views, rank, weights or "unknown", processor
+        )
         pages = Pages(views)
         check_block_bytes(pages.block_bytes)
-        logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
         layer = Layer.from_options(transfer.kv_connector_extra_config)
+        if weights:
+            logger.info("tensorkeel: sharing the KV cache in the namespace %s", namespace)
+        else:
+            logger.warning(
+                "tensorkeel: the model's files changed during the start, so this engine does not use the "
+                "shared cache until it restarts"
+            )
+            layer.close()
         writes = transfer.is_kv_producer and rank % self._kv_cache_config.kv_tp_replicas == 0
-        self._worker = Worker(layer, namespace, self._groups, pages, writes)
-        self._greeting = Greeting(namespace)
+        self._worker = Worker(
+            layer, namespace, self._groups, pages, writes, lambda: layout.processor(config) == processor
+        )
+        self._greeting = Greeting(namespace if weights else None)
 
     def get_handshake_metadata(self) -> Greeting | None:
         return self._greeting
@@ -148,6 +184,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def wait_for_save(self) -> None:
         if self._worker:
             self._worker.finish(self._get_connector_metadata())
+
+    def settle_worker(self, saves: list[Save]) -> Reports | None:
+        return self._worker.settle(saves) if self._worker else None
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
         ended = self._worker.ended_loads() if self._worker else []

@@ -7,6 +7,18 @@ import vllm
 from vllm.v1.kv_cache_interface import MambaSpec, group_kernel_blocks, iter_layer_specs
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.vllm import stamps
+
+# The others take their weights from somewhere else than the model's folder, or may.
+_FORMATS_FROM_THE_FOLDER = frozenset(
+    {"auto", "hf", "mistral", "pt", "npcache", "safetensors", "fastsafetensors", "instanttensor", "gguf"}
+    | {"bitsandbytes", "sharded_state", "runai_streamer", "runai_streamer_sharded", "tensorkeel"}
+)
+# What vLLM's hash of a picture leaves out, although it decides the picture's embeddings.
+_MEDIA_SETTINGS = (
+    *("mm_processor_kwargs", "media_io_kwargs", "mm_device_do_normalize", "allow_missing_mm_embeddings"),
+    *("video_pruning_rate", "video_pruning_method", "mm_encoder_attn_dtype"),
+)
 
 
 def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[torch.Tensor]]:
@@ -31,12 +43,38 @@ def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[
     return views
 
 
-def namespace(config: Any, cache_config: Any, views: list[list[torch.Tensor]], rank: int) -> str:
+def weights(config: Any) -> str | None:
+    """The identity of the weights that were loaded, or `None` if their files have changed meanwhile."""
+    model, load_format = config.model_config, config.load_config.load_format
+    if name := config.kv_transfer_config.kv_connector_extra_config.get("weights"):
+        return str(name)
+    if load_format not in _FORMATS_FROM_THE_FOLDER or model.model_weights:
+        reason = "they come from no local file"
+    elif (before := stamps.before_load(model)) is None:
+        reason = "VLLM_PLUGINS leaves out its plugin"
+    else:
+        return identity.weights_since(before, model.model, model.revision)
+    raise ValueError(
+        f'tensorkeel cannot tell which weights these are: {reason}. Name them with the option "weights".'
+    )
+
+
+def processor(config: Any) -> str | None:
+    """The identity of the files by which pictures are prepared, as they are now."""
+    model = config.model_config
+    return identity.processor_at(model.model, model.revision) if model.multimodal_config else None
+
+
+def namespace(
+    config: Any,
+    cache_config: Any,
+    views: list[list[torch.Tensor]],
+    rank: int,
+    weights: str,
+    processor: str | None,
+) -> str:
     """The namespace of one worker. Ranks whose caches are the same, as with MLA, have the same one."""
     model, parallel = config.model_config, config.parallel_config
-    weights = config.kv_transfer_config.kv_connector_extra_config.get("weights")
-    if not weights and (config.load_config.load_format == "dummy" or model.model_weights):
-        raise ValueError('these weights come from no local file: name them with the option "weights"')
     groups, replicas = cache_config.kv_cache_groups, cache_config.kv_tp_replicas
     modules = config.compilation_config.static_forward_context
     layers = [modules.get(name) for group in groups for name in group.layer_names]
@@ -44,6 +82,9 @@ def namespace(config: Any, cache_config: Any, views: list[list[torch.Tensor]], r
     layout = {
         "vllm": vllm.__version__,
         "model": identity.model_settings(model.hf_config.to_dict()),
+        # A folder may hold several saves, and the format chooses among them.
+        "loader": [config.load_config.load_format, model.model_impl, model.code_revision],
+        "media": [processor, _media_settings(model.multimodal_config)],
         # Some rotary embeddings are chosen by it.
         "max_model_len": model.max_model_len,
         "quantization": [model.quantization, getattr(model, "quantization_config", None)],
@@ -62,12 +103,19 @@ def namespace(config: Any, cache_config: Any, views: list[list[torch.Tensor]], r
     }
     return identity.namespace(
         "vllm",
-        weights or identity.weights_at(model.model, model.revision),
+        weights,
         dtype=model.dtype,
         block_tokens=specs[0].block_size,
         rank=f"{rank // replicas}of{parallel.world_size // replicas}",
         layout=layout,
     )
+
+
+def _media_settings(config: Any) -> list[object]:
+    if config is None:
+        return []
+    scales = config.mm_encoder_fp8_scale_path
+    return [scales and identity.weights_at(scales), *(getattr(config, name) for name in _MEDIA_SETTINGS)]
 
 
 def _kernel(layer: Any) -> str:

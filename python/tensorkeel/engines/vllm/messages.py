@@ -25,6 +25,8 @@ class Find(NamedTuple):
     """Whether another engine is computing or saving those, so that they are worth waiting for."""
     pinned_only: bool
     """Whether to answer only once the blocks are all here."""
+    has_media: bool = False
+    """Whether the prompt has a picture or a sound."""
 
 
 class Load(NamedTuple):
@@ -84,7 +86,8 @@ class Saved(NamedTuple):
 class Greeting(KVConnectorHandshakeMetadata):
     """From each worker to the scheduler, once, at the start."""
 
-    namespace: str
+    namespace: str | None
+    """`None` if it cannot tell which weights it has."""
 
 
 @dataclass

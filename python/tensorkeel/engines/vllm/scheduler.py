@@ -5,7 +5,8 @@ and vLLM asks again. It is then promised only what is pinned. Loads are asynchro
 on pages that are not there yet, and nothing that was computed from a failed load can be saved.
 """
 
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
@@ -17,6 +18,8 @@ from tensorkeel.engines.vllm.messages import Find, Found, Load, Orders, Reports,
 MAX_WAITING_WITH_PINS = 16
 # Requests that are only queued leave room for those that vLLM asks about, such as one that was preempted.
 _MAX_FOUND_AHEAD = MAX_WAITING_WITH_PINS // 2
+# So do requests that wait for a prefiller, which may be dead.
+_MAX_HANDED_OVER = MAX_WAITING_WITH_PINS // 2
 
 
 @dataclass
@@ -24,6 +27,7 @@ class _Stay:
     ticket: int
     request: Any
     preemptions: int
+    handed_over: bool
     answers: list[Found] = field(default_factory=list)
     first_to_load: int = 0
     has_run: bool = False
@@ -44,11 +48,12 @@ class _Saving:
 class Scheduler:
     """Turns vLLM's decisions into `Orders`, and the workers' `Reports` into answers for vLLM."""
 
-    def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool) -> None:
+    def __init__(self, manager: Any, groups: Groups, workers: int, saves: bool, timeout: float) -> None:
         self._manager, self._groups, self._block_tokens = manager, groups, groups.block_tokens
-        self._workers, self._saves = workers, saves
+        self._workers, self._saves, self._timeout = workers, saves, timeout
         self._tickets, self._save_numbers = count(), count()
         self._queued: dict[str, Any] = {}
+        self._turned_away: dict[str, float] = {}
         self._stays: dict[str, _Stay] = {}
         self._waiting: dict[int, _Stay] = {}
         self._saving: dict[int, _Saving] = {}
@@ -62,25 +67,21 @@ class Scheduler:
 
     def queued(self, request: Any) -> None:
         """The request has arrived. Its blocks are fetched while it waits for its turn."""
-        if not self._retired and not request.skip_reading_prefix_cache:
+        if self._may_share(request):
             self._queued[request.request_id] = request
 
     def loadable_tokens(self, request: Any, computed_tokens: int) -> int | None:
         """How many tokens after ``computed_tokens`` can be loaded, or `None` if that is not known yet."""
-        if self._retired or request.skip_reading_prefix_cache:
+        if not self._may_share(request):
             return 0
         stay = self._stays.get(request.request_id)
         if stay is None or stay.preemptions != request.num_preemptions:
-            if len(self._waiting) < MAX_WAITING_WITH_PINS:
-                self._begin(request)
-            return None
+            return self._begin_in_time(request)
         if stay.ticket not in self._waiting:
             # It is back because its load failed.
             if all(answer.is_pinned for answer in stay.answers):
                 return 0
-            if len(self._waiting) < MAX_WAITING_WITH_PINS:
-                self._begin(request, pinned_only=True)
-            return None
+            return self._begin_in_time(request, pinned_only=True)
         if len(stay.answers) < self._workers:
             return None
         stay.saved = min(answer.stored for answer in stay.answers)
@@ -92,6 +93,8 @@ class Scheduler:
 
     def allocated(self, request: Any, pages: Sequence[list[int]], external_tokens: int) -> None:
         """vLLM has made room for the request, and expects ``external_tokens`` to be loaded."""
+        self._queued.pop(request.request_id, None)
+        self._turned_away.pop(request.request_id, None)
         stay = self._stays.get(request.request_id)
         if stay is None or self._waiting.pop(stay.ticket, None) is None:
             return
@@ -123,7 +126,8 @@ class Scheduler:
                 stay.has_run = True
                 self._save(stay, stay.request.num_computed_tokens + tokens)
         while self._queued and len(self._waiting) < _MAX_FOUND_AHEAD:
-            self._begin(next(iter(self._queued.values())))
+            request = next(iter(self._queued.values()))
+            self._begin(request, _is_handed_over(request))
         orders, self._orders = self._orders, Orders()
         return orders
 
@@ -141,6 +145,16 @@ class Scheduler:
                 if not all(saving.outcomes):
                     saving.stay.lost_a_save = True
 
+    def settle(self, on_workers: Callable[[list[Save]], list[Reports | None]]) -> None:
+        """Lets go of every page. ``on_workers`` returns once they have done all saves, also those given."""
+        saves, self._orders.saves = self._orders.saves, []
+        for reports in filter(None, on_workers(saves)):
+            self.hear(reports)
+        # The reports of the others are in a step whose output vLLM has yet to read.
+        for saving in self._saving.values():
+            self._manager.block_pool.free_blocks(reversed(saving.pages))
+            saving.pages = []
+
     def retire(self) -> None:
         """Neither loads nor saves from now on."""
         self._retired = True
@@ -148,18 +162,42 @@ class Scheduler:
         for request_id in list(self._stays):
             self._end(request_id)
 
-    def _begin(self, request: Any, pinned_only: bool = False) -> None:
+    def _may_share(self, request: Any) -> bool:
+        # Keys know an adapter by its name and path, and vLLM may read other files from there at any time.
+        return not (self._retired or request.skip_reading_prefix_cache or request.lora_request)
+
+    def _begin_in_time(self, request: Any, pinned_only: bool = False) -> int | None:
+        """`None` while the request is to wait, and 0 once it has waited too long for its find to begin."""
+        now = time.monotonic()
+        is_late = now - self._turned_away.setdefault(request.request_id, now) > self._timeout
+        handed_over = _is_handed_over(request)
+        has_to_wait = handed_over and sum(it.handed_over for it in self._waiting.values()) >= _MAX_HANDED_OVER
+        if len(self._waiting) < MAX_WAITING_WITH_PINS and (is_late or not has_to_wait):
+            self._begin(request, handed_over and not has_to_wait, pinned_only)
+        elif is_late:
+            # Its old stay, if it has one, knows nothing of the pages that it will get.
+            self._end_stay(request.request_id)
+            return 0
+        return None
+
+    def _begin(self, request: Any, handed_over: bool, pinned_only: bool = False) -> None:
         self._end(request.request_id)
-        stay = _Stay(next(self._tickets), request, request.num_preemptions)
+        stay = _Stay(next(self._tickets), request, request.num_preemptions, handed_over)
         self._stays[request.request_id] = self._waiting[stay.ticket] = stay
         # The last token is always computed, for its logits.
         usable = (request.num_tokens - 1) // self._block_tokens
-        handed_over = (request.kv_transfer_params or {}).get("do_remote_prefill") and not stay.preemptions
         session, keys = request.session_id or None, list(request.block_hashes)
-        self._orders.finds.append(Find(stay.ticket, session, keys, usable, bool(handed_over), pinned_only))
+        has_media = bool(request.mm_features)
+        self._orders.finds.append(
+            Find(stay.ticket, session, keys, usable, handed_over, pinned_only, has_media)
+        )
 
     def _end(self, request_id: str) -> None:
         self._queued.pop(request_id, None)
+        self._turned_away.pop(request_id, None)
+        self._end_stay(request_id)
+
+    def _end_stay(self, request_id: str) -> None:
         if stay := self._stays.pop(request_id, None):
             self._waiting.pop(stay.ticket, None)
             self._orders.ended.append(stay.ticket)
@@ -225,3 +263,7 @@ class Scheduler:
         order = Save(stay.ticket, next(self._save_numbers), group, first, keys, ids, is_carried)
         self._saving[order.number] = _Saving(stay, pages)
         self._orders.saves.append(order)
+
+
+def _is_handed_over(request: Any) -> bool:
+    return bool((request.kv_transfer_params or {}).get("do_remote_prefill")) and not request.num_preemptions

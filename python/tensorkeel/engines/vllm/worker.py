@@ -1,7 +1,8 @@
 """A worker's half of the connector. It carries out orders on threads, and answers each whatever happens."""
 
 import logging
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from queue import SimpleQueue
 from threading import Event
@@ -32,6 +33,7 @@ class _Stay:
     ended: Event = field(default_factory=Event)
     fetched: Event = field(default_factory=Event)
     """From then on the context is free for saves."""
+    is_shared: bool = True
 
 
 class Worker:
@@ -40,14 +42,23 @@ class Worker:
     One that does not write, because another rank has the same bytes, only reads sessions and confirms saves.
     """
 
-    def __init__(self, layer: Layer, namespace: str, groups: Groups, pages: Pages, writes: bool) -> None:
+    def __init__(
+        self,
+        layer: Layer,
+        namespace: str,
+        groups: Groups,
+        pages: Pages,
+        writes: bool,
+        has_same_processor: Callable[[], bool],
+    ) -> None:
         self._layer, self._full, self._pages = layer, groups.full, pages
-        self._writes = writes
+        self._writes, self._has_same_processor = writes, has_same_processor
         self._finder = Finder(layer, namespace, groups, pages.block_bytes)
         self._stays: dict[int, _Stay] = {}
         self._finders = ThreadPoolExecutor(MAX_WAITING_WITH_PINS, "tensorkeel-find")
         # Each find may keep one load waiting for its blocks.
         self._loader = ThreadPoolExecutor(MAX_WAITING_WITH_PINS + 1, "tensorkeel-load")
+        self._loads: list[Future[None]] = []
         # A ticket keeps to one lane, so that its blocks are appended in order.
         self._lanes = [ThreadPoolExecutor(1, "tensorkeel-save") for _ in range(_SAVE_LANES)]
         self._found: SimpleQueue[Found] = SimpleQueue()
@@ -65,17 +76,17 @@ class Worker:
             stay = self._stays[load.ticket]
             held, stay.held = stay.held, Prefix()
             if load.pages:
-                self._loader.submit(self._load, load, held, self._pages.mark()).add_done_callback(
-                    _log_failure
-                )
+                loading = self._loader.submit(self._load, load, held, self._pages.mark())
+                loading.add_done_callback(_log_failure)
+                self._loads = [*(other for other in self._loads if not other.done()), loading]
 
     def finish(self, orders: Orders) -> None:
         """Starts saves. The step's computation has been queued on the device."""
         for save in orders.saves:
-            if not self._writes:
-                self._saved.put(Saved(save.number, confirmed=True))
-                continue
             lane, stay = self._lanes[save.ticket % _SAVE_LANES], self._stays[save.ticket]
+            if not (self._writes and stay.is_shared):
+                self._saved.put(Saved(save.number, confirmed=stay.is_shared))
+                continue
             context = stay.context
             if save.group != self._full and not save.is_carried:
                 context = self._finder.context(save.group)
@@ -85,6 +96,12 @@ class Worker:
             lane.submit(self._save, context, save, self._pages.mark()).add_done_callback(_log_failure)
         for ticket in orders.ended:
             self._stays.pop(ticket).ended.set()
+
+    def settle(self, saves: list[Save]) -> Reports | None:
+        """Adds ``saves``, and waits until no load or save touches a page."""
+        self.finish(Orders(saves=saves))
+        wait([*self._loads, *(lane.submit(lambda: None) for lane in self._lanes)])
+        return self.reports()
 
     def ended_loads(self) -> list[tuple[Load, bool]]:
         """The loads that have ended since the last call, and whether each succeeded."""
@@ -106,12 +123,14 @@ class Worker:
 
     def _find(self, stay: _Stay, find: Find, prefix: Prefix) -> None:
         def answer(offer: Offer) -> None:
-            can_save = stay.context.accepts(0) or not self._writes
+            can_save = stay.is_shared and (stay.context.accepts(0) or not self._writes)
             self._found.put(Found(find.ticket, offer.blocks, offer.stored, can_save, offer.is_pinned))
 
         offer = None
         try:
-            for offer in self._finder.find(stay.context, find, prefix, stay.ended):
+            # vLLM reads the processor's files again for a request that has options of its own.
+            stay.is_shared = not find.has_media or self._has_same_processor()
+            for offer in self._finder.find(stay.context, find, prefix, stay.ended) if stay.is_shared else ():
                 answer(offer)
         finally:
             if offer is None:

@@ -1,0 +1,76 @@
+"""Engines share no block if their weights or adapters differ, although their names and paths are the same."""
+
+from types import SimpleNamespace
+
+import pytest
+from harness.models import TINY, TINY_RETRAINED
+from harness.process import running
+from harness.vllm_server import Vllm, connector
+from support import cluster_of, prompt
+from tensorkeel.engines.vllm import layout
+from test_sglang_lora import train
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    models = tmp_path_factory.mktemp("models")
+    (models / "current").symlink_to(TINY)
+    (models / "draft").symlink_to(TINY_RETRAINED)
+    updating = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": 1}
+    with cluster_of(2) as cluster:
+        engines = [
+            Vllm(
+                model,
+                cluster.socket(host),
+                ["--enable-lora", *connector(module=module)],
+                environment=updating,
+            )
+            for model, host, module in [
+                (models / "current", 0, "releasing"),
+                (TINY_RETRAINED, 0, None),
+                (TINY_RETRAINED, 1, None),
+            ]
+        ]
+        with running(*engines) as (overtaken, first, second):
+            yield SimpleNamespace(overtaken=overtaken, first=first, second=second)
+
+
+def test_an_engine_that_a_release_overtakes_in_its_start_shares_nothing(site):
+    tokens = prompt("release")
+    old = site.overtaken.generate(tokens)
+    site.overtaken.forget()
+
+    new = site.first.generate(tokens)
+    site.first.forget()
+
+    assert (new.cached_tokens, new.tokens != old.tokens) == (0, True)
+    assert site.overtaken.generate(tokens)[:3] == old[:3]
+    assert site.second.generate(tokens)[:3] == (new.tokens, new.text, 640)
+
+
+def test_an_adapter_that_was_trained_further_meets_no_block_of_its_old_self(site, tmp_path):
+    tokens, answers = prompt("lora"), []
+    for seed, engine in enumerate((site.first, site.second)):
+        train(tmp_path, seed)
+        engine.open("/v1/load_lora_adapter", {"lora_name": "tuned", "lora_path": str(tmp_path)}).close()
+        answers.append([engine.generate(tokens, model=model) for model in ("tuned", "model")])
+        engine.forget()
+    (old, plain), (new, same) = answers
+
+    assert (new.cached_tokens, new.tokens != old.tokens) == (0, True)
+    assert (same.cached_tokens, same.tokens) == (640, plain.tokens)
+
+
+@pytest.mark.parametrize("load_format", ["tensorizer", "ipc_cache", "dummy"])
+def test_weights_that_are_not_those_of_the_folder_must_be_named(load_format):
+    options = {}
+    config = SimpleNamespace(
+        model_config=SimpleNamespace(model=TINY, revision=None, model_weights=""),
+        load_config=SimpleNamespace(load_format=load_format),
+        kv_transfer_config=SimpleNamespace(kv_connector_extra_config=options),
+    )
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* no local file"):
+        layout.weights(config)
+    options["weights"] = "step 100"
+    assert layout.weights(config) == "step 100"

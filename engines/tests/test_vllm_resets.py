@@ -1,0 +1,105 @@
+"""vLLM's cache can be reset whatever the connector is doing, so that new weights meet no old block."""
+
+import json
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+from types import SimpleNamespace
+
+import pytest
+from harness.models import TINY, TINY_RETRAINED
+from harness.process import Server, running, until
+from harness.vllm_server import Vllm, connector
+from support import cluster_of, prompt
+
+# The last token of its answer completes a block, which is then being saved.
+ROLLOUT = prompt("rollout", 640 + 32 - 8 + 1)
+
+
+def train():
+    """Holds vLLM in its own process, where nothing makes a step between two calls."""
+    from vllm import LLM, SamplingParams
+    from vllm.config import KVTransferConfig
+
+    engine = LLM(
+        str(TINY),
+        **{"dtype": "float32", "enforce_eager": True, "block_size": 32, "max_model_len": 2048},
+        kv_cache_memory_bytes=16 << 20,
+        kv_transfer_config=KVTransferConfig(**json.loads(connector("Slow", "faulty_connectors")[1])),
+    )
+
+    def generate(tokens, **options):
+        sampling = SamplingParams(max_tokens=8, temperature=0, ignore_eos=True)
+        (answer,) = engine.generate([{"prompt_token_ids": tokens, **options}], sampling, use_tqdm=False)
+        return list(answer.outputs[0].token_ids), answer.num_cached_tokens
+
+    old, _ = generate(ROLLOUT)
+    assert engine.reset_prefix_cache()
+    assert generate(ROLLOUT) == (old, 640)
+    generate(prompt("unsaved", len(ROLLOUT)))
+    assert engine.reset_prefix_cache(reset_connector=True)
+    engine.sleep(level=1)
+    engine.wake_up()
+    engine.collective_rpc("reload_weights", kwargs={"weights_path": str(TINY_RETRAINED)})
+    new, cached = generate(ROLLOUT)
+    assert (new, cached) == generate(ROLLOUT, cache_salt="cold")
+    assert new != old
+    print("has trained", flush=True)
+
+
+@pytest.fixture(scope="module")
+def site():
+    with cluster_of(2) as cluster:
+        variables = {"TENSORKEEL_SOCKET": cluster.socket(0), "VLLM_ENABLE_V1_MULTIPROCESSING": 0}
+        trainer = Server([sys.executable, __file__], 0, variables)
+        try:
+            with running(Vllm(TINY, cluster.socket(1), connector("Slow", "faulty_connectors"))) as (server,):
+                yield SimpleNamespace(trainer=trainer, server=server)
+        finally:
+            trainer.stop()
+
+
+def test_a_server_is_reset_right_after_an_answer_and_loses_no_save(site):
+    tokens = prompt("answered")
+    computed = site.server.generate(tokens, tokens=1)
+
+    assert site.server.call("/reset_prefix_cache", {})["success"]
+    assert site.server.generate(tokens, tokens=1)[:3] == (computed.tokens, computed.text, 640)
+
+
+def test_a_server_is_reset_under_requests_that_load_and_save(site):
+    known, enough = [prompt(f"known {index}", 200) for index in range(4)], Event()
+    expected = [site.server.generate(tokens).tokens for tokens in known]
+    site.server.forget()
+    answered = []
+
+    def ask(index):
+        while not enough.is_set():
+            assert site.server.generate(known[index]).tokens == expected[index]
+            site.server.generate(prompt(None, 70), tokens=1)
+            answered.append(index)
+
+    with ThreadPoolExecutor() as pool:
+        clients = [pool.submit(ask, index) for index in range(len(known))]
+        try:
+            for _ in range(5):
+                count = len(answered)
+                until(lambda: len(answered) > count or any(one.done() for one in clients))  # noqa: B023
+                assert site.server.call("/reset_prefix_cache?reset_running_requests=true", {})["success"]
+        finally:
+            enough.set()
+        for client in clients:
+            client.result()
+
+    site.server.forget()
+    assert site.server.generate(known[0]).cached_tokens == 192
+
+
+def test_a_trainer_resets_sleeps_and_gets_the_tokens_of_its_new_weights(site):
+    until(lambda: site.trainer.has_ended() or "has trained" in site.trainer.log)
+
+    assert "has trained" in site.trainer.log, site.trainer.log[-6000:]
+
+
+if __name__ == "__main__":
+    train()

@@ -1,0 +1,75 @@
+"""Has a reset of vLLM's prefix cache wait for our loads and saves.
+
+vLLM refuses a reset while any page is held, and asks a connector only afterwards. Its own cache would then
+keep the blocks of the old weights. Our pages are freed by the reports of later steps, and an engine in its
+caller's process makes none. So the reset is wrapped, and asks the workers itself.
+"""
+
+from functools import cache, partial, wraps
+from typing import Any
+
+from vllm.distributed.kv_transfer import get_kv_transfer_group
+from vllm.v1.request import RequestStatus
+
+from tensorkeel.engines.vllm.messages import Reports, Save
+
+
+@cache
+def install() -> None:
+    """Call it in the scheduler's process."""
+    from vllm.v1.engine.core import EngineCore
+
+    reset = EngineCore.reset_prefix_cache
+
+    @wraps(reset)
+    def reset_prefix_cache(
+        core: Any, reset_running_requests: bool = False, reset_connector: bool = False
+    ) -> Any:
+        scheduler = core.scheduler
+        connectors = _ours(scheduler.connector)
+        # Otherwise it is refused with or without us, and waiting would only hold up those requests.
+        if not connectors or (scheduler.running and not reset_running_requests):
+            return reset(core, reset_running_requests, reset_connector)
+        for index, connector in enumerate(connectors):
+            if reset_connector:
+                connector.reset_cache()  # vLLM does not get that far if its own reset raises.
+            connector.settle(partial(_on_workers, core, index))
+        # Another connector may still be copying.
+        if connectors != [scheduler.connector]:
+            return reset(core, reset_running_requests, reset_connector)
+        _undo_loads(scheduler)
+        # vLLM keeps the pages of steps under way from a connector's loads. The workers are past those steps.
+        while scheduler.deferred_frees:
+            scheduler.kv_cache_manager.block_pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
+        defers, scheduler.defer_block_free = scheduler.defer_block_free, False
+        try:
+            return reset(core, reset_running_requests, reset_connector)
+        finally:
+            scheduler.defer_block_free = defers
+
+    EngineCore.reset_prefix_cache = reset_prefix_cache
+
+
+def _undo_loads(scheduler: Any) -> None:
+    """Takes their pages from requests that have loaded blocks and not run yet. vLLM cannot preempt those."""
+    for request in scheduler.requests.values():
+        is_loading = request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        is_waiting = request.status in (RequestStatus.WAITING, RequestStatus.PREEMPTED)
+        if is_loading or request.is_finished() or (is_waiting and request in scheduler._inflight_prefills):
+            scheduler.kv_cache_manager.free(request)
+            request.num_computed_tokens = 0
+        if is_loading:
+            scheduler.failed_recving_kv_req_ids.add(request.request_id)
+
+
+def _on_workers(core: Any, index: int, saves: list[Save]) -> list[Reports | None]:
+    return list(core.collective_rpc(_in_worker, args=(index, saves)))
+
+
+def _in_worker(worker: Any, index: int, saves: list[Save]) -> Any:
+    return _ours(get_kv_transfer_group())[index].settle_worker(saves)
+
+
+def _ours(connector: Any) -> list[Any]:
+    """vLLM's `MultiConnector` holds several."""
+    return [one for one in getattr(connector, "_connectors", [connector]) if hasattr(one, "settle_worker")]
