@@ -1,0 +1,19 @@
+# The heap grew in the soak with disks
+
+**How it showed.** `bench/soak.py --disk 32` failed on a heap that grew by 4.8%, about 80 KiB a minute. See [the soak](the-soak.md).
+
+**Cause.** A build that was never committed sampled allocations with their backtraces, in a soak of 32 hosts on a starved machine. Nothing leaked. From minute 5 to 18, in KiB:
+
+| | | why |
+|---|---|---|
+| the drives' idle buffers | 768 to 1,408 | the pool kept the largest burst of reads so far, and faults keep setting records |
+| the table of notes | 219 to 401 | a hash table doubles once removals have worn it, at the same number of entries |
+| records in several pieces | 48 to 205 | free space comes in ever smaller holes, up to a balance |
+| sessions' names | 192 to 316 | probably sessions that move, and so come to more holders. Set-up builds each on one host |
+
+**Fix.** A buffer that was idle for a second is freed, and the notes are in a tree. The last two rows are left: both are bounded by what the drives hold.
+
+**Test.** `the_buffers_of_a_burst_are_freed_and_the_one_in_steady_use_is_kept`. In the same soak the heap then went from 21,248 to 21,361 KiB in minutes 10 to 16.
+After that the machine was so starved that turns fell back, and the tables of their keys took 2 MB. **So no whole soak has confirmed the fix.**
+
+**Cost.** The first reads of a burst allocate their buffers anew.
