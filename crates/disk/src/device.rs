@@ -23,6 +23,9 @@ use crate::layout::{Entry, Layout, PAGE};
 const MAX_OPERATION_BYTES: usize = 4 << 20;
 /// How often background work that waits for turns looks whether it has been given precedence itself.
 const PRECEDENCE_POLL: Duration = Duration::from_millis(10);
+/// No more operations are under way at once. A drive that hangs keeps their threads, and no others.
+const MAX_OPERATIONS: usize = 16;
+const HANG_POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Device {
     file: CacheFile,
@@ -34,6 +37,7 @@ pub(crate) struct Device {
     turns_ended: Condvar,
     pub(crate) pool: Pool,
     health: Mutex<Health>,
+    has_ended: Condvar,
     fault: Mutex<Option<Fault>>,
     pub(crate) written_bytes: AtomicU64,
     pub(crate) read_bytes: AtomicU64,
@@ -64,6 +68,7 @@ impl Device {
             turns_ended: Condvar::new(),
             pool,
             health: Mutex::default(),
+            has_ended: Condvar::new(),
             fault: Mutex::default(),
             written_bytes,
             read_bytes,
@@ -77,6 +82,10 @@ impl Device {
 
     pub(crate) fn condition(&self) -> Condition {
         self.health.lock().condition(Instant::now())
+    }
+
+    pub(crate) fn is_hung(&self) -> bool {
+        self.health.lock().is_hung(Instant::now())
     }
 
     pub(crate) fn inject(&self, fault: Option<Fault>) {
@@ -185,7 +194,7 @@ impl Device {
     fn pass(&self, bytes: usize, asked: Urgency) {
         if self.shaper.bytes_per_s().is_some() {
             let mut turns = self.turns.lock();
-            while *turns > 0 && self.urgency(asked) == Urgency::Background {
+            while *turns > 0 && self.urgency(asked) == Urgency::Background && !self.is_hung() {
                 self.turns_ended.wait_for(&mut turns, PRECEDENCE_POLL);
             }
         }
@@ -201,8 +210,27 @@ impl Device {
         self.shaper.piece_bytes().min(MAX_OPERATION_BYTES) / PAGE as usize * PAGE as usize
     }
 
+    /// Waits for its turn, unless the drive hangs. Returns when it has begun.
+    fn begin(&self) -> io::Result<Instant> {
+        let mut health = self.health.lock();
+        // After a pause of this process the drive only seems to hang, so that is looked at twice.
+        while health.under_way.len() >= MAX_OPERATIONS || health.is_hung(Instant::now()) {
+            let was_hung = health.is_hung(Instant::now());
+            let is_quiet = self.has_ended.wait_for(&mut health, HANG_POLL).timed_out();
+            if was_hung && is_quiet && health.is_hung(Instant::now()) {
+                self.errors.fetch_add(1, Relaxed);
+                return Err(io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    format!("{} hangs", self.file.path.display()),
+                ));
+            }
+        }
+        Ok(*health.under_way.push_mut(Instant::now()))
+    }
+
     fn operate<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let (began, fault) = (Instant::now(), *self.fault.lock());
+        let began = self.begin()?;
+        let fault = *self.fault.lock();
         if let Some(Fault::Slow(delay)) = fault {
             std::thread::sleep(delay);
         }
@@ -211,6 +239,8 @@ impl Device {
             _ => operation(),
         };
         let (mut health, now) = (self.health.lock(), Instant::now());
+        health.ended(began);
+        self.has_ended.notify_one();
         let before = health.condition(now);
         if result.is_ok() {
             health.succeeded(began, now);

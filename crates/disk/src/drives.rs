@@ -141,6 +141,16 @@ impl Drives {
         Some(extents.iter().map(|extent| extent.content_bytes()).sum())
     }
 
+    /// How many drives have had an operation under way for seconds. They count as failed meanwhile. This is cheap.
+    pub fn hung_drives(&self) -> u32 {
+        self.all().filter(|drive| drive.device.is_hung()).count() as u32
+    }
+
+    /// Whether a record is on such a drive. This is cheap.
+    pub fn is_stuck(&self, id: RecordId) -> bool {
+        self.all().any(|drive| drive.device.is_hung() && drive.index.lock().get(id).is_some())
+    }
+
     /// Makes records absent at once. Their erasure starts within [`ERASE_DELAY`](crate::ERASE_DELAY) of the end of
     /// their last read. This is cheap.
     pub fn remove(&self, ids: &[RecordId]) {

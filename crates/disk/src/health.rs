@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 /// An operation moves at most a few MiB, so no working drive takes this long.
 const SLOW: Duration = Duration::from_millis(500);
 const SLOW_FOR: Duration = Duration::from_secs(30);
+/// A drive counts as failed for as long as one has taken longer than this.
+const HUNG: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(64);
 
@@ -21,16 +23,28 @@ pub(crate) struct Health {
     slow_until: Option<Instant>,
     failed_until: Option<Instant>,
     backoff: Duration,
+    /// When each operation that is under way began.
+    pub(crate) under_way: Vec<Instant>,
 }
 
 impl Health {
     pub(crate) fn condition(&self, now: Instant) -> Condition {
-        if Some(now) < self.failed_until {
+        if Some(now) < self.failed_until || self.is_hung(now) {
             Condition::Failed
         } else if Some(now) < self.slow_until {
             Condition::Slow
         } else {
             Condition::Good
+        }
+    }
+
+    pub(crate) fn is_hung(&self, now: Instant) -> bool {
+        self.under_way.iter().any(|began| now - *began >= HUNG)
+    }
+
+    pub(crate) fn ended(&mut self, began: Instant) {
+        if let Some(at) = self.under_way.iter().position(|it| *it == began) {
+            self.under_way.swap_remove(at);
         }
     }
 

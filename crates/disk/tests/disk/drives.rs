@@ -58,6 +58,23 @@ fn a_slow_drive_holds_up_no_other_write_and_then_takes_none() {
 }
 
 #[test]
+fn a_hung_drive_keeps_only_a_few_threads() {
+    let host = Host::new(1, 2 * MIB);
+    let (drives, item) = (std::sync::Arc::new(host.open().0), Item(0, 100));
+    write(&drives, &[item]).unwrap();
+    drives.inject(None, Some(Fault::Slow(Duration::from_secs(3600))));
+    let (done, refused) = std::sync::mpsc::channel();
+
+    for _ in 0..40 {
+        let (drives, done) = (drives.clone(), done.clone());
+        std::thread::spawn(move || done.send(drives.read(item.id(), Urgency::Turn).is_err()));
+    }
+
+    assert!((16..40).all(|_| refused.recv_timeout(Duration::from_secs(60)) == Ok(true)));
+    assert!(drives.usage().failed_drives == 1 && drives.is_stuck(item.id()));
+}
+
+#[test]
 fn a_folder_that_cannot_be_used_costs_only_its_share() {
     let host = Host::new(2, 2 * MIB);
     fs::write(&host.options.dirs[0], "not a folder").unwrap();

@@ -6,7 +6,7 @@
 //! *notes*, which are records with nothing but a label, so that a fork outlives its parent across a restart too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
@@ -42,6 +42,7 @@ pub(super) struct Holder {
     drives: OnceLock<Option<Drives>>,
     state: Mutex<State>,
     writes: AtomicUsize,
+    given_up: AtomicU32,
 }
 
 #[derive(Default)]
@@ -74,9 +75,9 @@ enum Label {
 impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
     pub(super) fn start(clock: Clock, options: Option<Options>) -> io::Result<Arc<Self>> {
-        let (drives, state, writes) = Default::default();
+        let (drives, state, writes, given_up) = Default::default();
         let drive_count = options.as_ref().map_or(0, |options| options.dirs.len() as u32);
-        let this = Arc::new(Self { clock, drive_count, drives, state, writes });
+        let this = Arc::new(Self { clock, drive_count, drives, state, writes, given_up });
         let holder = this.clone();
         match options {
             Some(options) => {
@@ -149,11 +150,24 @@ impl Holder {
             }
         }
         let mut holdings = state.references.holdings(chunks);
+        // What is on a hung drive is made again, but its chunk is not taken for lost.
+        let hung = self.drives().filter(|drives| !references.is_empty() && drives.hung_drives() > 0);
         holdings.fragments.retain(|&(index, fragment)| {
-            !is_leaving
-                || !state.leaving.contains_key(&FragmentId { chunk: chunks[index as usize], fragment })
+            let id = FragmentId { chunk: chunks[index as usize], fragment };
+            !(is_leaving && state.leaving.contains_key(&id)
+                || hung.is_some_and(|it| it.is_stuck(record_id(id))))
         });
         holdings
+    }
+
+    /// A number that changes when a drive hangs or goes on, or a drain has given up a fragment.
+    pub(super) fn losses(&self) -> u32 {
+        self.given_up.load(Ordering::Relaxed).wrapping_add(self.drives().map_or(0, Drives::hung_drives))
+    }
+
+    /// A drain could not read a fragment, so the other holders must make it again.
+    pub(super) fn gave_up(&self) {
+        self.given_up.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Call it before asking who else has `fragments`. Of two holders that would rely on each other, one then sees that.
@@ -202,7 +216,10 @@ impl Holder {
         urgency: Urgency,
         reason: Reason,
     ) -> Receipt {
-        let drives = self.drives.wait().as_ref().ok_or(Refusal::NoDisk)?;
+        let drives = self.opened_drives()?;
+        if drives.hung_drives() > 0 && puts.iter().any(|put| drives.is_stuck(record_id(put.stored.id))) {
+            return Err(Refusal::Unable);
+        }
         let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode();
         let (labels, ids) =
             (Vec::from_iter(puts.iter().map(label)), puts.iter().map(|it| record_id(it.stored.id)));
@@ -281,6 +298,14 @@ impl Holder {
                 references.evict(bytes, Some(&namespace));
             }
         });
+    }
+
+    /// It blocks. A drive may hang while it is being opened, so only some writes wait for that.
+    fn opened_drives(&self) -> Result<&Drives, Refusal> {
+        let may_wait = self.writes.fetch_add(1, Ordering::Relaxed) < MAX_WRITES;
+        let drives = if may_wait { Some(self.drives.wait()) } else { self.drives.get() };
+        self.writes.fetch_sub(1, Ordering::Relaxed);
+        drives.ok_or(Refusal::Unable)?.as_ref().ok_or(Refusal::NoDisk)
     }
 
     fn write_records(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {

@@ -1,7 +1,7 @@
 //! Asks a stripe's members which fragments they have, and answers when they ask. [`Search`] decides.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,7 +40,7 @@ pub(super) struct Locator {
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
-    heard: RefCell<BTreeSet<NodeKey>>,
+    heard: RefCell<BTreeMap<NodeKey, u32>>,
 }
 
 /// Whom a search asks, and why.
@@ -87,16 +87,20 @@ impl Locator {
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
             Message::Locate { search, chunks, references, is_leaving } => {
                 let holdings = holder.locate(&chunks[..chunks.len().min(MAX_ITEMS)], &references, is_leaving);
-                locator.links.send(from, Channel::Fragments, &Message::Located { search, holdings });
+                locator.links.send(
+                    from,
+                    Channel::Fragments,
+                    &Message::Located { search, holdings, losses: holder.losses() },
+                );
             }
-            Message::Located { search, holdings } => {
+            Message::Located { search, holdings, losses } => {
                 if let Some(latecomers) =
                     locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
                 {
                     latecomers.heard(from.key);
                 }
                 if search == PING && !holdings.may_grow {
-                    locator.heard.borrow_mut().insert(from.key);
+                    locator.heard.borrow_mut().insert(from.key, losses);
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
@@ -165,8 +169,8 @@ impl Locator {
         );
     }
 
-    /// Those that have answered a ping since the last call, with their drives open.
-    pub(super) fn take_heard(&self) -> BTreeSet<NodeKey> {
+    /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`].
+    pub(super) fn take_heard(&self) -> BTreeMap<NodeKey, u32> {
         self.heard.take()
     }
 

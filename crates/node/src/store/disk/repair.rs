@@ -72,6 +72,12 @@ struct Surveyed {
     unheard: Rc<[NodeId]>,
 }
 
+#[derive(PartialEq, Eq)]
+enum Fate {
+    Passed,
+    Unreadable,
+}
+
 struct OneFragment(Put, Vec<u8>, Reason);
 
 impl Repair {
@@ -292,18 +298,21 @@ impl Repair {
         let fragments = stream::iter(self.survey(puts, Goal::Census, true).await);
         let handovers = fragments.map(async |surveyed| {
             let id = surveyed.put.stored.id;
-            self.pass_on(surveyed).await.then_some(id)
+            Some((id, self.pass_on(surveyed).await?))
         });
         let handed: Vec<_> = handovers.buffer_unordered(FRAGMENTS_AT_ONCE).collect().await;
-        let handed: BTreeSet<_> = handed.into_iter().flatten().collect();
-        self.holder.change(|references| references.handed_over(session, &handed));
+        let ids = handed.iter().flatten().map(|(id, _)| *id).collect();
+        self.holder.change(|references| references.handed_over(session, &ids));
+        if handed.iter().flatten().any(|(_, fate)| *fate == Fate::Unreadable) {
+            self.holder.gave_up();
+        }
     }
 
-    /// Returns whether the fragment is no longer needed here.
-    async fn pass_on(&self, surveyed: Surveyed) -> bool {
+    /// Returns why the fragment is no longer needed here, if that is so.
+    async fn pass_on(&self, surveyed: Surveyed) -> Option<Fate> {
         // After an undo this node would be its own heir.
         if !self.is_leaving() {
-            return false;
+            return None;
         }
         let Stored { id, stripe, .. } = surveyed.put.stored;
         // Holders that drain together must not all choose the same.
@@ -317,7 +326,7 @@ impl Repair {
         let (mut heirs, others): (Vec<_>, Vec<_>) =
             candidates.partition(|it| adds_a_holder(&locations, (*it, id.fragment)));
         if !self.placer.has_other_disks(stripe) || is_kept && heirs.is_empty() {
-            return true;
+            return Some(Fate::Passed);
         }
         heirs.sort_by_key(|heir| Some(*heir) != first);
         // Two fragments on one host are better than one fewer.
@@ -325,10 +334,11 @@ impl Repair {
         match self.read(self.me, id).await {
             Some(bytes) => {
                 let fragment = OneFragment(put, slice(&bytes).into(), Reason::Handover);
-                self.placer.place(fragment, heirs.into_iter(), Urgency::Background).await || is_kept
+                let is_placed = self.placer.place(fragment, heirs.into_iter(), Urgency::Background).await;
+                (is_placed || is_kept).then_some(Fate::Passed)
             }
             // A drive that fails must not hold up its own replacement.
-            None => self.is_leaving(),
+            None => self.is_leaving().then_some(Fate::Unreadable),
         }
     }
 

@@ -1,6 +1,6 @@
 //! When a holder compares where the fragments of a stripe are with where they should be.
 //!
-//! That is after its start, after a change among the members ([`Siblings`]), after it has been given fragments, and now and then.
+//! That is after its start, after a change among the members ([`Siblings`]) or their drives, after it has been given fragments, and now and then.
 //! A stripe stays due until a round has found nothing left to do.
 
 use std::cell::{Ref, RefCell};
@@ -49,6 +49,8 @@ struct Pings {
     /// Those of the last time.
     awaited: BTreeSet<NodeKey>,
     unanswered: BTreeMap<NodeKey, u32>,
+    /// The last [`Holder::losses`] of each.
+    losses: BTreeMap<NodeKey, u32>,
 }
 
 impl Rounds {
@@ -75,19 +77,18 @@ impl Rounds {
             let (mut pings, mut last_round) = (Pings::new(), Instant::now());
             loop {
                 let stripes = holder.look(|references| Vec::from_iter(references.stripes()));
-                let (all, is_tick) = (stripes.iter().copied(), pings.collect(&locator));
+                let (all, troubled) = (stripes.iter().copied(), pings.collect(&locator));
                 {
                     let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
                     let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
-                    rounds.add(
-                        siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent),
-                        true,
-                    );
-                    if is_tick {
-                        pings.send(
-                            &locator,
-                            all.flat_map(|it| siblings.nearest(topology, it, layout)).collect(),
-                        );
+                    let hit = siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
+                    rounds.add(hit, true);
+                    if let Some(troubled) = troubled {
+                        let nearest = |stripe: Stripe| siblings.nearest(topology, stripe, layout);
+                        let is_hit =
+                            |it: &Stripe| nearest(*it).iter().any(|node| troubled.contains(&node.key));
+                        rounds.add(all.clone().filter(is_hit), true);
+                        pings.send(&locator, all.flat_map(nearest).collect());
                     }
                 }
                 // Nothing says what an earlier life has left undone.
@@ -129,18 +130,22 @@ impl Rounds {
 
 impl Pings {
     fn new() -> Self {
-        Self { next: Instant::now(), awaited: BTreeSet::new(), unanswered: BTreeMap::new() }
+        Self {
+            next: Instant::now(),
+            awaited: BTreeSet::new(),
+            unanswered: BTreeMap::new(),
+            losses: BTreeMap::new(),
+        }
     }
 
-    /// Counts the answers, and returns true, if it is time for the next pings.
-    fn collect(&mut self, locator: &Locator) -> bool {
-        let is_time = Instant::now() >= self.next;
-        if is_time {
-            let count =
-                |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
-            self.unanswered = self.awaited.difference(&locator.take_heard()).map(count).collect();
-        }
-        is_time
+    /// If it is time for the next pings, it counts the answers, and returns those whose losses have changed.
+    fn collect(&mut self, locator: &Locator) -> Option<BTreeSet<NodeKey>> {
+        let heard = (Instant::now() >= self.next).then(|| locator.take_heard())?;
+        let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
+        self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();
+        let has_changed =
+            |&(node, losses): &(_, u32)| self.losses.insert(node, losses).unwrap_or(0) != losses;
+        Some(heard.into_iter().filter(has_changed).map(|(node, _)| node).collect())
     }
 
     fn send(&mut self, locator: &Locator, nodes: BTreeSet<NodeId>) {

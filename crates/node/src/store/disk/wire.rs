@@ -25,6 +25,8 @@ pub(super) enum Message {
     Located {
         search: u64,
         holdings: Holdings,
+        /// Changes when fragments of the holder have become unreadable, or readable again.
+        losses: u32,
     },
 }
 

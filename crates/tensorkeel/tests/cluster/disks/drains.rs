@@ -20,8 +20,10 @@ async fn a_drain_that_is_undone_halfway_loses_no_fragment() -> Result<()> {
 
 #[tokio::test]
 async fn a_drain_waits_for_what_has_yet_to_be_written() -> Result<()> {
-    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(3) }).await?;
-    cluster.caches[0].open("agent").await?.append(blocks(0..2, 1024)).await?;
+    let node_args = vec!["--cache-stripe=1+0".into()];
+    let cluster =
+        start(ClusterOptions { node_args, disk_bytes_per_s: Some(MIB as u64 / 3), ..with_disks(3) }).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..1, MIB)).await?;
 
     cluster.command(1, &["drain", "host-0"]).await?;
 

@@ -193,3 +193,47 @@ async fn what_is_only_on_disk_outlasts_a_whole_rack_even_one_of_two() -> Result<
     }
     Ok(())
 }
+
+/// Reads of host 0's cache file block while the file that `HANG` names exists.
+const HANGING_READS: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/host-0/") && strstr(path, "/tensorkeel-cache/"))
+        while (!access(getenv("HANG"), F_OK)) usleep(100000);
+    return ((ssize_t (*)(int, void *, size_t, off64_t))dlsym(RTLD_NEXT, "pread64"))(fd, to, len, at);
+}
+"#;
+
+#[tokio::test]
+async fn a_hung_drive_counts_as_failed_is_made_up_for_and_holds_up_no_drain() -> Result<()> {
+    // Not in /tmp, which may forbid libraries.
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let [source, library, hang] =
+        ["hang.c", "hang.so", "hang"].map(|it| dir.path().join(it).display().to_string());
+    fs::write(&source, HANGING_READS)?;
+    let built = std::process::Command::new("cc")
+        .args(["-shared", "-fPIC", "-o", &library, &source, "-ldl"])
+        .status()?;
+    assert!(built.success());
+    let mut options = with_disks(5);
+    options.node_env.extend([("LD_PRELOAD".into(), library), ("HANG".into(), hang.clone())]);
+    let cluster = start(options).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+    eventually("only the agent is left", async || Ok(fragments(&cluster, [0]).await? == [3])).await?;
+
+    fs::write(&hang, "")?;
+
+    assert_eq!(read(&cluster, 0, "agent").await?, [0, 1, 2]);
+    eventually("it has failed", async || Ok(disk(&cluster, 0).await?.failed_drives == 1)).await?;
+    eventually("the others have all", async || Ok(fragments(&cluster, 1..5).await? == [3; 4])).await?;
+    assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
+    Ok(())
+}
