@@ -88,7 +88,7 @@ pub struct NamespaceInfo {
 pub struct Remains {
     /// It knows that it is being emptied, and takes nothing new.
     pub draining: bool,
-    /// Sessions that are at home there, or whose new home is still fetching from there.
+    /// Sessions that are at home there, whose new home is still fetching from there, or of which it may have the only copy.
     pub sessions: u64,
     /// Shards that it owns.
     pub shards: u64,

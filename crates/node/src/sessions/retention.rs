@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{Error, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::sessions::Handoff;
@@ -14,7 +15,7 @@ use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sessions;
-use super::holdings::is_resident;
+use super::holdings::{MAX_SOURCES, is_resident};
 use crate::store::Cached;
 
 /// How much later than its lifetime says a session may be freed.
@@ -72,7 +73,29 @@ impl Sessions {
         self.holdings.with_copy(session, |copy| self.holdings.holds_any(session, copy)).unwrap_or(false)
     }
 
-    /// The sessions of which this node may have the only copy.
+    /// The spares that have a chunk which is not meant for disk. Their homes may have died, or evicted it.
+    pub(crate) fn spares_in_memory(&self) -> Vec<SessionId> {
+        let copies = self.holdings.copies.borrow();
+        let spares = copies.iter().filter(|(_, copy)| copy.role() == Role::Spare);
+        spares.filter(|(_, copy)| only_in_memory(copy).next().is_some()).map(|(id, _)| id.clone()).collect()
+    }
+
+    /// Whether one of a few holders that stay, or else `home`, has all that the spare of `session` has only in memory.
+    pub(crate) async fn is_duplicate(&self, session: &SessionId, home: Option<NodeId>) -> bool {
+        let stays = |node: &NodeId| {
+            let directory = self.directory.machine();
+            directory.topology().member(node.key).is_some_and(|it| it.id == *node && !it.draining)
+        };
+        let question = self.holdings.with_copy(session, |copy| {
+            let holders = copy.sources(1).filter(stays).take(MAX_SOURCES);
+            (Vec::from_iter(only_in_memory(copy)), home.map_or_else(|| holders.collect(), |home| vec![home]))
+        });
+        let Some((chunks, nodes)) = question.filter(|(chunks, _)| !chunks.is_empty()) else { return true };
+        let answers = nodes.into_iter().map(|node| self.holdings.store.has_all(node, &chunks));
+        FuturesUnordered::from_iter(answers).any(std::future::ready).await
+    }
+
+    /// The sessions for which this node answers, as their home or a former one.
     pub(crate) fn irreplaceable(&self) -> Vec<SessionId> {
         let copies = self.holdings.copies.borrow();
         copies.iter().filter(|(_, copy)| copy.role() != Role::Spare).map(|(id, _)| id.clone()).collect()
@@ -111,6 +134,11 @@ impl Sessions {
         let is_on_disk = || copy.chunks().last().is_some_and(|held| held.chunk.stripe.is_some());
         id.as_chain().is_some() && is_due && !is_on_disk() && !self.holdings.holds_any(id, copy)
     }
+}
+
+fn only_in_memory(copy: &SessionCopy<Cached>) -> impl Iterator<Item = ChunkId> {
+    let chunks = copy.chunks().iter().filter(|held| held.chunk.stripe.is_none() && is_resident(held));
+    chunks.map(|held| held.chunk.id)
 }
 
 /// Whether it is time to ask a chain's former homes again for what they did not give. They are asked less and less often.

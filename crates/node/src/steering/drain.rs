@@ -51,6 +51,8 @@ pub(crate) struct Drain {
     changed: Notify,
     /// Who has not answered in this pass.
     silent: RefCell<HashSet<NodeId>>,
+    /// The spares here of which another node has been seen to have every chunk, during this drain.
+    duplicates: RefCell<HashSet<SessionId>>,
     obstacle: RefCell<Option<String>>,
 }
 
@@ -64,7 +66,7 @@ impl Drain {
         orders: Rc<Orders>,
         survey: Rc<Survey>,
     ) -> Rc<Self> {
-        let (stopping, changed, silent, obstacle) = Default::default();
+        let (stopping, changed, silent, duplicates, obstacle) = Default::default();
         let this = Rc::new(Self {
             me,
             directory,
@@ -76,6 +78,7 @@ impl Drain {
             stopping,
             changed,
             silent,
+            duplicates,
             obstacle,
         });
         let drain = this.clone();
@@ -118,7 +121,7 @@ impl Drain {
         let backs_up = |config: &&ShardConfig| config.backups.contains(&self.me);
         Remains {
             draining: self.is_draining(),
-            sessions: self.sessions.irreplaceable().len() as u64,
+            sessions: self.owed().len() as u64,
             shards: self.owned().len() as u64,
             backup_seats: directory.topology().shards().filter(backs_up).count() as u64,
             saved_shards: self.saves.tally().saved_shards,
@@ -174,6 +177,7 @@ impl Drain {
                 sleep(if is_idle { PAUSE_AFTER_FAILURE } else { PAUSE }).await;
             }
             self.obstacle.take();
+            self.duplicates.take();
         }
     }
 
@@ -195,17 +199,30 @@ impl Drain {
     }
 
     async fn hand_over_sessions(&self) -> Result<()> {
-        let handovers = stream::iter(self.sessions.irreplaceable()).map(|session| self.hand_over(session));
+        let handovers = stream::iter(self.owed()).map(|session| self.hand_over(session));
         let outcomes = handovers.buffer_unordered(SESSIONS_AT_ONCE);
         outcomes.fold(Ok(()), async |first, outcome| first.and(outcome)).await
     }
 
+    /// The sessions of which this node may have the only copy.
+    fn owed(&self) -> Vec<SessionId> {
+        let mut spares = if self.is_draining() { self.sessions.spares_in_memory() } else { Vec::new() };
+        spares.retain(|id| !self.duplicates.borrow().contains(id));
+        [self.sessions.irreplaceable(), spares].concat()
+    }
+
     async fn hand_over(&self, id: SessionId) -> Result<()> {
+        if self.is_mere_spare(&id, None).await {
+            return Ok(());
+        }
         let session = match self.sessions.look_up(&id, Instant::now() + ORDER_TIMEOUT).await {
             Err(Error::Miss(_)) => return Ok(()),
             session => session?,
         };
-        if self.sessions.role(&id).is_none_or(|role| role == Role::Spare) || !self.is_draining() {
+        if self.is_mere_spare(&id, Some(session.home)).await
+            || self.sessions.role(&id).is_none()
+            || !self.is_draining()
+        {
             return Ok(());
         }
         // The terms must be as old as the record that orders the targets.
@@ -223,7 +240,16 @@ impl Drain {
         }
         self.offer(targets, || Order::TakeOver(id.clone(), handoff.clone())).await?;
         self.sessions.relinquish(&id, handoff).await;
+        self.duplicates.borrow_mut().insert(id);
         Ok(())
+    }
+
+    /// Whether the copy here is a spare that can be left behind. If so, that is not asked again.
+    async fn is_mere_spare(&self, id: &SessionId, home: Option<NodeId>) -> bool {
+        let is_mere =
+            self.sessions.role(id) == Some(Role::Spare) && self.sessions.is_duplicate(id, home).await;
+        self.duplicates.borrow_mut().extend(is_mere.then(|| id.clone()));
+        is_mere
     }
 
     /// Puts first the earliest target that has ample room for `bytes`, or else the roomiest.

@@ -155,6 +155,11 @@ impl Store {
         self.possessions.ask(node, chunks, patience).await
     }
 
+    /// Whether `node` says that it has all of `chunks` in its memory.
+    pub(crate) async fn has_all(&self, node: NodeId, chunks: &[ChunkId]) -> bool {
+        self.possessions.has_all(node, chunks).await
+    }
+
     /// How much more this node could take without evicting more than spares and replicas.
     pub(crate) fn available_bytes(&self) -> u64 {
         self.memory

@@ -149,6 +149,24 @@ async fn a_drain_does_not_wait_for_a_chunk_that_has_rotted() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_drain_hands_over_a_spare_that_is_the_last_copy() -> Result<()> {
+    let cluster = small(6).await?;
+    cluster.caches[2].put(blocks(0..4, 4096)).await?;
+    cluster.caches[3].open("orphan").await?.append(blocks(10..14, 4096)).await?;
+    assert_eq!(cluster.caches[0].resolve(&keys(0..4)).await?.len(), 4);
+    assert_eq!(cluster.caches[0].read("orphan").await?.len(), 4);
+    evict_everything(&cluster, 2).await?;
+    cluster.kill(3).await?;
+    shards_leave(&cluster, 3).await?;
+
+    drain_and_kill(&cluster).await?;
+
+    assert_eq!(numbers(&cluster.caches[1].resolve(&keys(0..4)).await?), [0, 1, 2, 3]);
+    assert_eq!(numbers(&cluster.caches[1].read("orphan").await?), [10, 11, 12, 13]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_chains_new_home_releases_the_former_only_once_it_has_its_blocks() -> Result<()> {
     let cluster = small(4).await?;
     cluster.caches[0].put(blocks(0..192, 4096)).await?;

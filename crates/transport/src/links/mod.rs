@@ -114,7 +114,7 @@ pub enum Channel {
     Chains,
     /// What a node lists for a session whose shard is down.
     Lists,
-    /// Whether a node has any of some chunks.
+    /// Which of some chunks a node has.
     Possession,
 }
 

@@ -1,4 +1,4 @@
-//! Asks another node whether it has any of some chunks, and tells its "no" from its silence.
+//! Asks another node whether it has any or all of some chunks, and tells its "no" from its silence.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -46,7 +46,7 @@ pub(crate) enum Patience {
 /// Both ends of that question.
 pub(in crate::store) struct Possessions {
     fetcher: Rc<Fetcher>,
-    calls: Rc<Calls<Vec<ChunkId>, Possession>>,
+    calls: Rc<Calls<Vec<ChunkId>, Vec<Possession>>>,
     silent_until: RefCell<HashMap<NodeId, Instant>>,
 }
 
@@ -59,33 +59,22 @@ impl Possessions {
                 None if promises.is_pending(id) => Possession::Unknown,
                 None => Possession::Lacks,
             };
-            std::future::ready(Ok(chunks.into_iter().map(possession).max().unwrap_or(Possession::Lacks)))
+            std::future::ready(Ok(chunks.into_iter().take(MAX_CHUNKS).map(possession).collect()))
         });
         Self { fetcher, calls, silent_until: RefCell::default() }
     }
 
+    /// The most that `node` has of any of `chunks`.
     pub(in crate::store) async fn ask(
         &self,
         node: NodeId,
         chunks: &[ChunkId],
         patience: Patience,
     ) -> Possession {
-        let was_silent = self.silent_until.borrow().get(&node).is_some_and(|until| *until > Instant::now());
-        if patience == Patience::Once && (was_silent || self.fetcher.is_shunned(node)) {
-            return Possession::Unknown;
-        }
         let mut most = Possession::Lacks;
         for part in chunks.chunks(MAX_CHUNKS) {
-            let Some(answer) = self.call(node, part, patience).await else {
-                let (mut silent, now) = (self.silent_until.borrow_mut(), Instant::now());
-                silent.retain(|_, until| *until > now);
-                silent.insert(node, now + SILENCE_MEMORY);
-                return Possession::Unknown;
-            };
-            // A fetch from it may follow.
-            self.fetcher.plan.borrow_mut().pardon(node);
-            self.silent_until.borrow_mut().remove(&node);
-            most = most.max(answer);
+            let Some(answer) = self.ask_part(node, part, patience).await else { return Possession::Unknown };
+            most = answer.into_iter().fold(most, Possession::max);
             if most == Possession::Has {
                 break;
             }
@@ -93,7 +82,37 @@ impl Possessions {
         most
     }
 
-    async fn call(&self, node: NodeId, chunks: &[ChunkId], patience: Patience) -> Option<Possession> {
+    pub(in crate::store) async fn has_all(&self, node: NodeId, chunks: &[ChunkId]) -> bool {
+        for part in chunks.chunks(MAX_CHUNKS) {
+            if self.ask_part(node, part, Patience::Once).await != Some(vec![Possession::Has; part.len()]) {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn ask_part(
+        &self,
+        node: NodeId,
+        chunks: &[ChunkId],
+        patience: Patience,
+    ) -> Option<Vec<Possession>> {
+        let was_silent = self.silent_until.borrow().get(&node).is_some_and(|until| *until > Instant::now());
+        if patience == Patience::Once && (was_silent || self.fetcher.is_shunned(node)) {
+            return None;
+        }
+        let answer = self.call(node, chunks, patience).await;
+        let (mut silent, now) = (self.silent_until.borrow_mut(), Instant::now());
+        silent.retain(|other, until| *until > now && *other != node);
+        match answer {
+            // A fetch from it may follow.
+            Some(_) => self.fetcher.plan.borrow_mut().pardon(node),
+            None => _ = silent.insert(node, now + SILENCE_MEMORY),
+        }
+        answer
+    }
+
+    async fn call(&self, node: NodeId, chunks: &[ChunkId], patience: Patience) -> Option<Vec<Possession>> {
         let calls = async {
             loop {
                 let answer = self.calls.call(node, chunks.to_vec(), Instant::now() + CALL_TIMEOUT).await;

@@ -1,0 +1,11 @@
+# A drain left the last copy behind if that was a spare
+
+**How it showed.** A host had read a session or a prompt. The home died, or evicted it. The reader was drained and stopped, and all of it was missed.
+
+**Cause.** A drain took every spare for a duplicate.
+
+**Fix.** It asks a few holders that stay, and then the home, whether one has each chunk that the spare has only in memory. If none does, the spare is handed over like a former home's copy. It is a spare on its next host too.
+
+**Test.** `a_drain_hands_over_a_spare_that_is_the_last_copy` in `cluster/holders.rs`.
+
+**Cost.** A question for each spare. A drain of a full cluster also waits for room for those that are handed over.
