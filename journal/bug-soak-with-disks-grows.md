@@ -14,6 +14,6 @@
 **Fix.** A buffer that was idle for a second is freed, and the notes are in a tree. The last two rows are left: both are bounded by what the drives hold.
 
 **Test.** `the_buffers_of_a_burst_are_freed_and_the_one_in_steady_use_is_kept`. In the same soak the heap then went from 21,248 to 21,361 KiB in minutes 10 to 16.
-After that the machine was so starved that turns fell back, and the tables of their keys took 2 MB. **So no whole soak has confirmed the fix.**
+After that the machine was so starved that 24,101 turns fell back and one failed. Their chains tripled the directory's entries, and that soak **failed**, on the heap (6.9%) and five other figures. **So no whole soak has confirmed the fix.**
 
 **Cost.** The first reads of a burst allocate their buffers anew.
