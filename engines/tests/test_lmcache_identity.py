@@ -81,3 +81,19 @@ def test_an_adapter_gets_no_object_of_the_plain_model_from_another_host(cluster,
 
         assert (tuned.cached_tokens, tuned.tokens != plain.tokens) == (0, True)
         assert second.generate(tokens)[:3] == (plain.tokens, plain.text, 512)
+
+
+@pytest.mark.xfail(strict=False, reason="LMCache's keys leave out the adapter")
+def test_an_adapter_is_kept_apart_without_the_plugin(cluster, tmp_path):
+    train(tmp_path, seed=1)
+    tokens, lora = prompt("no plugin"), ["--enable-lora", "--lora-modules", f"tuned={tmp_path}"]
+    with (
+        running(*(Lmcache(adapter(cluster.socket(host))) for host in (0, 1))) as servers,
+        running(
+            *(Vllm(TINY, flags=[*lora, *it.vllm_flags], environment={"VLLM_PLUGINS": ""}) for it in servers)
+        ) as (first, second),
+    ):
+        first.generate(tokens)
+        until(lambda: stored_bytes(servers[0]) >= 512 * 4096)
+
+        assert second.generate(tokens, model="tuned").cached_tokens == 0
