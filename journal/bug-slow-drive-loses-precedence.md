@@ -10,3 +10,6 @@ Work that an engine waits for still shares the rate with turns.
 **Tests.** `drives::a_turn_keeps_its_precedence_while_a_busy_drive_answers`, and the shaper's `behind_a_turn_that_is_slow_between_pieces_the_background_gets_only_what_would_be_lost`. The test that failed is unchanged.
 
 **Cost.** Under a cap, a drive's writes pause for the whole of a turn's read, even if the cap is not reached. Without a cap, a counter for each read.
+
+**What the fix broke.** Background work first waited until no turn was reading the drive. Reads that overlapped then kept every write waiting, however far they were below the cap.
+Each piece now waits only for the reads that were under way when it came, as `turns_whose_reads_overlap_leave_writes_the_rest_of_the_rate` shows. Under such reads a drive writes about one piece in the time of one read.

@@ -1,5 +1,6 @@
 //! All I/O on one file: paced, counted, timed, and subject to injected faults. Offsets and lengths are whole pages.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -32,8 +33,7 @@ pub(crate) struct Device {
     shaper: Arc<Shaper>,
     /// While others hold this too, nothing yields to turns.
     pub(crate) precedence: Arc<()>,
-    /// How many reads for turns are under way.
-    turns: Mutex<usize>,
+    turns: Mutex<TurnReads>,
     turns_ended: Condvar,
     pub(crate) pool: Pool,
     health: Mutex<Health>,
@@ -44,15 +44,23 @@ pub(crate) struct Device {
     pub(crate) errors: AtomicU64,
 }
 
+/// The reads for turns, numbered as they begin.
+#[derive(Default)]
+struct TurnReads {
+    begun: u64,
+    under_way: BTreeSet<u64>,
+}
+
 /// See [`Device::begin_turn`].
 pub(crate) struct TurnRead<'a> {
     device: &'a Device,
+    number: u64,
     _hold: TurnHold<'a>,
 }
 
 impl Drop for TurnRead<'_> {
     fn drop(&mut self) {
-        *self.device.turns.lock() -= 1;
+        self.device.turns.lock().under_way.remove(&self.number);
         self.device.turns_ended.notify_all();
     }
 }
@@ -93,11 +101,15 @@ impl Device {
         *self.health.lock() = Health::default();
     }
 
-    /// Under a cap, and while the result lives, this drive's background work waits. That of other drives gets the time
+    /// Under a cap, and while the result lives, each new piece of this drive's background work waits. That of other drives gets the time
     /// that the turn leaves unused, so no drive waits for a slow one.
     pub(crate) fn begin_turn(&self) -> TurnRead<'_> {
-        *self.turns.lock() += 1;
-        TurnRead { device: self, _hold: self.shaper.hold_for_turn() }
+        let mut turns = self.turns.lock();
+        let number = turns.begun;
+        turns.begun += 1;
+        turns.under_way.insert(number);
+        drop(turns);
+        TurnRead { device: self, number, _hold: self.shaper.hold_for_turn() }
     }
 
     pub(crate) fn read(&self, mut offset: u64, into: &mut [u8], urgency: Urgency) -> io::Result<()> {
@@ -194,7 +206,12 @@ impl Device {
     fn pass(&self, bytes: usize, asked: Urgency) {
         if self.shaper.bytes_per_s().is_some() {
             let mut turns = self.turns.lock();
-            while *turns > 0 && self.urgency(asked) == Urgency::Background && !self.is_hung() {
+            // Not for those that begin meanwhile: reads that overlap may never cease, however far they are below the cap.
+            let earlier = ..turns.begun;
+            while turns.under_way.range(earlier).next().is_some()
+                && self.urgency(asked) == Urgency::Background
+                && !self.is_hung()
+            {
                 self.turns_ended.wait_for(&mut turns, PRECEDENCE_POLL);
             }
         }

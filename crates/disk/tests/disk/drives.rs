@@ -1,5 +1,7 @@
 //! Several drives, their faults, and the cap on their rate.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::*;
@@ -133,4 +135,28 @@ fn a_turn_keeps_its_precedence_while_a_busy_drive_answers() {
             assert!(turn_ended.join().unwrap() < background_ended, "with {delay:?}");
         });
     }
+}
+
+#[test]
+fn turns_whose_reads_overlap_leave_writes_the_rest_of_the_rate() {
+    let mut host = Host::new(1, 4 * MIB);
+    let (old, new) = (Item(0, 20 * KIB), Item(1, 20 * KIB));
+    write(&host.open().0, &[old]).unwrap();
+    host.options.bytes_per_s = Some(1_000_000_000);
+    let (drives, _) = host.open();
+    drives.inject(None, Some(Fault::Slow(Duration::from_millis(20))));
+    let (is_written, patience) = (AtomicBool::new(false), Instant::now() + Duration::from_secs(30));
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while !is_written.load(Relaxed) && Instant::now() < patience {
+                    drives.read(old.id(), Urgency::Turn).unwrap();
+                }
+            });
+            std::thread::sleep(Duration::from_millis(3));
+        }
+        write(&drives, &[new]).unwrap();
+        is_written.store(true, Relaxed);
+    });
+    assert!(Instant::now() < patience, "the write waited until the reads had ceased");
 }
