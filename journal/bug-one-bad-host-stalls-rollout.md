@@ -10,3 +10,6 @@ A timeout on waiting was rejected: a replica that wants only a late shard rightl
 **Tests:** `replicas_that_reach_no_holder_hold_up_nobody_and_are_fed_by_the_others`.
 
 **Cost:** protocol: one more kind of `News`. While all holders are down, the replicas take turns at the front, with a new plan each time.
+
+**A sibling.** A replica passed over a parent for good after two failures. If it reached no holder either, it never finished. It now tries the two by turns:
+`a_replica_that_reaches_no_holder_returns_to_a_parent_that_has_failed_it`.

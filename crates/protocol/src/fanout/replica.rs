@@ -19,7 +19,7 @@ use crate::Time;
 const THROUGHPUT_WINDOW: Duration = Duration::from_millis(450);
 /// A feed is judged by the best of this many windows in a row, so that a burst of turns is not taken for slowness.
 const BACKLOG_WINDOWS: usize = 3;
-/// After this many failures, a parent that the tracker still names is passed over.
+/// After this many failures, a parent that the tracker still names is passed over for the holders.
 const MAX_PARENT_FAILURES: u32 = 2;
 
 /// A node that is getting some shards of a topic.
@@ -358,8 +358,9 @@ impl Replica {
         for &Supply { from, ref shards, stripe, express } in supplies {
             covered = covered.union(shards);
             let mut shards = shards.intersection(&remote);
-            if let Some(from) = from.filter(|parent| failures(parent) < MAX_PARENT_FAILURES) {
-                feeds.insert(Feed { from, shards, stripe, express });
+            let from_parent = from.map(|from| Feed { from, shards: shards.clone(), stripe, express });
+            if from.is_some_and(|parent| failures(&parent) < MAX_PARENT_FAILURES) {
+                feeds.extend(from_parent);
                 continue;
             }
             // One feed for each holder keeps the chunks in order, which is how the row behind asks for them.
@@ -371,6 +372,15 @@ impl Replica {
                     let assigned = by_holder.entry(holder).or_default();
                     *assigned = assigned.union(&shards.take(held));
                 }
+            }
+            // If the holders are no better, they and the parent are tried by turns.
+            let retry = |node: &NodeId| self.failures.get(node).map(|failures| failures.retry);
+            let is_no_better = |holder: &NodeId| {
+                failures(holder) >= MAX_PARENT_FAILURES && retry(holder) >= from.as_ref().and_then(retry)
+            };
+            if from.is_some() && (!shards.is_empty() || by_holder.keys().any(is_no_better)) {
+                feeds.extend(from_parent);
+                continue;
             }
             feeds.extend(by_holder.into_iter().map(|(from, shards)| Feed { from, shards, stripe, express }));
             whole &= shards.is_empty();

@@ -183,3 +183,19 @@ fn a_replica_that_can_reach_only_a_holder_still_completes() {
     fleet.finish(&[]);
     assert_eq!(fleet.shards_of(7), everything());
 }
+
+#[test]
+fn a_replica_that_reaches_no_holder_returns_to_a_parent_that_has_failed_it() {
+    for shape in [ROWS, CHAIN, Shape::Tree] {
+        let mut fleet = rollout(2, shape);
+        fleet.nodes[2].reaches_holders = false;
+        for _ in 0..3 {
+            fleet.run_for(0.25);
+            fleet.nodes[3].health = Health::Paused;
+            fleet.run_for(2.0);
+            fleet.nodes[3].health = Health::Well;
+        }
+        fleet.finish(&[]);
+        assert!(fleet.shards_of(2) == everything());
+    }
+}
