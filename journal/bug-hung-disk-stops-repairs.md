@@ -10,3 +10,7 @@ files that others have replaced. A wait for a lock is no progress while the disk
 **Tests:** `a_hung_disk_is_replaced_and_keeps_neither_its_engines_nor_its_drain_waiting`.
 
 **Cost:** a load from the own disk copies each chunk once more, and has two threads for each lane. A holder reads one page every 5 s. A disk whose `fsync` takes that long is passed over. Protocol: a ping's answer says whether the disk works.
+
+**Found afterwards.** `explain` and the overview still counted the copy on a hung disk. A node's vitals now come with whether its disk works:
+`the_copy_on_a_disk_that_nobody_reads_is_not_reported_for_as_long_as_it_hangs`.
+By reading, a job that ran while its upload was saved could end the suspicion of a placement group that had lost a file. That suspicion now begins after the job. No test shows this.

@@ -68,7 +68,8 @@ enum Question {
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    Vitals(Box<Vitals>, Vec<Event>),
+    /// With whether its saved weights count, which they do unless their disk hangs.
+    Vitals(Box<Vitals>, Vec<Event>, bool),
     /// How many of its first blocks are here.
     Session(u32, Vec<Event>),
 }
@@ -124,7 +125,9 @@ impl Inspector {
             directory.history().latest(EVENTS_OF_EACH_KIND, about, me, directory.machine().topology())
         };
         match question {
-            Question::Vitals => Answer::Vitals(Box::new(self.vitals()), events(None)),
+            Question::Vitals => {
+                Answer::Vitals(Box::new(self.vitals()), events(None), !self.admin.saves.disk().is_hung())
+            }
             Question::Session(id) => Answer::Session(self.admin.sessions.blocks_here(id), events(Some(id))),
         }
     }

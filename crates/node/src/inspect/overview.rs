@@ -46,9 +46,9 @@ impl Inspector {
         let mut answering = BTreeSet::new();
         let view = |(member, answer): (tensorkeel_core::Member, _)| MemberView {
             vitals: match answer {
-                Some(Answer::Vitals(vitals, theirs)) => {
+                Some(Answer::Vitals(vitals, theirs, has_working_disk)) => {
                     events.extend(theirs);
-                    answering.insert(member.id);
+                    answering.extend(has_working_disk.then_some(member.id));
                     Some(*vitals)
                 }
                 _ => None,

@@ -441,8 +441,9 @@ impl Repairer {
     fn survey(&mut self, hosts: &Hosts) -> Vec<PlacementGroupId> {
         let (me, mut tally, mut forwards, mut backwards) =
             (self.saves.replica_writer.me, Tally::default(), vec![], vec![]);
-        let now_saved =
-            self.saved().into_iter().map(|(_, it)| it.id).filter(|id| self.incomplete.contains(id));
+        // A job that is under way knows only the files that are left, and would end the suspicion.
+        let is_due = |id: &PlacementGroupId| self.incomplete.contains(id) && !self.busy.contains_key(id);
+        let now_saved = self.saved().into_iter().map(|(_, it)| it.id).filter(is_due);
         for id in Vec::from_iter(now_saved) {
             self.incomplete.remove(&id);
             self.suspect.insert(id);

@@ -152,7 +152,7 @@ impl Disk {
     }
 
     /// Whether a call has lasted so long that no copy here can be relied on.
-    pub(super) fn is_hung(&self) -> bool {
+    pub(crate) fn is_hung(&self) -> bool {
         self.calls.older_than(self.hung_after.get().copied().unwrap_or(HANG.end)) > 0
     }
 

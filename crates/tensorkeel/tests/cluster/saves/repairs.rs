@@ -83,6 +83,29 @@ async fn a_hung_disk_is_replaced_and_keeps_neither_its_engines_nor_its_drain_wai
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_copy_on_a_disk_that_nobody_reads_is_not_reported_for_as_long_as_it_hangs() -> Result<()> {
+    let (cluster, _, _) = saved_on(2, &["--repair-after=1s"]).await?;
+    let client = cluster.connect(0).await?;
+    let is_reported = async |copies, is_settled| -> Result<bool> {
+        let versions = client.overview().await?.versions.unwrap_or_default();
+        Ok(versions.first().is_some_and(|it| it.copies == copies)
+            && (client.status().await?.unsettled_shards == 0) == is_settled)
+    };
+    let (pipe, paths) = (cluster.data_dir(1)?.join("pipe"), files_on(&cluster, 1));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU)?;
+    for path in &paths {
+        fs::rename(path, path.with_extension("aside"))?;
+        fs::hard_link(&pipe, path)?;
+    }
+
+    until("one copy counts", async || is_reported(1, false).await).await?;
+
+    paths.iter().try_for_each(|path| fs::rename(path.with_extension("aside"), path))?;
+    let _writer = fs::File::options().read(true).write(true).open(&pipe)?;
+    until("both count again", async || is_reported(2, true).await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rot_in_different_places_of_both_copies_of_one_shard_is_mended() -> Result<()> {
     let (cluster, files, _) = saved_on(2, &["--scrub-interval=200ms", "--repair-after=1s"]).await?;
     let whole = |shard: usize| fs::read(paths_of(&cluster, 0, &files.0[shard].1).remove(0));
