@@ -14,3 +14,6 @@
 **Still excused.** A partition excuses a miss by keys, since the record does not say who held those. A node's own stall still excuses a fallback: in an emulated guest, a processor that the host withholds looks like one that is busy.
 
 **Cost.** Records have three new kinds of fault: `flapping_links`, `hang` and `caller_stall`.
+
+**What that broke.** The check pauses a node to copy its disk, for over a second with cache disks. That was recorded as a hang, and so would have excused no miss. It is a stall again.
+Records of `--disks=large --seed=2` had four or five such hangs each. No test shows this, since it depends on how long a copy takes.

@@ -176,7 +176,7 @@ pub enum FaultKind {
     FailingCache,
     ForeignCache,
     StopAll,
-    // Not injected: a node was seen to stand still, for want of a processor.
+    // Not injected: a node was seen to stand still, for want of a processor or while its disk was copied.
     Stall,
     // Not injected: a node was seen to stand still, although it could have run.
     Hang,

@@ -179,7 +179,7 @@ impl<'a> Nemesis<'a> {
             [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS, ON_TURNS].map(Deck::of);
         cluster.metadata().snapshot(Members::All).await?;
         for host in 0..HOSTS {
-            cluster.snapshot(host).await?;
+            self.stage.snapshot(host).await?;
         }
         for count in 1.. {
             self.rest().await;
@@ -195,7 +195,7 @@ impl<'a> Nemesis<'a> {
             self.single(FaultKind::WrongClock, &[host]).await?;
             self.play(episode, &hosts).await?;
             if self.rng.random_ratio(1, 3) && !is_snug {
-                cluster.snapshot(hosts[2]).await?;
+                self.stage.snapshot(hosts[2]).await?;
             }
             let extras = [
                 (self.stage.disks.is_some(), &mut on_disks),

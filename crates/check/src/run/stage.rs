@@ -41,6 +41,8 @@ pub(super) struct Stage {
     chains: Counter,
     ending: AtomicBool,
     over: AtomicBool,
+    /// When the last snapshot of each host ended. It is the end of time during one.
+    snapshots: Mutex<[Micros; HOSTS]>,
     began: Instant,
 }
 
@@ -78,6 +80,7 @@ impl Stage {
             chains: Counter::default(),
             ending: false.into(),
             over: false.into(),
+            snapshots: Mutex::default(),
             began: Instant::now(),
         })
     }
@@ -101,6 +104,18 @@ impl Stage {
 
     pub(super) fn is_over(&self) -> bool {
         self.over.load(Relaxed)
+    }
+
+    /// Copies a host's disk, for which its node is paused.
+    pub(super) async fn snapshot(&self, host: Host) -> Result<()> {
+        self.snapshots.lock()[host] = Micros::MAX;
+        let outcome = self.cluster.snapshot(host).await;
+        self.snapshots.lock()[host] = self.now();
+        Ok(outcome?)
+    }
+
+    pub(super) fn has_paused_for_snapshot(&self, host: Host, since: Micros) -> bool {
+        self.snapshots.lock()[host] > since
     }
 
     pub(super) fn new_session(&self) -> SessionNo {

@@ -52,7 +52,8 @@ async fn watch_node(stage: Arc<Stage>, host: Host) {
             && end - start > NODE_STALL
         {
             let starved = before.zip(after).and_then(|(before, after)| after.checked_sub(before));
-            let is_hang = starved.is_some_and(|starved| starved < (end - start) / 4);
+            let is_hang = starved.is_some_and(|starved| starved < (end - start) / 4)
+                && !stage.has_paused_for_snapshot(host, start);
             note(&stage, if is_hang { FaultKind::Hang } else { FaultKind::Stall }, &[host], start, end);
         }
         answered = now;
