@@ -7,7 +7,8 @@ A superseded handle got `ValueError` instead of `Moved` at the end of its unconf
 
 **Fix.** `sessions::comparing` decides by chunk ids where it can, and otherwise by manifests from memory, peers or drives. If one cannot be had, the call is a `Miss`.
 A fork that finds its blocks equal opens the child with `Reopen`, which names the list that it has compared. Only a current handle's position is checked locally.
+A fork that cannot compare asks the directory again, since the child may have been freed or rewritten meanwhile. It is a `Miss` only if the record still stands.
 
 **Test.** `python/tests/test_equal_blocks.py`.
 
-**Cost.** The directory has one more operation. Such an append or fork may ask a holder for manifests.
+**Cost.** The directory has one more operation. Such an append or fork may ask a holder for manifests. A fork waits twice for a silent one.

@@ -1,5 +1,8 @@
 """Blocks are compared by their versions, however they were cut into chunks and wherever their bytes are."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import tensorkeel as tk
 from support import Contents, fresh, holds, retried, until
@@ -57,6 +60,26 @@ def test_a_fork_opens_a_child_that_has_its_blocks_in_other_chunks(
         child.append(*fresh(1))
     with pytest.raises(tk.Conflict):
         retried(lambda: cache.fork("parent", "other"))
+
+
+def test_a_fork_creates_a_child_that_is_freed_while_it_is_being_compared() -> None:
+    options = {"hosts": 3, "memory": "16MiB", "metadata_members": 1, "node_args": ["--spare-copies=never"]}
+    with tk.LocalCluster(**options) as cluster, ThreadPoolExecutor() as pool:  # type: ignore[arg-type]
+        here, there, third = (cluster.connect(host).cache("m") for host in range(3))
+        parent, child = [name for name in map(str, range(99)) if cluster.owner_of("m", name) != 1][:2]
+        contents, session = fresh(2), there.open(child)
+        here.open(parent).append(*contents)
+        session.append(*(contents + fresh(1)))
+        session.truncate(2)
+        cluster.pause(1)
+
+        began, fork = time.monotonic(), pool.submit(retried, lambda: here.fork(parent, child))
+        time.sleep(0.02)
+        retried(lambda: third.free(child))
+
+        # A silent holder is waited for at least this long. If the free came later, the miss is right.
+        if time.monotonic() - began < 0.1 or not isinstance(fork.exception(), tk.Miss):
+            assert fork.result().name == child
 
 
 def test_a_superseded_handle_is_moved_wherever_it_appends(cache: tk.Cache, remote: tk.Cache) -> None:

@@ -53,7 +53,7 @@ impl Sessions {
         blocks: &[(ChunkRef, Chunk)],
         deadline: Instant,
     ) -> Result<(Reply, SessionLock)> {
-        let mut lock = self.lock(child, deadline).await?;
+        let (mut lock, mut missed) = (self.lock(child, deadline).await?, None);
         loop {
             let (parts, chunks) = blocks.iter().cloned().unzip();
             let mut reply;
@@ -62,15 +62,20 @@ impl Sessions {
                 return Ok((reply, lock));
             }
             // The directory compares whole chunks.
-            let listed = match &reply.session {
-                Some(record) if self.has_blocks(child, record, blocks, deadline).await? => {
-                    record.chunks.clone()
+            let conflict = || Error::Conflict(format!("{child} exists, with other blocks"));
+            let record = reply.session.ok_or_else(conflict)?;
+            match self.has_blocks(child, &record, blocks, deadline).await {
+                Ok(true) => {
+                    let op = SessionOp::Reopen(record.chunks.clone());
+                    (reply, lock) = self.commit(lock, op, Vec::new(), deadline).await?;
+                    if reply.verdict == Verdict::Applied {
+                        return Ok((reply, lock));
+                    }
                 }
-                _ => return Err(Error::Conflict(format!("{child} exists, with other blocks"))),
-            };
-            (reply, lock) = self.commit(lock, SessionOp::Reopen(listed), Vec::new(), deadline).await?;
-            if reply.verdict == Verdict::Applied {
-                return Ok((reply, lock));
+                Ok(false) => return Err(conflict()),
+                // Its holders may have let the chunks go only because it has been freed or rewritten since.
+                Err(Error::Miss(_)) if missed.as_ref() != Some(&record) => missed = Some(record),
+                Err(error) => return Err(error),
             }
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable(format!("{child} kept changing")));
