@@ -7,6 +7,6 @@
 **Fix.** A turn's `resolve`, `prefix_len` and `append` give one deadline to all of their steps, and so does `watch.changes`.
 A stream's waits share its timeout. The time that its caller spends between them is not counted, so a slow reader still gets what has arrived.
 
-**Test.** `all_steps_of_a_turns_call_have_one_deadline` and `a_stream_waits_for_no_longer_than_its_timeout_in_all` in `crates/client/tests/scripted`.
+**Test.** `all_steps_of_a_turns_call_have_one_deadline`, `a_watch_whose_node_always_has_more_ends_by_its_timeout` and `a_stream_waits_for_no_longer_than_its_timeout_in_all` in `crates/client/tests/scripted`.
 
 **Cost.** Calls that used to succeed late now fail. An append whose timeout is under a second has no time left to put its blocks when its shard is silent.

@@ -3,13 +3,15 @@
 use std::time::{Duration, Instant};
 
 use tensorkeel_client::{Error, Key};
-use tensorkeel_core::Result;
-use tensorkeel_core::engine::{Call, KeyRequest, Request, Response, SessionRequest, View};
+use tensorkeel_core::engine::{
+    Call, Changes, KeyRequest, Request, Response, SessionRequest, View, WatchCursor,
+};
+use tensorkeel_core::{Incarnation, NodeId, NodeKey, Result};
 use tokio::join;
 use tokio::time::sleep;
 
 use crate::blocks;
-use crate::node::{Host, Node, view_of};
+use crate::node::{Host, NAMESPACE, Node, view_of};
 
 const DELAY: Duration = Duration::from_millis(100);
 
@@ -84,6 +86,26 @@ async fn a_stream_waits_for_no_longer_than_its_timeout_in_all() {
 
     // Only the time in which nobody waited for the node may be added.
     assert!(deadlines[2].saturating_sub(deadlines[0]) <= began.elapsed() - 3 * DELAY);
+}
+
+#[tokio::test]
+async fn a_watch_whose_node_always_has_more_ends_by_its_timeout() {
+    let (client, mut node) = Host::new().connect().await;
+    let watch = client.cache(NAMESPACE).unwrap().watch().with_timeout(DELAY);
+    let cursor = WatchCursor { node: NodeId { key: NodeKey(1), incarnation: Incarnation(1) }, position: 0 };
+    let page = Changes { is_reset: false, entries: Vec::new(), cursor, is_current: false };
+    let script = async {
+        // Far more than fit into the timeout, each far within it.
+        for _ in 0..1000 {
+            sleep(DELAY / 100).await;
+            node.serve(Ok(Response::Changes(Box::new(page.clone())))).await;
+        }
+    };
+
+    tokio::select! {
+        changes = watch.changes() => assert!(changes.is_empty()),
+        () = script => panic!("it is still asking"),
+    }
 }
 
 #[tokio::test]
