@@ -7,13 +7,14 @@ import signal
 import subprocess
 import sys
 import threading
+from collections.abc import Awaitable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import FrameType
 
 import pytest
 import tensorkeel as tk
-from support import MIB, fresh, holds, until
+from support import MIB, fresh, holds, retried, until
 from tensorkeel import aio
 
 
@@ -30,6 +31,58 @@ def test_a_cancelled_free_spares_a_later_session(lone_node: tk.LocalCluster) -> 
 
         await (await opening).append(*contents)
         assert holds(await cache.read("agent"), contents)
+
+    asyncio.run(story())
+
+
+async def give_up(call: Awaitable[object]) -> None:
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(call, 0.05)
+
+
+@pytest.mark.parametrize("call", ["drop", "expire"])
+def test_a_cancelled_drop_or_lifetime_spares_a_later_session(
+    small_cluster: tk.LocalCluster, call: str
+) -> None:
+    async def story() -> None:
+        client, contents = await aio.connect(small_cluster.socket(0)), fresh(1)
+        late, other = client.cache("model"), small_cluster.connect(1).cache("model")
+        small_cluster.pause(0)
+        await give_up(late.drop(timeout=600) if call == "drop" else late.expire("agent", 600, timeout=600))
+        retried(lambda: other.open("agent").append(*contents, at=0))
+        small_cluster.resume(0)
+
+        # This takes the same steps, and begins later.
+        assert await client.cache("other").drop() == 0
+        await client.cache("other").open("agent")
+        await client.cache("other").expire("agent", 600)
+        assert holds(retried(lambda: other.read("agent")), contents)
+        assert [info["retention"] for info in other.sessions()] == ["evictable"]
+        until(lambda: small_cluster.connect(0).status()["pins"] == 0)
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("call", ["delete", "alias"])
+def test_a_cancelled_edit_of_the_catalog_undoes_no_later_one(
+    small_cluster: tk.LocalCluster, call: str
+) -> None:
+    async def story() -> None:
+        late, other = await aio.connect(small_cluster.socket(0)), small_cluster.connect(1)
+        other.publish("tiny", "1", {"file": b"1"})
+        small_cluster.pause(0)
+        if call == "delete":
+            await give_up(late.delete_version("tiny", "1", timeout=600))
+            other.publish("tiny", "1", {"file": b"1"})
+        else:
+            await give_up(late.alias("tiny", "latest", None, timeout=600))
+            other.alias("tiny", "latest", "1")
+        expected = other.models()
+        small_cluster.resume(0)
+
+        # Each of these asks etcd, and begins later.
+        for _ in range(20):
+            assert await late.models() == expected
 
     asyncio.run(story())
 

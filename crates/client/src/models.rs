@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tensorkeel_core::Result;
 use tensorkeel_core::engine::{ModelsRequest, Request, Response};
-use tensorkeel_core::weights::{Located, Model, ModelName};
+use tensorkeel_core::weights::{Located, Model, ModelName, VersionName};
 
 use crate::Client;
 use crate::connection::{Effect, answered};
@@ -24,15 +24,38 @@ impl Client {
 
     /// Points `alias` at a saved version in one step, or removes it if `version` is `None`.
     pub async fn alias(&self, model: &str, alias: &str, version: Option<&str>) -> Result<()> {
-        let (model, alias, target) = (model.parse()?, alias.parse()?, version.map(str::parse).transpose()?);
-        self.command(Request::Models(ModelsRequest::Alias { model, alias, target })).await
+        let (model, alias): (ModelName, VersionName) = (model.parse()?, alias.parse()?);
+        let target: Option<VersionName> = version.map(str::parse).transpose()?;
+        self.edit(|generation| ModelsRequest::Alias {
+            model: model.clone(),
+            alias: alias.clone(),
+            target: target.clone(),
+            generation,
+        })
+        .await
     }
 
     /// Deletes a version that no alias names, or an open upload. Engines that have it loaded keep it.
     ///
     /// Its name can be published again only with the same contents.
     pub async fn delete_version(&self, model: &str, version: &str) -> Result<()> {
-        let request = ModelsRequest::Delete { model: model.parse()?, version: version.parse()? };
-        self.command(Request::Models(request)).await
+        let (model, version): (ModelName, VersionName) = (model.parse()?, version.parse()?);
+        self.edit(|generation| ModelsRequest::Delete {
+            model: model.clone(),
+            version: version.clone(),
+            generation,
+        })
+        .await
+    }
+
+    async fn edit(&self, request: impl Fn(Option<u64>) -> ModelsRequest) -> Result<()> {
+        let (deadline, mut generation) = (self.deadline(), None);
+        let connection = self.connection(deadline).await?;
+        loop {
+            match connection.call(Request::Models(request(generation)), Effect::Writes, deadline).await? {
+                Response::Generation(standing) => generation = Some(standing),
+                response => return answered!(response, Response::Done => ()),
+            }
+        }
     }
 }

@@ -53,7 +53,15 @@ impl Cache {
 
     /// Says for how long a session is kept, wherever it is at home now or later. A fork does not inherit that.
     pub async fn retain(&self, name: &str, retention: Retention) -> Result<()> {
-        self.client.operate(OperatorRequest::Retain(self.session_id(name)?, retention)).await
+        let (session, deadline, mut incarnation) = (self.session_id(name)?, self.client.deadline(), None);
+        let connection = self.client.connection(deadline).await?;
+        loop {
+            let request = Request::Operator(OperatorRequest::Retain(session.clone(), incarnation, retention));
+            match connection.call(request, Effect::Writes, deadline).await? {
+                Response::Operator(OperatorResponse::Incarnation(standing)) => incarnation = Some(standing),
+                response => return answered!(response, Response::Operator(OperatorResponse::Done) => ()),
+            }
+        }
     }
 
     /// Limits what this namespace holds on each node, or no longer. At its quota it evicts its own blocks.
@@ -65,8 +73,15 @@ impl Cache {
     ///
     /// What is written meanwhile may stay. After `Unconfirmed` part of it is gone, and the call can be repeated.
     pub async fn drop_all(&self) -> Result<u64> {
-        let request = Request::Operator(OperatorRequest::Drop(self.namespace().clone()));
-        let response = self.client.call(request, Effect::Writes).await?;
-        answered!(response, Response::Operator(OperatorResponse::Freed(sessions)) => sessions)
+        let deadline = self.client.deadline();
+        let connection = self.client.connection(deadline).await?;
+        let request = Request::Operator(OperatorRequest::PrepareDrop(self.namespace().clone()));
+        let response = connection.call(request, Effect::Reads, deadline).await?;
+        let list = answered!(response, Response::Operator(OperatorResponse::Prepared(pin)) => pin)?;
+        let answer =
+            connection.send(Request::Operator(OperatorRequest::Drop(list)), Effect::Writes, deadline);
+        // Calls start in order, so the drop has its list by then.
+        connection.wire.post(Request::Release(list));
+        answered!(answer?.await?, Response::Operator(OperatorResponse::Freed(sessions)) => sessions)
     }
 }

@@ -18,7 +18,9 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
-use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response, View, WeightsResponse};
+use tensorkeel_core::engine::{
+    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, Request, Response, View, WeightsResponse,
+};
 use tensorkeel_core::{Protocol, Result, frame};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -233,6 +235,7 @@ impl Wire {
             Ok(Ok(Response::Weights(WeightsResponse::Opened(opened)))) => {
                 self.post(Request::Release(opened.pin))
             }
+            Ok(Ok(Response::Operator(OperatorResponse::Prepared(pin)))) => self.post(Request::Release(pin)),
             Ok(Ok(Response::Reserved { draft, .. })) => self.post(Request::Discard(draft)),
             _ => {}
         }

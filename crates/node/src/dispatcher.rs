@@ -76,7 +76,7 @@ impl Dispatcher {
                 self.steering.policies.serve(request, deadline).await.map(Response::Policy)
             }
             Request::Operator(request) => {
-                self.steering.operator.serve(request, deadline).await.map(Response::Operator)
+                self.steering.operator.serve(engine, request, deadline).await.map(Response::Operator)
             }
             Request::Watch(request) => Ok(Response::Changes(Box::new(self.watches.serve(request)))),
             Request::Admin(request) => self.admin.serve(request),

@@ -212,6 +212,8 @@ pub enum Response {
     IsDown(bool),
     /// Changes in what the node holds.
     Changes(Box<Changes>),
+    /// The edit is not in effect: the model's record has this generation.
+    Generation(u64),
 }
 
 /// New blocks on their way from an engine.

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::weights::{ModelName, VersionName};
 
 /// What an operator can ask of the catalog.
+///
+/// An edit applies only to the `generation` of the model's record that it names, and otherwise answers the one to name.
+/// The caller takes each step itself, so an edit that it has given up cannot undo a later one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ModelsRequest {
     /// Answers every model.
@@ -24,6 +27,8 @@ pub enum ModelsRequest {
         alias: VersionName,
         /// Its new target.
         target: Option<VersionName>,
+        /// Of the model's record.
+        generation: Option<u64>,
     },
     /// Deletes a version or an open upload.
     Delete {
@@ -31,5 +36,7 @@ pub enum ModelsRequest {
         model: ModelName,
         /// Its own name, not an alias.
         version: VersionName,
+        /// Of the model's record.
+        generation: Option<u64>,
     },
 }

@@ -4,21 +4,27 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Namespace, SessionId};
+use super::PinId;
+use crate::{Name, Namespace, SessionId, Stamp};
 
 /// What an operator can ask.
+///
+/// Whatever can end a session takes two steps, of which the first only looks. The caller takes each itself, so a call
+/// that it has given up cannot reach a later session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
     /// Answers every session, or those of one namespace, as their owners list them.
     Sessions(Option<Namespace>),
-    /// Says for how long a session is kept.
-    Retain(SessionId, Retention),
+    /// Says for how long a session is kept, if it is this incarnation. Otherwise it answers the one to name.
+    Retain(SessionId, Option<Stamp>, Retention),
     /// Answers every namespace that holds memory or has a quota.
     Namespaces,
     /// Sets or removes the bytes that a namespace may hold on each node.
     Quota(Namespace, Option<u64>),
-    /// Frees a namespace's sessions and drops the blocks that were put in it. Answers the number of sessions.
-    Drop(Namespace),
+    /// Lists a namespace's sessions and chains, and answers a pin for that list.
+    PrepareDrop(Namespace),
+    /// Frees what is on that list. Answers the number of sessions.
+    Drop(PinId),
     /// Marks a node as draining, or no longer.
     Drain(Name, bool),
     /// Answers what a node has yet to hand over.
@@ -38,6 +44,12 @@ pub enum OperatorResponse {
     Freed(u64),
     /// What a node still has.
     Remains(Remains),
+    /// Nothing was changed: the session is this incarnation.
+    Incarnation(Stamp),
+    /// The node keeps a list until this pin is released.
+    Prepared(PinId),
+    /// Sessions and chains with their incarnations, from their owner.
+    Listed(Vec<(SessionInfo, Stamp)>),
 }
 
 /// For how long a session is kept. It is part of the session's record, so it follows it to each new home.

@@ -46,7 +46,7 @@ pub(super) struct Grants {
 
 struct Pin {
     chunks: Vec<Chunk>,
-    _guard: Box<dyn Any>,
+    guard: Box<dyn Any>,
     _charge: Charge,
     count: Rc<Cell<u64>>,
     /// What follows, if this is the last view so far of a stream.
@@ -63,6 +63,12 @@ impl Engine {
         self.pin_chunks(Vec::new(), guard, bytes)
     }
 
+    /// The guard that was given to [`Self::pin`].
+    pub(crate) fn pinned<T: Any + Clone>(&self, id: PinId) -> Result<T> {
+        let guard = self.grants.borrow().pins.get(&id).and_then(|pin| pin.guard.downcast_ref().cloned());
+        guard.ok_or_else(|| Error::Invalid(format!("pin {} is not for this call", id.0)))
+    }
+
     fn pin_chunks(&self, chunks: Vec<Chunk>, guard: impl Any, bytes: u64) -> Result<PinId> {
         if self.grants.borrow().pins.len() >= MAX_PINS {
             return Err(Error::Full(format!("this engine holds {MAX_PINS} views: release some")));
@@ -71,7 +77,7 @@ impl Engine {
         self.pins.update(|pins| pins + 1);
         self.grants.borrow_mut().pins.insert(
             id,
-            Pin { chunks, _guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None },
+            Pin { chunks, guard: Box::new(guard), _charge, count: self.pins.clone(), backlog: None },
         );
         Ok(id)
     }

@@ -38,32 +38,39 @@ impl Models {
     }
 
     pub(super) async fn serve(&self, request: ModelsRequest, deadline: Instant) -> Result<Response> {
-        let (name, edit) = match request {
+        let (name, before, generation, edit) = match request {
             ModelsRequest::List => {
                 return Ok(Response::Models(within(deadline, self.catalog.models()).await?.map_err(failed)?));
             }
             ModelsRequest::Locate { model, version } => {
                 return Ok(Response::Located(Box::new(self.locate(&model, &version, deadline).await?)));
             }
-            ModelsRequest::Alias { model, alias, target } => {
+            ModelsRequest::Alias { model, alias, target, generation } => {
                 // Fails while nothing is written yet, so that an outage is reported as retryable.
-                within(deadline, self.read(&model)).await??;
-                (model, Edit::Alias { alias, target })
+                let before = within(deadline, self.read(&model)).await??;
+                (model, before, generation, Edit::Alias { alias, target })
             }
-            ModelsRequest::Delete { model, version } => {
-                let upload = within(deadline, self.read(&model)).await??.versions.remove(&version);
+            ModelsRequest::Delete { model, version, generation } => {
+                let before = within(deadline, self.read(&model)).await??;
+                let upload = before.versions.get(&version).cloned();
                 let upload =
                     upload.ok_or_else(|| Error::Miss(format!("{model} has no version {version}")))?;
-                (model, Edit::Delete(upload))
+                (model, before, generation, Edit::Delete(upload))
             }
         };
-        let late = || Error::Unconfirmed("etcd did not answer in time".into());
-        // Each write rests on a reading from before the deadline, so whatever the caller does next voids it.
-        let in_time = || (Instant::now() < deadline).then(|| edit.clone()).ok_or_else(late);
-        timeout_at(deadline, self.edit(&name, in_time, &[]))
-            .await
-            .map_err(|_| late())?
-            .map(|_| Response::Done)
+        let Some(next) = edit.apply(&name, &before)?.or_else(|| edit.fence(&before)) else {
+            return Ok(Response::Done);
+        };
+        // The write rests on a reading that its caller has seen, so whatever that caller does next voids it.
+        if generation != Some(before.generation) {
+            return Ok(Response::Generation(before.generation));
+        }
+        let swap =
+            timeout_at(deadline, self.catalog.swap_model(&name, &before, &next.model, &next.uploads, &[]));
+        let after = swap.await.map_err(|_| Error::Unconfirmed("etcd did not answer in time".into()))?;
+        let after = after.map_err(|error| Error::Unconfirmed(error.to_string()))?;
+        self.remember(&name, &after);
+        Ok(edit.apply(&name, &after)?.map_or(Response::Done, |_| Response::Generation(after.generation)))
     }
 
     pub(super) async fn locate(

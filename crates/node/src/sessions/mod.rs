@@ -247,23 +247,6 @@ impl Sessions {
         Ok(free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home)))
     }
 
-    pub(crate) async fn free(&self, session: &SessionId, deadline: Instant) -> Result<()> {
-        let mut lock = self.lock(session, deadline).await?;
-        let mut op = SessionOp::Free(self.holdings.with_copy(session, |copy| copy.handle().incarnation));
-        loop {
-            let reply;
-            (reply, lock) = self.commit(lock, op, Vec::new(), deadline).await?;
-            op = match free_again(&reply) {
-                None => return Ok(()),
-                // After a pause, this may be a successor that the caller never meant.
-                Some(_) if Instant::now() >= deadline => {
-                    return Err(Error::Unavailable(format!("{session} was not freed in time")));
-                }
-                Some(again) => again,
-            }
-        }
-    }
-
     /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.
     pub(crate) async fn peek_record(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
         let read = Command::Session(session.clone(), SessionOp::Read { hold: false });

@@ -29,11 +29,13 @@ impl Sessions {
     pub(crate) async fn retain(
         &self,
         session: &SessionId,
+        incarnation: Stamp,
         retention: Retention,
         deadline: Instant,
     ) -> Result<()> {
         let lock = self.lock(session, deadline).await?;
-        let epoch = self.holdings.with_copy(session, |copy| copy.handle().epoch).unwrap_or_default();
+        let handle = self.holdings.with_copy(session, SessionCopy::handle);
+        let epoch = handle.filter(|it| it.incarnation == incarnation).map(|it| it.epoch).unwrap_or_default();
         match self.commit(lock, SessionOp::Retain(epoch, retention), Vec::new(), deadline).await?.0.verdict {
             Verdict::Applied => Ok(()),
             _ => Err(Error::Moved(format!("{session} is no longer at home here"))),

@@ -10,13 +10,14 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_core::engine::{NamespaceInfo, OperatorRequest, OperatorResponse, Retention, SessionInfo};
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{
-    Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, Slot,
+    Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, Slot, Stamp,
 };
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::state::Command;
 use tokio::time::{Instant, sleep};
 
 use crate::directory::Directory;
+use crate::engines::Engine;
 use crate::peer_calls::Calls;
 use crate::sessions::Sessions;
 use crate::steering::drain::Drain;
@@ -24,6 +25,9 @@ use crate::steering::rules::Rulebook;
 
 const AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Sessions and chains, each with its incarnation.
+type Listed = Vec<(SessionInfo, Stamp)>;
 
 /// Both ends of operators' questions.
 pub(crate) struct Operator {
@@ -40,7 +44,7 @@ pub(crate) struct Operator {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Question {
     Sessions(ShardConfig, Option<Namespace>),
-    Retain(SessionId, Retention),
+    Retain(SessionId, Stamp, Retention),
     Namespaces,
     Remains,
 }
@@ -56,6 +60,7 @@ impl Operator {
 
     pub(crate) async fn serve(
         &self,
+        engine: &Engine,
         request: OperatorRequest,
         deadline: Instant,
     ) -> Result<OperatorResponse> {
@@ -63,7 +68,9 @@ impl Operator {
             OperatorRequest::Sessions(namespace) => {
                 self.list(namespace.as_ref(), deadline).await.map(named).map(OperatorResponse::Sessions)
             }
-            OperatorRequest::Retain(session, retention) => self.retain(&session, retention, deadline).await,
+            OperatorRequest::Retain(session, incarnation, retention) => {
+                self.retain(&session, incarnation, retention, deadline).await
+            }
             OperatorRequest::Namespaces => Ok(OperatorResponse::Namespaces(self.namespaces(deadline).await)),
             OperatorRequest::Quota(namespace, bytes) => {
                 let set = |rules: &mut Rules| match bytes {
@@ -72,8 +79,13 @@ impl Operator {
                 };
                 self.rules.change(set).await.map(|_| OperatorResponse::Done)
             }
-            OperatorRequest::Drop(namespace) => {
-                self.drop(&namespace, deadline).await.map(OperatorResponse::Freed)
+            OperatorRequest::PrepareDrop(namespace) => {
+                let listed: Rc<Listed> = Rc::new(self.list(Some(&namespace), deadline).await?);
+                engine.pin(listed, 0).map(OperatorResponse::Prepared)
+            }
+            OperatorRequest::Drop(pin) => {
+                let listed: Rc<Listed> = engine.pinned(pin)?;
+                self.drop(&listed, deadline).await.map(OperatorResponse::Freed)
             }
             OperatorRequest::Drain(name, draining) => {
                 match self.catalog.set_draining(&name, draining).await {
@@ -99,9 +111,11 @@ impl Operator {
                 self.directory.commit(config.shard.0, Command::Cancel(None), deadline, drop).await?;
                 self.list_here(&config, namespace.as_ref())
             }
-            Question::Retain(session, retention) => {
-                self.sessions.retain(&session, retention, deadline).await.map(|()| OperatorResponse::Done)
-            }
+            Question::Retain(session, incarnation, retention) => self
+                .sessions
+                .retain(&session, incarnation, retention, deadline)
+                .await
+                .map(|()| OperatorResponse::Done),
             Question::Namespaces => {
                 let info = |(namespace, bytes)| NamespaceInfo {
                     namespace,
@@ -116,7 +130,7 @@ impl Operator {
     }
 
     /// Every session and chain that exists throughout the call, and perhaps some that come or go meanwhile.
-    async fn list(&self, namespace: Option<&Namespace>, deadline: Instant) -> Result<Vec<SessionInfo>> {
+    async fn list(&self, namespace: Option<&Namespace>, deadline: Instant) -> Result<Listed> {
         let shards: Vec<_> = self.directory.machine().topology().shards().cloned().collect();
         let lists = stream::iter(&shards).map(|config| self.list_range(config, namespace, deadline));
         lists.buffer_unordered(AT_ONCE).try_concat().await
@@ -128,12 +142,12 @@ impl Operator {
         range: &ShardConfig,
         namespace: Option<&Namespace>,
         deadline: Instant,
-    ) -> Result<Vec<SessionInfo>> {
+    ) -> Result<Listed> {
         let (mut next, mut sessions) = (range.shard.0, Vec::new());
         while Instant::now() < deadline {
             let config = self.directory.machine().topology().shard_at(next).cloned();
             if let Some(config) = config
-                && let Some(Ok(OperatorResponse::Sessions(more))) = self
+                && let Some(Ok(OperatorResponse::Listed(more))) = self
                     .calls
                     .call(config.owner, Question::Sessions(config.clone(), namespace.cloned()), deadline)
                     .await
@@ -165,29 +179,43 @@ impl Operator {
             state.zip(owner).ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
         let sessions =
             state.sessions().filter(|(id, _)| namespace.is_none_or(|wanted| id.namespace == *wanted));
-        let infos = sessions.map(|(id, session)| SessionInfo {
-            session: id.clone(),
-            home: name(session.home).cloned(),
-            owner: owner.clone(),
-            blocks: session.len,
-            bytes: session.chunks.iter().map(|chunk| u64::from(chunk.bytes)).sum(),
-            retention: session.retention,
+        let infos = sessions.map(|(id, session)| {
+            (
+                SessionInfo {
+                    session: id.clone(),
+                    home: name(session.home).cloned(),
+                    owner: owner.clone(),
+                    blocks: session.len,
+                    bytes: session.chunks.iter().map(|chunk| u64::from(chunk.bytes)).sum(),
+                    retention: session.retention,
+                },
+                session.incarnation,
+            )
         });
-        Ok(OperatorResponse::Sessions(infos.collect()))
+        Ok(OperatorResponse::Listed(infos.collect()))
     }
 
     async fn retain(
         &self,
         id: &SessionId,
+        incarnation: Option<Stamp>,
         retention: Retention,
         deadline: Instant,
     ) -> Result<OperatorResponse> {
         loop {
-            let home = self.sessions.look_up(id, deadline).await?.home;
+            let record = self.sessions.look_up(id, deadline).await?;
+            if incarnation != Some(record.incarnation) {
+                return Ok(OperatorResponse::Incarnation(record.incarnation));
+            }
+            let home = record.home;
             if self.directory.machine().topology().is_proved_dead(home) {
                 return Err(Error::Moved(format!("the home of {id} has died: open it again")));
             }
-            match self.calls.call(home, Question::Retain(id.clone(), retention), deadline).await {
+            match self
+                .calls
+                .call(home, Question::Retain(id.clone(), record.incarnation, retention), deadline)
+                .await
+            {
                 Some(Err(Error::Moved(_))) if Instant::now() + RETRY_PAUSE < deadline => {
                     sleep(RETRY_PAUSE).await
                 }
@@ -218,12 +246,18 @@ impl Operator {
     }
 
     /// Frees chains too. A node that does not hear of that serves its blocks by key until it does.
-    async fn drop(&self, namespace: &Namespace, deadline: Instant) -> Result<u64> {
-        let sessions = self.list(Some(namespace), deadline).await?;
-        let frees = stream::iter(&sessions).map(|info| self.sessions.free(&info.session, deadline));
-        let partly = |error| Error::Unconfirmed(format!("{namespace} is partly dropped: {error}"));
-        frees.buffer_unordered(AT_ONCE).try_collect::<()>().await.map_err(partly)?;
-        Ok(named(sessions).len() as u64)
+    async fn drop(&self, listed: &Listed, deadline: Instant) -> Result<u64> {
+        let frees = stream::iter(listed).map(async |(SessionInfo { session, .. }, incarnation)| {
+            let partly =
+                |error| Error::Unconfirmed(format!("{} is partly dropped: {error}", session.namespace));
+            self.sessions
+                .free_incarnation(session, Some(*incarnation), deadline)
+                .await
+                .map(drop)
+                .map_err(partly)
+        });
+        frees.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        Ok(listed.iter().filter(|(info, _)| is_named(info)).count() as u64)
     }
 
     /// The answers of all the members that give one.
@@ -235,9 +269,12 @@ impl Operator {
     }
 }
 
-fn named(mut sessions: Vec<SessionInfo>) -> Vec<SessionInfo> {
-    sessions.retain(|info| info.session.as_chain().is_none());
-    sessions
+fn named(listed: Listed) -> Vec<SessionInfo> {
+    listed.into_iter().map(|(info, _)| info).filter(is_named).collect()
+}
+
+fn is_named(info: &SessionInfo) -> bool {
+    info.session.as_chain().is_none()
 }
 
 fn unknown(name: &Name) -> Error {
