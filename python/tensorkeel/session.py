@@ -73,3 +73,6 @@ def _change(call: _native.Call[list[bytes]]) -> list[bytes]:
         # Python looks for signals once more when the native call has returned.
         call.retract()
         raise
+    finally:
+        # This lets the next change begin. A method would have Python look for signals again.
+        del call

@@ -141,6 +141,26 @@ def test_an_append_that_is_interrupted_on_its_way_out_is_safe_to_repeat(cache: t
     assert holds(session.resolve(), contents)
 
 
+def test_no_other_thread_appends_behind_an_append_that_may_yet_be_interrupted(cache: tk.Cache) -> None:
+    session, contents = cache.open("agent"), fresh(1)
+
+    def interrupt(_frame: FrameType, event: str, _argument: object) -> None:
+        if event == "c_return" and len(session) == 1:
+            with ThreadPoolExecutor() as pool:
+                pool.submit(session.append, *fresh(1), timeout=0.2)
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):  # noqa: PT012
+        sys.setprofile(interrupt)
+        try:
+            session.append(*contents)
+        finally:
+            sys.setprofile(None)
+    session.append(*contents)
+
+    assert holds(session.resolve(), contents)
+
+
 def test_a_handle_means_nothing_to_a_cluster_that_was_founded_later(tmp_path: Path) -> None:
     socket, first, second = tmp_path / "node.sock", fresh(1), fresh(1)
     with tk.LocalCluster(hosts=1, memory="16MiB", metadata_members=1) as cluster:

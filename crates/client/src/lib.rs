@@ -48,7 +48,7 @@ pub use client::{Client, DEFAULT_TIMEOUT};
 pub use publish::check_safetensors;
 pub use publish::{Progress, Published, Source, Stage};
 pub use safetensors::Dtype;
-pub use session::{Committed, Position, Session};
+pub use session::{Committed, Position, Provisional, Session};
 pub use stream::Stream;
 pub use tensorkeel_core::engine::{
     ClusterMap, FetchLimit, LoadProgress, NamespaceInfo, NodeStatus, Partition, Remains, Retention, Rollout,

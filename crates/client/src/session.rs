@@ -55,6 +55,13 @@ pub struct Committed {
     _changing: tokio::sync::OwnedMutexGuard<()>,
 }
 
+/// A change that its handle knows of, and that is final once this is dropped. Other changes wait for that.
+pub struct Provisional {
+    shared: Arc<Shared>,
+    before: Handle,
+    _changing: tokio::sync::OwnedMutexGuard<()>,
+}
+
 impl Session {
     pub(crate) fn new(client: Client, id: SessionId, cluster: ClusterId, handle: Handle) -> Self {
         Self {
@@ -221,15 +228,18 @@ impl Committed {
         self.versions
     }
 
-    /// What takes [`Self::accept`] back, unless the handle has changed again by then.
-    pub fn retraction(&self) -> impl FnOnce() + Send + use<> {
-        let (shared, before, after) = (self.shared.clone(), *self.shared.handle.lock(), self.after);
-        move || {
-            let (is_idle, mut handle) = (shared.changing.try_lock(), shared.handle.lock());
-            if is_idle.is_ok() && *handle == after {
-                *handle = before;
-            }
-        }
+    /// The same, for a caller that may yet have to take it back.
+    pub fn accept_provisionally(self) -> (Vec<Version>, Provisional) {
+        let Self { shared, after, versions, _changing } = self;
+        let before = std::mem::replace(&mut *shared.handle.lock(), after);
+        (versions, Provisional { shared, before, _changing })
+    }
+}
+
+impl Provisional {
+    /// Leaves the handle as `Unconfirmed` would have.
+    pub fn retract(self) {
+        *self.shared.handle.lock() = self.before;
     }
 }
 

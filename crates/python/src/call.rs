@@ -15,7 +15,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rustix::event::{EventfdFlags, eventfd};
-use tensorkeel_client::Committed;
+use tensorkeel_client::{Committed, Provisional};
 
 use crate::blocks::version_bytes;
 use crate::errors::{OrRaise, Raise};
@@ -27,7 +27,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The part of a call that needs the GIL.
 type Finish = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
-type Retraction = Mutex<Option<Box<dyn FnOnce() + Send>>>;
+type Retraction = Mutex<Option<Provisional>>;
 
 /// A call that starts when it is first waited for or polled. Dropping it abandons it safely.
 #[pyclass(module = "tensorkeel._native", generic)]
@@ -35,7 +35,7 @@ pub(crate) struct Call {
     future: Local<Mutex<Option<BoxFuture<'static, Finish>>>>,
     /// Python's buffers, held so that their last reference goes while the GIL is held anyway.
     borrowed: Vec<bytes::Bytes>,
-    /// Set once a change has advanced its handle.
+    /// Set once a change has advanced its handle. Other changes wait until it is retracted or this call is dropped.
     retraction: Option<Local<Arc<Retraction>>>,
 }
 
@@ -61,9 +61,9 @@ impl Call {
         let future = async {
             let result = future.await;
             Box::new(move |py: Python<'_>| {
-                let committed = result.or_raise()?;
-                *slot.lock() = Some(Box::new(committed.retraction()));
-                version_bytes(committed.accept()).into_py_any(py)
+                let (versions, change) = result.or_raise()?.accept_provisionally();
+                *slot.lock() = Some(change);
+                version_bytes(versions).into_py_any(py)
             }) as Finish
         };
         Self { retraction: Some(Local::new(retraction)), ..Self::finishing(Box::pin(future)) }
@@ -130,8 +130,8 @@ impl Call {
 
     /// Gives the handle of a change its former length, because the caller will not get the result after all.
     fn retract(&self) {
-        if let Some(retract) = self.retraction.as_ref().and_then(|slot| slot.here()?.lock().take()) {
-            retract();
+        if let Some(change) = self.retraction.as_ref().and_then(|slot| slot.here()?.lock().take()) {
+            change.retract();
         }
     }
 

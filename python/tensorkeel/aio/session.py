@@ -55,3 +55,6 @@ async def _change(call: _native.Call[list[bytes]]) -> list[bytes]:
     except BaseException:
         call.retract()
         raise
+    finally:
+        # This lets the next change begin. A method would have Python look for signals again.
+        del call
