@@ -9,3 +9,5 @@
 **Test.** `a_file_that_has_grown_or_been_replaced_since_it_was_listed_is_not_read` and `test_an_object_that_is_replaced_in_s3_is_not_saved_cut_short`.
 
 **Cost.** One `fstat` for each 4 MiB. A file that is merely touched fails the publish too, which then resumes when it is repeated.
+
+**A test that this broke.** `safeguards::without_verify_writes` needs a changed source to reach the holders, and the publisher now noticed it first. Its story still makes that change, and then another that keeps the file's time.

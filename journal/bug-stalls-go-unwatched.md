@@ -8,7 +8,7 @@ In both records the stalls, of which there are several a second, cease some seco
 
 **Fix.** The watchers run until the last call has ended. The rule for fallbacks is no looser.
 
-**Test.** Every run now demands that no watcher has ended before its last call, so each test in `check.rs` fails without the fix.
+**Test.** Every run now demands that no watcher has ended before its last call, so the tests in `check.rs` that run it fail without the fix.
 
 **A sibling, at the other end.** After that fix the test failed once more under the same load, 2.5 s into a run. Every node's stalls were on record, but etcd's watch first told of the shards' groups at 4.2 s.
 The judge thus knew of nobody who could have stalled. The load now begins once the record has every shard's token. `the_promises_hold_under_faults_and_a_doctored_record_fails` asserts that.

@@ -80,18 +80,25 @@ pub(crate) async fn mistakes_are_refused_and_harm_nothing() -> Result<()> {
 
     let folder = tempfile::tempdir()?;
     let path = folder.path().join("weights.bin");
-    fs::write(&path, b"before")?;
-    let meddle = |progress: Progress| {
-        if progress.stage == Stage::Saving {
-            fs::write(&path, b"after!").unwrap();
-        }
-    };
-    let changed = client.publish_with(MODEL, "2", Source::Path(folder.path().into()), meddle).await;
-    assert!(
-        matches!(&changed, Err(Error::Invalid(why)) if why.contains("weights.bin changed")),
-        "{changed:?}"
-    );
-    assert!(matches!(client.locate(MODEL, "2").await, Err(Error::Miss(_))));
+    // The publisher notices a new time. Only the holders' hashes notice a change without one.
+    for keeps_its_time in [false, true] {
+        fs::write(&path, b"before")?;
+        let modified = fs::metadata(&path)?.modified()?;
+        let meddle = |progress: Progress| {
+            if progress.stage == Stage::Saving {
+                fs::write(&path, b"after!").unwrap();
+                if keeps_its_time {
+                    fs::File::open(&path).and_then(|file| file.set_modified(modified)).unwrap();
+                }
+            }
+        };
+        let changed = client.publish_with(MODEL, "2", Source::Path(folder.path().into()), meddle).await;
+        assert!(
+            matches!(&changed, Err(Error::Invalid(why)) if why.contains("weights.bin changed")),
+            "{changed:?}"
+        );
+        assert!(matches!(client.locate(MODEL, "2").await, Err(Error::Miss(_))));
+    }
 
     assert_eq!(files.publish(&client, "1").await?, Published { sent_bytes: 0, ..first });
     assert_eq!(files.on_disks(&cluster), [0, 1]);
