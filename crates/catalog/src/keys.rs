@@ -8,6 +8,7 @@
 //! | `map/s/<first slot>` | a shard's configuration | yes |
 //! | `map/r/all` | the operators' rules | yes |
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
+//! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
 //! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
@@ -49,8 +50,8 @@ impl Keys {
     }
 
     /// The prefixes of everything but the founding record.
-    pub(crate) fn contents(&self) -> [Bytes; 4] {
-        ["map", "intent", "weights", "refusal"].map(|part| self.key(format_args!("{part}/")))
+    pub(crate) fn contents(&self) -> [Bytes; 5] {
+        ["map", "intent", "weights", "refusal", "receipt"].map(|part| self.key(format_args!("{part}/")))
     }
 
     pub(crate) fn cluster(&self) -> Bytes {
@@ -84,6 +85,14 @@ impl Keys {
 
     pub(crate) fn intent(&self, node: NodeKey) -> Bytes {
         self.key(format_args!("intent/{:016x}", node.0))
+    }
+
+    /// Of a model's record, or else of the rules.
+    pub(crate) fn receipt(&self, model: Option<&ModelName>, slot: u64) -> Bytes {
+        match model {
+            Some(model) => self.key(format_args!("receipt/m/{model}/{slot}")),
+            None => self.key(format_args!("receipt/r/{slot}")),
+        }
     }
 
     pub(crate) fn models(&self) -> Bytes {

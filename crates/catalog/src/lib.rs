@@ -13,6 +13,7 @@ pub mod fuzzing;
 mod keys;
 mod members;
 mod quorum;
+mod receipt;
 mod rules;
 mod shards;
 mod watch;
@@ -92,14 +93,25 @@ impl Catalog {
     /// They may be applied more than once and after this returns, so each write needs its own comparison.
     async fn transact(&self, ops: Vec<Op>) -> Result<Reply> {
         let (cluster, refusal) = (self.keys.cluster(), self.keys.refusal());
-        let is_sound = |record| [Compare::value(cluster, record), Compare::modified_at(refusal.clone(), 0)];
-        let compare = self.guard.founding().map(is_sound).into_iter().flatten();
-        let response = self.submit(Txn::when(compare, ops, [Op::get(refusal)])).await?;
+        let (founding, shard) = (self.guard.founding(), self.guard.latest_shard());
+        let is_sound =
+            |record| [Compare::value(cluster.clone(), record), Compare::modified_at(refusal.clone(), 0)];
+        let is_kept =
+            shard.map(|(revision, shard)| Compare::modified_since(self.keys.shard(shard), revision));
+        let compare = founding.clone().map(is_sound).into_iter().flatten().chain(is_kept);
+        let response =
+            self.submit(Txn::when(compare, ops, [Op::get(cluster), Op::get(refusal.clone())])).await?;
         if !response.succeeded {
-            return Err(self.guard.refuse(match response.into_records().pop() {
-                Some(reason) => format!("a node has found that \"{}\"", reason.value.escape_ascii()),
-                None => "it no longer holds this cluster".into(),
-            }));
+            return Err(match (response.into_records().pop(), shard) {
+                (Some(reason), _) if reason.key == refusal => {
+                    self.guard.refuse(format!("a node has found that \"{}\"", reason.value.escape_ascii()))
+                }
+                (Some(record), Some((_, shard))) if Some(&record.value) == founding.as_ref() => {
+                    self.condemn(format!("it has lost a record of shard {shard} that this node has seen"))
+                        .await
+                }
+                _ => self.guard.refuse("it no longer holds this cluster".into()),
+            });
         }
         Ok(Reply { revision: response.revision(), records: response.into_records() })
     }
@@ -118,8 +130,8 @@ impl Catalog {
             if revision < floor {
                 // A refusal stops the whole cluster, so it must not rest on one member's stale read. A write goes
                 // through the log, even this one, which changes nothing.
-                let again = self.etcd.call(Txn::when([], [Op::delete(self.keys.all())], [])).await;
-                if again.is_ok_and(|again| again.revision() >= floor) {
+                let again = self.etcd.call(Txn::when([], [Op::delete(self.keys.all())], [])).await?;
+                if again.revision() >= floor {
                     return Err(CatalogError::Unavailable("a member answered from an old state".into()));
                 }
                 let reason = format!("it is at revision {revision}, but this node has seen {floor}");

@@ -4,6 +4,7 @@ use tensorkeel_core::policy::Rules;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::keys::{decode, encode};
+use crate::receipt::Receipt;
 use crate::{Catalog, CatalogError, Result};
 
 /// How often a change may lose a race before it gives up.
@@ -25,8 +26,14 @@ impl Catalog {
             }
             after.version += u64::from(after != before);
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
-            let write = Txn::when([unchanged], [Op::put(key.clone(), encode(&after))], []);
-            record = self.transact(vec![write.into(), Op::get(key.clone())]).await?.records.pop();
+            let receipt = Receipt::new(&self.keys, None, after.version, &encode(&after));
+            let write = Txn::when([unchanged], [Op::put(key.clone(), encode(&after)), receipt.put()], []);
+            let mut records =
+                self.transact(vec![write.into(), receipt.get(), Op::get(key.clone())]).await?.records;
+            if after != before && receipt.is_among(&records)? {
+                return Ok(after);
+            }
+            record = records.pop().filter(|record| record.key == key);
         }
         Err(CatalogError::Unavailable("the cluster's rules keep changing".into()))
     }

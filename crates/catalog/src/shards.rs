@@ -69,6 +69,7 @@ impl Catalog {
         ops.extend(shards.iter().map(|&shard| Op::get(self.keys.shard(shard))));
         for record in self.transact(ops).await?.records {
             let config: ShardConfig = decode(&record)?;
+            self.guard.observe_shard(config.shard, record.mod_revision);
             current.insert(config.shard, config);
         }
         Ok(())

@@ -147,6 +147,7 @@ impl Batch {
                 self.members.insert(key, Some(member));
             }),
             Some(MapKey::Shard) if !deleted => decode(record).map(|config: ShardConfig| {
+                catalog.guard.observe_shard(config.shard, record.mod_revision);
                 self.shards.insert(config.shard, config);
             }),
             Some(MapKey::Rules) if !deleted => decode(record).map(|rules| self.rules = Some(rules)),

@@ -9,7 +9,8 @@
 //! state never had it. If the write fails, the node's disk keeps the refusal until a later life can make it.
 //!
 //! The revision is a tripwire and not a proof: a store may pass the mark before a node asks. Models have no such gap,
-//! because a name that was saved keeps its meaning in every true history.
+//! because a name that was saved keeps its meaning in every true history. The shard record that was written last closes
+//! the gap for tokens, unless the other history writes that very record too.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tensorkeel_core::weights::{Model, ModelName};
-use tensorkeel_core::{ClusterId, Digest};
+use tensorkeel_core::{ClusterId, Digest, ShardId};
 use tokio::sync::watch;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
@@ -46,6 +47,8 @@ pub struct Watermark {
     pub has_refused: bool,
     /// The latest record of each model that the node has read.
     models: BTreeMap<ModelName, Bytes>,
+    /// The last write of a shard's record that the node has seen, with its revision.
+    latest_shard: Option<(i64, ShardId)>,
 }
 
 impl Watermark {
@@ -67,7 +70,7 @@ impl Watermark {
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
-        let body = [line.as_bytes(), &encode(&(self.has_refused, &self.models))].concat();
+        let body = [line.as_bytes(), &encode(&(self.has_refused, &self.models, self.latest_shard))].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(&[&body[..], &Digest::of(&body).0].concat())?;
@@ -81,14 +84,14 @@ impl Watermark {
         let end = file.iter().position(|&byte| byte == b'\n')?;
         let (cluster, revision) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-        let (has_refused, models) = if file.len() == end + 1 {
+        let (has_refused, models, latest_shard) = if file.len() == end + 1 {
             Default::default()
         } else {
             let (body, _) =
                 file.split_last_chunk().filter(|(body, digest)| Digest::of(body).0 == **digest)?;
             postcard::from_bytes(body.get(end + 1..)?).ok()?
         };
-        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models })
+        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, latest_shard })
     }
 }
 
@@ -96,31 +99,48 @@ impl Catalog {
     /// The furthest that this process has seen the store get. `None` before it has found its cluster there.
     pub fn watermark(&self) -> Option<Watermark> {
         let guard = &self.guard;
+        // The revision comes last, so that it covers the records.
+        let (models, latest_shard) = (guard.models.borrow().clone(), guard.latest_shard());
         Some(Watermark {
             cluster: guard.cluster.get()?.0,
             revision: *guard.revision.borrow(),
             has_refused: guard.owes_refusal.load(Ordering::Relaxed),
-            models: guard.models.borrow().clone(),
+            models,
+            latest_shard,
         })
     }
 
     /// Saves the watermark in `data_dir` now and soon after each rise, off this thread. Never returns.
     pub async fn keep_watermark(self, data_dir: PathBuf) {
         let (mut rises, mut news) = (self.guard.revision.subscribe(), self.guard.models.subscribe());
+        let mut requests = self.guard.saves_wanted.subscribe();
         loop {
+            let wanted = *requests.borrow_and_update();
             rises.mark_unchanged();
             news.mark_unchanged();
             self.save_watermark(&data_dir).await;
-            tokio::time::sleep(URGENT_SAVE_INTERVAL).await;
+            self.guard.saves_done.send_replace(wanted);
             let rise = async {
                 tokio::time::sleep(SAVE_INTERVAL).await;
                 rises.changed().await
             };
+            let urgent = async {
+                tokio::time::sleep(URGENT_SAVE_INTERVAL).await;
+                news.changed().await
+            };
             tokio::select! {
                 _ = rise => {}
-                _ = news.changed() => {}
+                _ = urgent => {}
+                _ = requests.changed() => {}
             }
         }
+    }
+
+    /// Waits until [`Self::keep_watermark`] has tried to save all that has been seen so far.
+    pub async fn flush_watermark(&self) {
+        self.guard.saves_wanted.send_modify(|wanted| *wanted += 1);
+        let wanted = *self.guard.saves_wanted.borrow();
+        drop(self.guard.saves_done.subscribe().wait_for(|&done| done >= wanted).await);
     }
 
     /// Saves the watermark in `data_dir` once, off this thread.
@@ -139,6 +159,11 @@ impl Catalog {
         let Some(mark) = mark.filter(|_| reply.records.is_empty()) else {
             return Ok(!reply.records.is_empty());
         };
+        if let Some((revision, shard)) = mark.latest_shard
+            && self.get(self.keys.shard(shard)).await?.is_none_or(|record| record.mod_revision < revision)
+        {
+            return Ok(true);
+        }
         let (models, none) = (self.models().await?, Model::default());
         let is_lost = |(name, known)| !models.get(name).unwrap_or(&none).follows(&read(known));
         Ok(mark.has_refused || reply.revision < mark.revision || mark.models.iter().any(is_lost))
@@ -147,6 +172,9 @@ impl Catalog {
     /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
     pub(crate) async fn resume(&self, mark: &Watermark) -> Result<()> {
         self.guard.observe(mark.revision);
+        if let Some((revision, shard)) = mark.latest_shard {
+            self.guard.observe_shard(shard, revision);
+        }
         self.guard.models.send_modify(|known| known.clone_from(&mark.models));
         if mark.has_refused {
             self.guard.owes_refusal.store(true, Ordering::Relaxed);
@@ -165,13 +193,20 @@ impl Catalog {
         Ok(())
     }
 
-    /// Applies `ops` as [`Self::transact`] does, and returns the record of the model `name` afterwards.
-    pub(crate) async fn transact_on_model(&self, name: &ModelName, mut ops: Vec<Op>) -> Result<Model> {
+    /// Applies `ops` as [`Self::transact`] does, and returns the record of the model `name` afterwards, with
+    /// what they have read.
+    pub(crate) async fn transact_on_model(
+        &self,
+        name: &ModelName,
+        mut ops: Vec<Op>,
+    ) -> Result<(Model, Vec<KeyValue>)> {
         // Taken before the request, since calls that overlap may be answered in any order.
         let floor = self.guard.models.borrow().get(name).cloned();
-        ops.push(Op::get(self.keys.model(name)));
-        let record = self.transact(ops).await?.records.pop();
-        self.admit_model(name, floor.as_ref(), record.as_ref()).await
+        let key = self.keys.model(name);
+        ops.push(Op::get(key.clone()));
+        let mut records = self.transact(ops).await?.records;
+        let record = records.pop_if(|record| record.key == key);
+        Ok((self.admit_model(name, floor.as_ref(), record.as_ref()).await?, records))
     }
 
     async fn admit_model(
@@ -225,6 +260,10 @@ pub(crate) struct Guard {
     revision: watch::Sender<i64>,
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,
+    latest_shard: watch::Sender<Option<(i64, ShardId)>>,
+    /// How many flushes have been asked for, and how many of those a finished save has covered.
+    saves_wanted: watch::Sender<u64>,
+    saves_done: watch::Sender<u64>,
     refusal: OnceLock<CatalogError>,
     owes_refusal: AtomicBool,
 }
@@ -250,6 +289,17 @@ impl Guard {
             *highest = revision.max(*highest);
             rose
         });
+    }
+
+    /// Notes that the record of `shard` was written at `revision`. No such record is ever deleted.
+    pub(crate) fn observe_shard(&self, shard: ShardId, revision: i64) {
+        // First, so that a stale read is known by its revision and not taken for a lost record.
+        self.observe(revision);
+        self.latest_shard.send_modify(|latest| *latest = (*latest).max(Some((revision, shard))));
+    }
+
+    pub(crate) fn latest_shard(&self) -> Option<(i64, ShardId)> {
+        *self.latest_shard.borrow()
     }
 
     /// Refuses the store for the life of this process.

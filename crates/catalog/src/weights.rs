@@ -13,6 +13,7 @@ use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadI
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::keys::{decode, encode, encode_member};
+use crate::receipt::Receipt;
 use crate::{Catalog, Result};
 
 /// How many members one transaction compares. etcd allows 128 comparisons, nested ones included.
@@ -40,7 +41,7 @@ pub enum Touched {
 impl Catalog {
     /// The record of the model `name`, which is empty if there never was one.
     pub async fn model(&self, name: &ModelName) -> Result<Model> {
-        self.transact_on_model(name, Vec::new()).await
+        Ok(self.transact_on_model(name, Vec::new()).await?.0)
     }
 
     /// Every model that has had a version or an upload.
@@ -68,7 +69,8 @@ impl Catalog {
     /// Replaces a model's record and writes `uploads`, if the record is still `before` and each of `holders` was
     /// still that very process at some one moment during the call. A tombstone takes its placement groups with it.
     ///
-    /// Returns the model's record as it stands afterwards.
+    /// Returns the model's record as it stands afterwards. A change of aliases that has landed gives `after`, even if
+    /// another has followed, so that nobody makes it twice.
     pub async fn swap_model(
         &self,
         name: &ModelName,
@@ -97,8 +99,14 @@ impl Catalog {
             0 => Compare::modified_at(key, 0),
             _ => Compare::value(key, encode(before)),
         };
+        let receipt = (before.aliases != after.aliases)
+            .then(|| Receipt::new(&self.keys, Some(name), after.generation, &encode(after)));
+        writes.extend(receipt.as_ref().map(Receipt::put));
         let swap = Txn::when(self.unchanged(last).chain([same]), writes, []);
-        self.transact_on_model(name, vec![swap.into()]).await
+        let ops = [swap.into()].into_iter().chain(receipt.as_ref().map(Receipt::get));
+        let (model, records) = self.transact_on_model(name, ops.collect()).await?;
+        let has_landed = receipt.map_or(Ok(false), |receipt| receipt.is_among(&records))?;
+        Ok(if has_landed { after.clone() } else { model })
     }
 
     /// Records `holders` as the holders of `placement_group`. This is the moment at which its shards are saved.

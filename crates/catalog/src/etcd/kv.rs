@@ -43,9 +43,12 @@ impl Rpc for Txn {
     type Response = TxnResponse;
 }
 
-/// A test for equality, which is the default of the field that is left out.
+/// A test of one key.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Compare {
+    /// Zero is "equal", and one is "greater".
+    #[prost(int32, tag = "1")]
+    relation: i32,
     #[prost(int32, tag = "2")]
     target: i32,
     #[prost(bytes = "bytes", tag = "3")]
@@ -65,12 +68,17 @@ enum Operand {
 impl Compare {
     /// The key was last written at `revision`. Zero means that it does not exist.
     pub(crate) fn modified_at(key: Bytes, revision: i64) -> Self {
-        Self { target: 2, key, operand: Some(Operand::ModRevision(revision)) }
+        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)) }
+    }
+
+    /// The key was last written at `revision` or later.
+    pub(crate) fn modified_since(key: Bytes, revision: i64) -> Self {
+        Self { relation: 1, ..Self::modified_at(key, revision - 1) }
     }
 
     /// The key exists and holds `value`.
     pub(crate) fn value(key: Bytes, value: Bytes) -> Self {
-        Self { target: 3, key, operand: Some(Operand::Value(value)) }
+        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)) }
     }
 }
 

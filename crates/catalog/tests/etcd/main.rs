@@ -1,6 +1,7 @@
 //! The catalog against a real etcd.
 
 mod backups;
+mod doubts;
 mod outages;
 mod records;
 mod regressions;

@@ -6,7 +6,7 @@ use tensorkeel_core::weights::{Blob, Model, Upload, UploadId, UploadState};
 
 use crate::*;
 
-fn is_refusal<T>(outcome: Result<T, CatalogError>) -> bool {
+pub(crate) fn is_refusal<T>(outcome: Result<T, CatalogError>) -> bool {
     matches!(outcome, Err(CatalogError::Regressed(_)))
 }
 
@@ -92,7 +92,7 @@ async fn nothing_is_written_to_another_cluster_that_took_the_place_of_ours() -> 
 }
 
 /// Raises the revision, as others who share the store do.
-fn write_elsewhere(etcd: &Metadata) -> Result<()> {
+pub(crate) fn write_elsewhere(etcd: &Metadata) -> Result<()> {
     (0..20).try_for_each(|_| post(&etcd.endpoints()[0], "put", r#"{"key":"eA=="}"#).map(drop))
 }
 

@@ -19,6 +19,8 @@ use tokio::time::{Instant, timeout_at};
 const RACES: usize = 16;
 /// How long a lookup that has an answer from memory waits for each of etcd's, however earlier lookups have fared.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A disk that hangs must not keep a change that has been made from being acknowledged.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The models of the cluster.
 pub(super) struct Models {
@@ -70,7 +72,16 @@ impl Models {
         let after = swap.await.map_err(|_| Error::Unconfirmed("etcd did not answer in time".into()))?;
         let after = after.map_err(|error| Error::Unconfirmed(error.to_string()))?;
         self.remember(&name, &after);
-        Ok(edit.apply(&name, &after)?.map_or(Response::Done, |_| Response::Generation(after.generation)))
+        if edit.apply(&name, &after)?.is_some() {
+            return Ok(Response::Generation(after.generation));
+        }
+        timeout_at(deadline - (deadline - Instant::now()) / 2, self.note_on_disk()).await.ok();
+        Ok(Response::Done)
+    }
+
+    /// Comes before an acknowledgement, so that this node notices if etcd forgets the change.
+    pub(super) async fn note_on_disk(&self) {
+        tokio::time::timeout(NOTE_TIMEOUT, self.catalog.flush_watermark()).await.ok();
     }
 
     pub(super) async fn locate(

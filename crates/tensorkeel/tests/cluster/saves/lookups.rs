@@ -81,3 +81,29 @@ async fn a_rollout_without_etcd_goes_ahead_and_says_that_its_version_may_be_stal
     assert!(report["stale"] == true && report["replicas"][0]["done"] == true, "{report}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_change_of_a_model_is_noted_on_its_node_s_disk_before_it_is_acknowledged() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &[])).await?;
+    let (client, data_dir) = (cluster.connect(0).await?, cluster.data_dir(0)?);
+    // A disk gets a second for it, so a slower call proves nothing.
+    let is_noted = |name: &str, began: Instant| {
+        let mark = fs::read(data_dir.join("watermark")).unwrap_or_default();
+        String::from_utf8_lossy(&mark).contains(name) || began.elapsed() >= Duration::from_secs(1)
+    };
+
+    let began = Instant::now();
+    Files::new([0]).publish(&client, "1").await?;
+    let committed = Catalog::connect(&cluster.metadata().endpoints(), DEFAULT_PREFIX, None)?;
+    let (mark, took) = (fs::read(data_dir.join("watermark")).unwrap_or_default(), began.elapsed());
+    let mut framed = Vec::new();
+    tensorkeel_core::frame::encode(&committed.model(&MODEL.parse()?).await?, &mut framed);
+    let record = &framed[size_of::<u32>()..];
+    assert!(mark.windows(record.len()).any(|it| it == record) || took >= Duration::from_secs(1));
+    for alias in ["first-alias", "second-alias"] {
+        let began = Instant::now();
+        client.alias(MODEL, alias, Some("1")).await?;
+        assert!(is_noted(alias, began));
+    }
+    Ok(())
+}
