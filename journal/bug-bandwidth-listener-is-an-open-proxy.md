@@ -6,6 +6,7 @@
 
 **Fix.** Its listener accepts only streams, and refuses links and relays.
 
-**Test.** `a_listener_for_streams_only_connects_nowhere_for_a_caller`. The command itself needs an RDMA device, so `make test` does not run it.
+**Test.** `a_listener_for_streams_only_connects_nowhere_for_a_caller`. That does not run the command, so `the_listener_of_bandwidth_relays_nothing` does, with a stand-in for libibverbs.
+The script that first showed the bug greets with protocol 8. A copy that greets with 9 passes, and the second test takes the same steps.
 
 **Cost.** None.

@@ -59,7 +59,8 @@ impl Output {
         log_queue::drain();
         let Err(error) = result else { return ExitCode::SUCCESS };
         if self.json && !PRINTED.load(Ordering::Relaxed) {
-            print_line(serde_json::json!({ "error": format!("{error:#}") }));
+            let line = serde_json::json!({ "error": format!("{error:#}") });
+            log_queue::within_a_moment(|| print_line(line));
         }
         ExitCode::FAILURE
     }

@@ -80,3 +80,53 @@ async fn a_session_s_name_cannot_control_the_operator_s_terminal() -> Result<()>
     }
     Ok(())
 }
+
+/// Stands in for a hung disk under standard error, whatever descriptor it is written through.
+const HUNG_WRITE: &str = r"
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int fd, const void *bytes, size_t len) {
+    struct stat file, log;
+    while (!fstat(fd, &file) && !fstat(2, &log) && file.st_ino == log.st_ino && file.st_dev == log.st_dev) pause();
+    return syscall(SYS_write, fd, bytes, len);
+}";
+
+#[tokio::test]
+async fn a_node_whose_log_file_hangs_serves() -> Result<()> {
+    let (etcd, dir) = (Metadata::start(&options(1)).await?, tempfile::tempdir()?);
+    let [socket, library, log] = ["node.sock", "hung.so", "log"].map(|name| dir.path().join(name));
+    compile_library(HUNG_WRITE, &library)?;
+
+    let _node = tensorkeel(&["node", "--listen=127.0.0.1:0", "--memory=16MiB", "--initial-hosts=1"])
+        .args(["--data-dir", text(dir.path()), "--socket", text(&socket)])
+        .args(["--etcd-endpoints", &etcd.endpoints()[0]])
+        .env("LD_PRELOAD", &library)
+        .stderr(std::fs::File::create(&log)?)
+        .spawn()?;
+
+    let append = async || {
+        let session = Client::connect(&socket).await?.cache("model")?.open("agent").await?;
+        session.append(blocks(0..1, 100)).await
+    };
+    eventually("it serves", async || Ok(append().await.is_ok())).await?;
+    assert_eq!(log.metadata()?.len(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_fails_ends_although_nobody_reads_its_error_in_json() -> Result<()> {
+    let (dir, (_unread, mut log)) = (tempfile::tempdir()?, io::pipe()?);
+    rustix::io::ioctl_fionbio(&log, true)?;
+    while log.write(&[b' '; 4096]).is_ok() {}
+    rustix::io::ioctl_fionbio(&log, false)?;
+
+    let mut node =
+        tensorkeel(&["node", "--listen=127.0.0.1:0", "--memory=16MiB", "--data-dir=/dev/null/none"])
+            .args(["--socket", text(&dir.path().join("node.sock")), "--etcd-endpoints=127.0.0.1:1"])
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()?;
+
+    eventually("it ends", async || Ok(node.try_wait()?.is_some_and(|status| !status.success()))).await
+}

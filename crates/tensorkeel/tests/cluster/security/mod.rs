@@ -1,5 +1,6 @@
 //! A cluster with certificates: that it works, whom it keeps out, and what nobody can take from it.
 
+mod bandwidth;
 mod floods;
 mod logs;
 mod reloads;
@@ -116,5 +117,15 @@ async fn certificates_are_renewed_one_node_at_a_time_and_no_key_reaches_a_log_or
     }
     assert!(public.contains("--certs") && public.contains("joined"));
     assert!(old_key.lines().chain(new_key.lines()).all(|line| !public.contains(line)));
+    Ok(())
+}
+
+/// Makes a shared library of C, with the compiler that links Rust.
+fn compile_library(source: &str, library: &std::path::Path) -> Result<()> {
+    let file = library.with_extension("c");
+    std::fs::write(&file, source)?;
+    let status =
+        std::process::Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(library).arg(file).status()?;
+    anyhow::ensure!(status.success(), "cc failed");
     Ok(())
 }
