@@ -6,6 +6,6 @@
 
 **Fix.** `ShortChains` refuses more than three intermediates first: of callers, of callees and of etcd.
 
-**Test.** `a_long_chain_of_certificates_is_refused_before_any_path_through_it_is_tried`.
+**Test.** `a_long_chain_of_certificates_is_refused_before_any_path_through_it_is_tried` and `a_long_chain_of_a_callee_or_of_etcd_is_refused`.
 
 **Cost.** An authority with longer chains cannot be used. A node says so when it starts.

@@ -186,6 +186,21 @@ mod tests {
     }
 
     #[test]
+    fn a_long_chain_of_a_callee_or_of_etcd_is_refused() {
+        let credentials = Credentials::load(issued().path()).unwrap();
+        let (verifier, name) =
+            (credentials.server_verifier().unwrap(), crate::MEMBER_NAME.try_into().unwrap());
+        let (own, now) = (credentials.chain().remove(0), rustls::pki_types::UnixTime::now());
+
+        let is_accepted = |intermediates| {
+            let chain = vec![credentials.authorities().remove(0); intermediates];
+            verifier.verify_server_cert(&own, &chain, &name, &[], now).is_ok()
+        };
+
+        assert_eq!([3, 4].map(is_accepted), [true, false]);
+    }
+
+    #[test]
     fn every_list_in_a_file_of_several_counts() {
         let pem = |der: &Vec<u8>| {
             const DIGITS: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
