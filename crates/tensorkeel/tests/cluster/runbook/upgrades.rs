@@ -96,8 +96,12 @@ async fn the_weights_and_the_catalog_from_before_negotiation_are_carried_over() 
             ensure!(Command::new("mv").arg(old).arg(disk).status().await?.success());
         }
         if is_from_backup {
-            succeed(&cluster, &["metadata", "restore", &left.join("catalog.backup").to_string_lossy()])
-                .await?;
+            // The backup's members are long gone, and any other test may have been given their ports.
+            succeed(
+                &cluster,
+                &["metadata", "restore", "--force", &left.join("catalog.backup").to_string_lossy()],
+            )
+            .await?;
         } else {
             fill_etcd(&cluster, serde_json::from_slice(&std::fs::read(left.join("etcd.json"))?)?).await?;
         }
