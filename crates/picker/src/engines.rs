@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tensorkeel_client::Name;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::pool::Pool;
@@ -18,6 +18,8 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const SCRAPE_INTERVAL: Duration = Duration::from_millis(250);
 /// An engine that takes longer counts as down, and its sessions go elsewhere.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The rest of a longer page is not read.
+const MAX_METRICS_BYTES: usize = 16 << 20;
 const LOAD_GAUGES: [&str; 4] = [
     "vllm:num_requests_running",
     "vllm:num_requests_waiting",
@@ -37,9 +39,16 @@ pub(crate) fn follow(
     let http =
         reqwest::Client::builder().no_proxy().timeout(SCRAPE_TIMEOUT).build().map_err(io::Error::other)?;
     Ok(async move {
+        let (mut tasks, mut scrapers) = (JoinSet::new(), BTreeMap::<_, AbortHandle>::new());
         loop {
-            let _scrapers =
-                JoinSet::from_iter(engines.keys().map(|it| scrape(http.clone(), *it, pool.clone())));
+            // The others go on, or one that waits for a hung engine might never reach its timeout.
+            scrapers.extract_if(.., |it, _| !engines.contains_key(it)).for_each(|(_, task)| task.abort());
+            while tasks.try_join_next().is_some() {}
+            for &engine in engines.keys() {
+                scrapers
+                    .entry(engine)
+                    .or_insert_with(|| tasks.spawn(scrape(http.clone(), engine, pool.clone())));
+            }
             engines = next_change(file, &engines).await;
             pool.lock().set_engines(&engines);
             tracing::info!(engines = engines.len(), "the endpoints have changed");
@@ -83,11 +92,8 @@ async fn scrape(http: reqwest::Client, engine: SocketAddr, pool: Arc<Mutex<Pool>
     let mut was_up = true;
     loop {
         let sent = pool.lock().sent(engine);
-        let ask = async {
-            http.get(format!("http://{engine}/metrics")).send().await?.error_for_status()?.text().await
-        };
-        let load = match ask.await {
-            Ok(metrics) => Ok(load_in(&metrics)),
+        let load = match metrics_of(&http, engine).await {
+            Ok(metrics) => Ok(load_in(&String::from_utf8_lossy(&metrics))),
             // It is up, and has no metrics for us.
             Err(error) if error.status().is_some_and(|status| status.is_client_error()) => Ok(0),
             Err(error) => Err(error),
@@ -102,6 +108,17 @@ async fn scrape(http: reqwest::Client, engine: SocketAddr, pool: Arc<Mutex<Pool>
     }
 }
 
+async fn metrics_of(http: &reqwest::Client, engine: SocketAddr) -> reqwest::Result<Vec<u8>> {
+    let mut answer = http.get(format!("http://{engine}/metrics")).send().await?.error_for_status()?;
+    let mut page = Vec::new();
+    while page.len() < MAX_METRICS_BYTES
+        && let Some(piece) = answer.chunk().await?
+    {
+        page.extend_from_slice(&piece);
+    }
+    Ok(page)
+}
+
 /// The running and waiting requests in a page of Prometheus' text format.
 fn load_in(metrics: &str) -> u64 {
     let value = |line: &str| {
@@ -114,7 +131,11 @@ fn load_in(metrics: &str) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
     use super::*;
+    use crate::request::Request;
 
     #[test]
     fn the_load_is_the_sum_of_its_gauges_over_all_labels() {
@@ -132,6 +153,52 @@ vllm:num_requests_waiting_by_reason{reason="capacity"} 4
         assert_eq!(parse("# pool\n10.0.0.1:8000 gpu-1\n\n[::1]:8000\tgpu-2 # new\n").unwrap().len(), 2);
         for text in ["", "10.0.0.1:8000 gpu-1\n10.0.0.2:8000", "gpu-1:8000 gpu-1", "10.0.0.1:8000 gpu 1"] {
             assert!(parse(text).is_err(), "{text}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_hung_engine_is_left_out_although_the_file_keeps_changing() -> io::Result<()> {
+        let engines = [TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?];
+        let (hung, other) = (engines[0].local_addr()?, engines[1].local_addr()?);
+        let (file, pool) = (tempfile::NamedTempFile::new()?, Arc::new(Mutex::new(Pool::new())));
+        let list = |step| std::fs::write(&file, format!("{hung} home\n{other} host-{step}\n"));
+        list(0)?;
+        let changes = async {
+            for step in 1..300 {
+                if pool.lock().pick(&Request::default(), &[Name::new("home").unwrap()])[0] != hung {
+                    return Ok(());
+                }
+                list(step)?;
+                sleep(Duration::from_millis(100)).await;
+            }
+            Err(io::Error::other("turns still go to the hung engine"))
+        };
+
+        tokio::select! {
+            never = follow(file.path(), pool.clone())? => never,
+            outcome = changes => outcome,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_page_of_metrics_that_does_not_end_is_cut_short() -> io::Result<()> {
+        let (engine, file) = (TcpListener::bind("127.0.0.1:0").await?, tempfile::NamedTempFile::new()?);
+        std::fs::write(&file, format!("{} home\n", engine.local_addr()?))?;
+        let flood = async {
+            let ((mut socket, _), piece) = (engine.accept().await?, vec![b'#'; 1 << 20]);
+            assert!(socket.read(&mut [0; 4096]).await? > 0);
+            socket.write_all(b"HTTP/1.0 200 OK\r\n\r\n").await?;
+            for _ in 0..128 {
+                if socket.write_all(&piece).await.is_err() {
+                    return Ok(());
+                }
+            }
+            Err(io::Error::other("the picker took 128 MiB"))
+        };
+
+        tokio::select! {
+            never = follow(file.path(), Arc::new(Mutex::new(Pool::new())))? => never,
+            outcome = flood => outcome,
         }
     }
 }
