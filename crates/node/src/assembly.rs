@@ -111,7 +111,7 @@ async fn serve(
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let sessions = Sessions::start(me, clock, directory.clone(), store.clone());
     let moves = Moves::start(sessions.clone(), links.clone());
-    let spares = Spares::start(config.spare_bytes_per_s, sessions.clone(), links.clone());
+    let spares = Spares::start(&config, sessions.clone(), links.clone());
     let prefixes =
         Prefixes::start(links.clone(), directory.clone(), store.clone(), sessions.clone(), spares.clone());
     let steered = Steered {

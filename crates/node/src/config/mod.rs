@@ -68,6 +68,8 @@ pub struct Config {
     pub rdma: Option<Vec<String>>,
     /// The limit on what it fetches as a standby. Without one it neither is a standby nor has any.
     pub spare_bytes_per_s: Option<u64>,
+    /// The same, for a node that turns out to have no drive that it can open.
+    pub driveless_spare_bytes_per_s: Option<u64>,
     /// How long a session of which nothing is left stays in the directory.
     pub forget_lost_after: Duration,
     /// How long a reservation waits for the release of views whose sessions are gone.

@@ -281,7 +281,8 @@ impl Settings {
         let has_spares = setting!(spare_copies, "always or never", |text| {
             ["always", "never"].contains(&text).then_some(text == "always")
         });
-        let spare_rate = setting!(spare_rate, "at least 1KB a second, such as 200MB", rate);
+        let spare_rate =
+            setting!(spare_rate, "at least 1KB a second, such as 200MB", rate).unwrap_or(200_000_000);
 
         Ok(Config {
             http: http.map(|listen| HttpConfig {
@@ -333,7 +334,8 @@ impl Settings {
             .unwrap_or_else(Config::default_processors),
             packing: setting!(packing, "never, auto or always", Packing::parse).unwrap_or_default(),
             rdma: setting!(rdma, "off, auto, or names such as mlx5_0,mlx5_1", devices).flatten(),
-            spare_bytes_per_s: has_spares.unwrap_or(!has_disk).then_some(spare_rate.unwrap_or(200_000_000)),
+            spare_bytes_per_s: has_spares.unwrap_or(!has_disk).then_some(spare_rate),
+            driveless_spare_bytes_per_s: has_spares.unwrap_or(true).then_some(spare_rate),
             forget_lost_after: setting!(forget_lost_after, "100ms to a year, such as 10min", period)
                 .unwrap_or(Duration::from_mins(10)),
             allow_faults: setting!(allow_faults, "true or false", parsed).unwrap_or(false),

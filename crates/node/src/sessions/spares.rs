@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use super::holdings::{Bytes, Tiers, covering, first_own_chunk, is_resident};
+use crate::Config;
 use crate::store::{Cached, Purpose};
 
 /// A standby plans at most this often.
@@ -27,7 +28,8 @@ const MIN_TRACKED_SESSIONS: usize = 64;
 
 /// The standbys of this node's sessions, and its copies of others'.
 pub(crate) struct Spares {
-    is_enabled: bool,
+    is_always_enabled: bool,
+    is_enabled_without_drives: bool,
     sessions: Rc<Sessions>,
     links: Rc<Links>,
     placement: RefCell<Placement>,
@@ -45,9 +47,11 @@ enum Message {
 
 impl Spares {
     /// Without a rate it makes no offers, and declines those of others.
-    pub(crate) fn start(bytes_per_s: Option<u64>, sessions: Rc<Sessions>, links: Rc<Links>) -> Rc<Self> {
+    pub(crate) fn start(config: &Config, sessions: Rc<Sessions>, links: Rc<Links>) -> Rc<Self> {
+        let bytes_per_s = config.spare_bytes_per_s.or(config.driveless_spare_bytes_per_s);
         let this = Rc::new(Self {
-            is_enabled: bytes_per_s.is_some(),
+            is_always_enabled: config.spare_bytes_per_s.is_some(),
+            is_enabled_without_drives: config.driveless_spare_bytes_per_s.is_some(),
             replication: RefCell::new(Replication::new(sessions.now(), bytes_per_s.unwrap_or(0))),
             sessions,
             links,
@@ -69,7 +73,7 @@ impl Spares {
 
     /// An engine has appended `bytes` to a session that is at home here.
     pub(crate) fn appended(self: &Rc<Self>, session: &SessionId, bytes: u64) {
-        if !self.is_enabled {
+        if !self.is_enabled() {
             return;
         }
         // It may have evicted, so the order of what is left matters.
@@ -93,10 +97,15 @@ impl Spares {
         self.send(offers.flatten().unwrap_or_default());
     }
 
+    fn is_enabled(&self) -> bool {
+        self.is_always_enabled
+            || self.is_enabled_without_drives && self.sessions.holdings.store.disks().is_driveless()
+    }
+
     fn receive(self: &Rc<Self>, from: NodeId, message: Message) {
         match message {
             Message::Decline(session) => self.ask_another(&session, from),
-            Message::Offer(offer) if !self.is_enabled => self.decline(from, offer.session),
+            Message::Offer(offer) if !self.is_enabled() => self.decline(from, offer.session),
             Message::Offer(offer) => {
                 self.sessions.holdings.set_replica(&offer.session, offer.standby);
                 self.sessions.holdings.store.peers().expect_from(from, offer.bytes);

@@ -219,6 +219,11 @@ impl Disks {
         self.holder.is_open()
     }
 
+    /// Whether this node was given no drives, or has found that it can open none of them.
+    pub(crate) fn is_driveless(&self) -> bool {
+        self.holder.is_open() && self.holder.drives().is_none()
+    }
+
     /// How many chunks this node has yet to write, or to have kept for a fork.
     pub(crate) fn unwritten_chunks(&self) -> u64 {
         (self.writer.queued_chunks() + self.forks.chunks()) as u64

@@ -29,6 +29,22 @@ async fn a_node_whose_drives_cannot_be_opened_serves_from_memory_and_says_so() -
 }
 
 #[tokio::test]
+async fn nodes_whose_drives_cannot_be_opened_keep_standby_copies_instead() -> Result<()> {
+    let node_args = vec!["--cache-dirs=/dev/null/a".into()];
+    let cluster = crate::fixture::Fixture::with(ClusterOptions { node_args, ..with_disks(2) }).await?;
+    for host in 0..2 {
+        eventually("it has failed", async || Ok(disk(&cluster, host).await?.failed_drives == 1)).await?;
+    }
+
+    cluster.caches[0].open("agent").await?.append(blocks(0..4, MIB)).await?;
+
+    eventually("the other host has a copy", async || {
+        Ok(cluster.clients[1].namespaces().await?.iter().map(|it| it.bytes).sum::<u64>() >= 8 << 20)
+    })
+    .await
+}
+
+#[tokio::test]
 async fn sessions_and_keys_outlast_the_host_that_wrote_them() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
     cluster.caches[0].put(blocks(10..13, MIB)).await?;
