@@ -12,6 +12,9 @@ use tokio::time::timeout;
 /// How long a connect may take. It allows for two lost SYNs.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The shortest silence after which the kernel will send a keepalive probe.
+const PROBE_AFTER: Duration = Duration::from_secs(1);
+const PROBE_POLL: Duration = Duration::from_micros(250);
 /// The least that TCP waits before it repeats a lost packet that nothing follows, as most here are.
 /// Linux's own 200 ms are meant for the Internet. A kernel that ticks at 100 Hz allows no less than this.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(20);
@@ -71,6 +74,34 @@ pub(crate) fn watch_and_reset_on_close(socket: &impl AsFd) -> io::Result<()> {
 
 /// If bytes are in flight, how long ago the peer's kernel last acknowledged anything.
 pub(crate) fn unacknowledged_for(socket: &TcpStream) -> Option<Duration> {
+    let info = info(socket).filter(|info| info.tcpi_unacked > 0)?;
+    Some(Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
+
+/// Whether the peer's kernel has been heard just now, or answers a keepalive probe within `timeout`. It blocks.
+pub(crate) fn is_answered(socket: &std::net::TcpStream, timeout: Duration) -> bool {
+    let is_silent = || {
+        let silent_ms = info(socket).map_or(0, |info| info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
+        Duration::from_millis(silent_ms.into()) > PROBE_AFTER
+    };
+    if !is_silent() {
+        return true;
+    }
+    // The probe is overdue by this setting, so the kernel sends it at its next tick.
+    let (options, began) = (SockRef::from(socket), std::time::Instant::now());
+    if options.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER)).is_err() {
+        return false;
+    }
+    while is_silent() {
+        if began.elapsed() >= timeout {
+            return false;
+        }
+        std::thread::sleep(PROBE_POLL);
+    }
+    options.set_keepalive(false).is_ok()
+}
+
+fn info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: `tcp_info` holds only integers, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut len = size_of_val(&info) as libc::socklen_t;
@@ -84,7 +115,7 @@ pub(crate) fn unacknowledged_for(socket: &TcpStream) -> Option<Duration> {
             &mut len,
         )
     };
-    (status == 0 && info.tcpi_unacked > 0).then(|| Duration::from_millis(info.tcpi_last_ack_recv.into()))
+    (status == 0).then_some(info)
 }
 
 /// Combines the failures of a name's addresses. The result is a refusal only if all of them refused.

@@ -104,9 +104,14 @@ impl Streams {
     pub fn connect_within(&self, to: NodeId, service: Service, timeout: Duration) -> io::Result<Stream> {
         let via = self.0.endpoint.via(to).filter(|_| service.may_relay());
         while let Some(stream) = self.take_pooled(to, via, service) {
-            if stream.is_quiet() {
+            if !stream.is_quiet() {
+                continue;
+            }
+            if socket::is_answered(&stream.wire.socket, STALL.min(timeout)) {
                 return Ok(stream);
             }
+            // A firewall has forgotten it, and then probably the older ones too.
+            self.0.pool.lock().retain(|(_, stream)| !stream.leads_to(to, via, service));
         }
         self.dial(to, via, service, timeout)
     }
@@ -269,4 +274,48 @@ fn connect_to(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
     let socket = socket::open(address)?;
     socket.connect_timeout(&address.into(), timeout)?;
     Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::{SockFilter, SockRef};
+    use tensorkeel_core::{ClusterId, Incarnation, Member, Name};
+    use tokio::task::{LocalSet, spawn_blocking};
+
+    use super::*;
+    use crate::Listener;
+
+    #[tokio::test]
+    async fn pooled_streams_that_a_firewall_has_forgotten_are_not_used() {
+        let start = |name| {
+            let listener = Listener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let member = Member::new(Name::new(name).unwrap(), Incarnation(1), address);
+            (listener.start(&member, ClusterId(7), None).unwrap(), member)
+        };
+        let story = async {
+            let ((a, caller), (b, callee)) = (start("a"), start("b"));
+            a.links.set_member(&callee);
+            b.links.set_member(&caller);
+            b.streams.serve(Service::Chunks, |_, stream| {
+                let number: u8 = stream.receive(Urgency::Turn)?;
+                stream.send(&number, Urgency::Turn)
+            });
+            let streams = a.streams.clone();
+            let call = move || {
+                streams.stock(callee.id, Service::Chunks, 3)?;
+                let drop_all = [SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
+                for (_, stream) in &*streams.0.pool.lock() {
+                    SockRef::from(&stream.wire.socket).attach_filter(&drop_all)?;
+                }
+                std::thread::sleep(Duration::from_millis(1100));
+
+                let mut stream = streams.connect(callee.id, Service::Chunks)?;
+                stream.send(&7_u8, Urgency::Turn)?;
+                stream.receive::<u8>(Urgency::Turn)
+            };
+            assert_eq!(spawn_blocking(call).await.unwrap().unwrap(), 7);
+        };
+        LocalSet::new().run_until(story).await;
+    }
 }
