@@ -1,5 +1,6 @@
 //! Where a version's files come from. Whatever the source, they are read a piece at a time.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -166,19 +167,41 @@ async fn list_url(url: &str) -> Result<Vec<Entry>> {
     // Only an endpoint that was given as `http://` is affected, and every byte is hashed anyway.
     let store = Arc::new(blocking(|| builder.with_allow_http(true).build()).await.map_err(from_store)?);
 
-    let objects: Vec<_> =
-        store.list(Some(&prefix)).take(2 * MAX_SHARDS).try_collect().await.map_err(from_store)?;
-    let folders: std::collections::HashSet<_> =
-        objects.iter().filter_map(|object| object.location.parent()).collect();
-    // Consoles mark a folder with an empty object.
-    let files = objects.iter().filter(|object| object.size > 0 || !folders.contains(&object.location));
+    let files = files_among(store.list(Some(&prefix)), &prefix).await?;
     files
+        .iter()
         .map(|object| {
             let name = object.location.as_ref().strip_prefix(prefix.as_ref()).ok_or_else(invalid)?;
             let origin = Origin::Object(store.clone(), Arc::new(object.clone()));
             Ok(Entry { name: name.trim_start_matches('/').parse()?, len: object.size, origin })
         })
         .collect()
+}
+
+/// Leaves out what is in hidden folders, and the empty objects with which consoles mark a folder.
+async fn files_among(
+    mut listing: impl Stream<Item = object_store::Result<ObjectMeta>> + Unpin,
+    prefix: &object_store::path::Path,
+) -> Result<Vec<ObjectMeta>> {
+    let (mut objects, mut folders) = (Vec::new(), HashSet::from([prefix.to_string()]));
+    while let Some(object) = listing.try_next().await.map_err(from_store)? {
+        let (path, mut is_hidden) = (object.location.as_ref(), false);
+        for (end, _) in path.match_indices('/').filter(|(end, _)| *end > prefix.as_ref().len()) {
+            folders.insert(path[..end].to_owned());
+            is_hidden = path[..end].rsplit('/').next().is_some_and(|name| name.starts_with('.'));
+            if is_hidden {
+                break;
+            }
+        }
+        objects.extend((!is_hidden).then_some(object));
+        if objects.len() > 2 * MAX_SHARDS {
+            return Err(Error::Invalid(format!(
+                "{prefix} has too many objects for at most {MAX_SHARDS} shards"
+            )));
+        }
+    }
+    objects.retain(|object| object.size > 0 || !folders.contains(object.location.as_ref()));
+    Ok(objects)
 }
 
 fn unreadable(path: &Path, error: io::Error) -> Error {
@@ -216,5 +239,22 @@ mod tests {
             assert!(matches!(entry.read(0..3).await, Err(Error::Invalid(why)) if why.contains("changed")));
         }
         Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_prefix_gives_neither_hidden_folders_nor_the_markers_of_folders() {
+        let markers = ["", "/.git", "/onnx"].map(|name| (name.to_owned(), 0));
+        let hidden = (0..=2 * MAX_SHARDS).map(|number| (format!("/.git/objects/{number}"), 1));
+        let rest = [("/.gitattributes", 1), ("/empty", 0), ("/onnx/.cache/a", 1), ("/onnx/fp16/graph", 1)];
+        let all = markers.into_iter().chain(hidden).chain(rest.map(|(name, size)| (name.to_owned(), size)));
+        let listing = stream::iter(all).map(|(name, size)| {
+            let (location, last_modified) = (format!(".m{name}").into(), std::time::UNIX_EPOCH.into());
+            Ok(ObjectMeta { location, last_modified, size, e_tag: None, version: None })
+        });
+
+        let files = files_among(listing, &".m".into()).await.unwrap();
+
+        let names = Vec::from_iter(files.iter().map(|file| file.location.as_ref()));
+        assert_eq!(names, [".m/.gitattributes", ".m/empty", ".m/onnx/fp16/graph"]);
     }
 }

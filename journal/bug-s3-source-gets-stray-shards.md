@@ -1,0 +1,12 @@
+# A source in S3 gave stray shards
+
+**How it showed.** `.git/config` was published, and the marker of `onnx/` became an empty shard on which `checkout` failed.
+
+**Cause.** The listing had no filter for hidden folders, and took only direct parents for folders.
+
+**Fix.** Hidden folders are left out as the listing arrives, and the prefix and every ancestor count as folders. A listing that is too long
+is refused rather than cut. The marker of an empty folder still looks like an empty file.
+
+**Test.** `a_prefix_gives_neither_hidden_folders_nor_the_markers_of_folders`.
+
+**Cost.** Such a prefix gives another version than before.
