@@ -167,3 +167,22 @@ async fn bad_proposals_fail_and_leave_every_shard_serving() -> Result<()> {
     assert_eq!(after.owner_of(config.last).map(|member| member.id), Some(config.owner));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_policy_cannot_split_shards_without_bound() -> Result<()> {
+    let cluster = Fixture::start(1).await?;
+    let client = &cluster.clients[0];
+
+    let mut errors = Vec::new();
+    for _ in 0..2 {
+        let shards = client.map().await?.shards.into_iter().take(16);
+        let splits = shards.map(|config| Action::SplitShard { shard: config.shard, parts: 8 });
+        let proposals = splits.map(|action| Proposal { action, reason: "a whim".into() });
+        let decisions = client.propose("whimsy", proposals.collect()).await?;
+        errors.extend(decisions.into_iter().filter_map(|decision| decision.error));
+    }
+
+    let shards = client.map().await?.shards.len();
+    assert!(shards <= 64 && errors.iter().any(|it| it.contains("at most 64")), "{shards} shards: {errors:?}");
+    Ok(())
+}

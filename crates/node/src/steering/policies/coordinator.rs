@@ -2,13 +2,13 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use tensorkeel_core::engine::{PolicyRequest, PolicyResponse};
 use tensorkeel_core::policy::{Action, Decision, Load, PolicyInfo, Proposal, Rules};
-use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result, ShardId};
+use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result, ShardConfig, ShardId};
 use tensorkeel_protocol::policy::{DEFAULTS, Damper, Observer, Policy, Report};
 use tokio::sync::watch;
 use tokio::task::spawn_local;
@@ -29,6 +29,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_PROPOSALS: usize = 256;
 const MAX_REASON_BYTES: usize = 1024;
 const MAX_DECISIONS: usize = 1024;
+/// Shards never merge, and each makes a failover longer. The default policy stops at about half of this.
+const MAX_SHARDS_PER_MEMBER: usize = 64;
 
 /// What a node does while it is the coordinator. Otherwise this sleeps.
 pub(super) struct Coordinator {
@@ -39,6 +41,8 @@ pub(super) struct Coordinator {
     acting: watch::Sender<bool>,
     observer: RefCell<Observer>,
     log: RefCell<VecDeque<Decision>>,
+    /// How many shards each split that is under way will add.
+    splits: RefCell<Vec<Weak<usize>>>,
 }
 
 impl Coordinator {
@@ -48,7 +52,7 @@ impl Coordinator {
         orders: Rc<Orders>,
         rules: Rc<Rulebook>,
     ) -> Rc<Self> {
-        let (observer, log) = Default::default();
+        let (observer, log, splits) = Default::default();
         let this = Rc::new(Self {
             clock,
             directory,
@@ -57,6 +61,7 @@ impl Coordinator {
             acting: watch::Sender::new(false),
             observer,
             log,
+            splits,
         });
         for policy in DEFAULTS {
             spawn_local(this.clone().run(policy));
@@ -141,6 +146,10 @@ impl Coordinator {
 
     async fn carry_out(&self, action: &Action, deadline: Instant) -> Result<()> {
         let (node, order) = self.order_for(action)?;
+        let _split = match &order {
+            Order::Split(config, parts) => Some(self.admit_split(config, *parts)?),
+            _ => None,
+        };
         let Some(outcome) = self.orders.give(node, order, deadline).await else {
             self.forget(node);
             return Err(Error::Unconfirmed("the node that was to do it does not answer".into()));
@@ -149,6 +158,24 @@ impl Coordinator {
             self.observer.borrow_mut().moved();
         }
         outcome
+    }
+
+    /// The new shards count against the limit for as long as the result lives.
+    fn admit_split(&self, config: &ShardConfig, parts: u32) -> Result<Rc<usize>> {
+        let (directory, mut splits) = (self.directory.machine(), self.splits.borrow_mut());
+        let (shards, members) = (directory.topology().shards().len(), directory.topology().members().len());
+        splits.retain(|split| split.strong_count() > 0);
+        let pending: usize = splits.iter().filter_map(Weak::upgrade).map(|added| *added).sum();
+        let added = Rc::new(parts.clamp(1, Action::MAX_PARTS) as usize - 1);
+        // Only a few can have more than half of a fair range, and they cannot be handed over whole.
+        let is_large = u64::from(config.last.0 - config.shard.0.0) * 2 * members as u64 > u32::MAX.into();
+        if !is_large && shards + pending + *added > MAX_SHARDS_PER_MEMBER * members {
+            return Err(Error::Full(format!(
+                "a cluster has at most {MAX_SHARDS_PER_MEMBER} shards for each node"
+            )));
+        }
+        splits.push(Rc::downgrade(&added));
+        Ok(added)
     }
 
     fn order_for(&self, action: &Action) -> Result<(NodeId, Order)> {
