@@ -168,7 +168,10 @@ impl Engine {
         let charge = self.permit.charge(bytes)?;
         let ticket = match session {
             None => Box::pin(self.memory.admit_put(bytes, deadline)).await?,
-            Some(_) => None,
+            Some(id) => {
+                self.memory.allow(&id.namespace, bytes, &Need::of_call(session, deadline))?;
+                None
+            }
         };
         let draft = self.new_draft(lens, session, deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
@@ -217,6 +220,8 @@ impl Engine {
             Payload::Draft(id) => self.take_draft(*id, &lens)?,
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
+                // First, so that other namespaces lose nothing to a call that its quota refuses.
+                self.memory.allow(namespace, bytes.len() as u64, &Need::of_call(session, deadline))?;
                 copy_in(self.new_draft(&lens, session, deadline).await?, namespace, &new.blocks, bytes)?
             }
         };

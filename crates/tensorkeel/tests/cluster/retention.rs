@@ -87,6 +87,21 @@ async fn a_namespace_at_its_quota_evicts_only_its_own_blocks() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_append_that_its_quota_refuses_evicts_nothing_of_other_namespaces() -> Result<()> {
+    let cluster = small(1).await?;
+    let (limited, other) = (&cluster.caches[0], cluster.clients[0].cache("other")?);
+    let most = (cluster.clients[0].status().await?.capacity_bytes / MIB as u64 * 3 / 4) as u32;
+    other.open("idle").await?.append(blocks(0..most, MIB)).await?;
+    cluster.command(0, &["namespaces", "quota", NAMESPACE, "1MiB"]).await?;
+
+    let refused = limited.open("greedy").await?.append(blocks(0..most, MIB)).await;
+
+    assert!(matches!(refused, Err(Error::Full(_))));
+    assert_eq!(numbers(&other.read("idle").await?), Vec::from_iter(0..most));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_dropped_namespace_leaves_nothing_on_any_host() -> Result<()> {
     let cluster = small(3).await?;
     let other = cluster.clients[0].cache("other")?;
