@@ -7,6 +7,7 @@
 **Fix:** a write remembers the first generation whose owner it may have reached. A later one is sent its cancellation, and the caller gets `Unconfirmed`.
 A write that was only ever addressed to an owner which was known to be dead still runs. The exception in the semantics is gone.
 
-**Test:** `a_write_whose_reply_was_lost_with_its_shard_does_not_run_again_and_undo_a_free`.
+**Tests:** `a_write_whose_reply_was_lost_with_its_shard_does_not_run_again_and_undo_a_free`, and on real processes
+`a_write_that_is_under_way_when_its_shard_is_lost_is_unconfirmed_and_does_not_run_again`.
 
 **Cost:** a write that is under way when its shard is lost ends as `Unconfirmed`, even if it never arrived, and must be repeated.

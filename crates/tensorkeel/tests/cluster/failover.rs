@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use tensorkeel_client::{Error, Source};
 use tensorkeel_cluster::{ClusterOptions, Disk, Members};
+use tensorkeel_core::{Name, Namespace, NodeId, SessionId};
 use tokio::time::sleep;
 
+use crate::command::tensorkeel;
 use crate::fixture::{BLOCK_BYTES, Fixture, NAMESPACE, blocks, eventually, numbers, options};
 use crate::writer::Writer;
 
@@ -267,4 +269,44 @@ async fn a_shard_that_lost_its_owner_and_a_backup_says_so_and_serves_once_they_a
         cluster.restart(host, false).await?;
     }
     eventually("it serves", async || Ok(cluster.caches[2].open(&name).await.is_ok())).await
+}
+
+#[tokio::test]
+async fn a_write_that_is_under_way_when_its_shard_is_lost_is_unconfirmed_and_does_not_run_again() -> Result<()>
+{
+    // With a long lease the group stays as it is, however busy the machine.
+    let cluster = Fixture::with(ClusterOptions { lease: Some(Duration::from_secs(2)), ..options(5) }).await?;
+    let namespace = Namespace::new(NAMESPACE)?;
+    let slot = |name: &str| SessionId { namespace: namespace.clone(), name: Name::new(name).unwrap() }.slot();
+    let map = cluster.clients[0].map().await?;
+    let config = map.shards.iter().find(|config| config.covers(slot("agent"))).expect("the map is whole");
+    let other = (0..).map(|number| format!("other-{number}")).find(|name| config.covers(slot(name))).unwrap();
+    let host_of = |node: NodeId| {
+        let member = map.members.iter().find(|member| member.id == node).expect("it is a member");
+        (0..5).find(|host| cluster.name(*host) == member.name.as_str()).expect("it is a host")
+    };
+    let group = Vec::from_iter(config.members().map(host_of));
+    let caller = (0..5).find(|host| !group.contains(host)).expect("two hosts are outside");
+    let cache = cluster.caches[caller].with_timeout(Duration::from_secs(3600));
+    let session = cache.open("agent").await?;
+
+    // They are silent and refuse nothing, so the caller goes on waiting.
+    group.iter().try_for_each(|host| cluster.pause(*host))?;
+    let forget = async {
+        cluster.status(caller).await?;
+        let etcd = cluster.metadata().endpoints().join(",");
+        for host in group.iter().rev() {
+            let forget = ["forget", "--force", &cluster.name(*host), "--etcd-endpoints", &etcd];
+            assert!(tensorkeel(&forget).output().await?.status.success());
+        }
+        anyhow::Ok(())
+    };
+    let (append, open) = (session.append(blocks(0..1, 64)), cache.open(&other));
+    let (appended, opened, forgotten) = tokio::join!(biased; append, open, forget);
+    forgotten?;
+
+    for error in [appended.err(), opened.err()] {
+        assert!(matches!(error, Some(Error::Unconfirmed(_))), "{error:?}");
+    }
+    eventually("it is missed", async || Ok(matches!(cache.home(&other).await, Err(Error::Miss(_))))).await
 }
