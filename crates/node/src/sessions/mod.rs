@@ -84,6 +84,7 @@ impl Sessions {
             Rc::new(Self { me, directory, holdings, doubts: Doubts::default(), freezes: RefCell::default() });
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
+        spawn_local(this.clone().recheck());
         spawn_local(this.clone().sweep());
         spawn_local(this.clone().clear_away());
         this

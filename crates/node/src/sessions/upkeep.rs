@@ -4,18 +4,18 @@
 //! node asks the directory about the copies concerned.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::{Result, SessionId, ShardId};
-use tensorkeel_protocol::copies::{Role, SessionCopy};
+use tensorkeel_core::{Result, SessionId, ShardId, Slot};
+use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
 use tensorkeel_protocol::state::{Change, Command};
-use tokio::sync::Semaphore;
-use tokio::task::spawn_local;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sessions;
@@ -32,6 +32,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a settlement waits for an append, with which it shares every message on the way to its commit.
 const SETTLEMENT_LINGER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How many copies are looked at before other tasks get their turn.
+const COPIES_AT_ONCE: usize = 1024;
 
 /// The copies that have to be asked about.
 pub(super) struct Doubts {
@@ -39,6 +41,9 @@ pub(super) struct Doubts {
     sessions: RefCell<HashSet<SessionId>>,
     queues: RefCell<HashMap<Option<ShardId>, Queue>>,
     checks: Semaphore,
+    /// The first and last slots of the shards whose copies have yet to be queued.
+    slots: RefCell<BTreeMap<Slot, Slot>>,
+    has_slots: Notify,
 }
 
 /// Those of one shard, the oldest first.
@@ -50,7 +55,8 @@ struct Queue {
 
 impl Default for Doubts {
     fn default() -> Self {
-        Self { sessions: RefCell::default(), queues: RefCell::default(), checks: Semaphore::new(MAX_CHECKS) }
+        let (sessions, queues, slots, has_slots) = Default::default();
+        Self { sessions, queues, checks: Semaphore::new(MAX_CHECKS), slots, has_slots }
     }
 }
 
@@ -79,7 +85,28 @@ impl Sessions {
                 self.holdings.changed(&notice.session);
             }
             News::Recheck(config) => {
-                self.doubt(self.holdings.copies.borrow().in_slots(|slot| config.covers(slot)))
+                let mut slots = self.doubts.slots.borrow_mut();
+                let last = slots.entry(config.shard.0).or_insert(config.last);
+                *last = config.last.max(*last);
+                self.doubts.has_slots.notify_one();
+            }
+        }
+    }
+
+    /// Doubts the copies of the shards whose notices may have been lost, in one pass for all that have gathered.
+    pub(super) async fn recheck(self: Rc<Self>) {
+        loop {
+            self.doubts.has_slots.notified().await;
+            let mut slots = self.doubts.slots.take();
+            // A shard from before a split contains those after it.
+            let mut reach = Slot(0);
+            slots.values_mut().for_each(|last| {
+                reach = reach.max(*last);
+                *last = reach;
+            });
+            let covers = |slot| slots.range(..=slot).next_back().is_some_and(|(_, last)| slot <= *last);
+            if !slots.is_empty() {
+                walk(&self.holdings.copies, |id, _| self.doubt(covers(id.slot()).then_some(id))).await;
             }
         }
     }
@@ -87,10 +114,9 @@ impl Sessions {
     pub(super) async fn sweep(self: Rc<Self>) {
         loop {
             sleep(SWEEP).await;
-            let (now, copies) = (self.now(), self.holdings.copies.borrow());
-            self.doubt(
-                copies.iter().filter(|(_, copy)| now.since(copy.confirmed()) >= SWEEP).map(|(id, _)| id),
-            );
+            let now = self.now();
+            let is_due = |copy: &SessionCopy<Cached>| now.since(copy.confirmed()) >= SWEEP;
+            walk(&self.holdings.copies, |id, copy| self.doubt(is_due(copy).then_some(id))).await;
         }
     }
 
@@ -249,5 +275,55 @@ impl Sessions {
             finding
         };
         self.directory.commit(session.slot(), command, deadline, apply).await
+    }
+}
+
+/// Visits every copy that stays meanwhile. Done at once, that could outlast a lease, and so cause more handovers.
+async fn walk<B>(copies: &RefCell<Copies<B>>, mut visit: impl FnMut(&SessionId, &SessionCopy<B>)) {
+    let mut last = None;
+    loop {
+        last = {
+            let copies = copies.borrow();
+            let mut slice = copies.iter_after(last).inspect(|(id, copy)| visit(id, copy));
+            slice.nth(COPIES_AT_ONCE - 1).map(|(id, _)| id.clone())
+        };
+        if last.is_none() {
+            return;
+        }
+        yield_now().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tensorkeel_core::{Incarnation, Name, Namespace, NodeId, NodeKey};
+    use tensorkeel_protocol::Time;
+    use tensorkeel_protocol::state::{Entry, RequestId, SessionOp, ShardState};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_walk_over_many_copies_lets_other_tasks_run_and_misses_none() {
+        let me = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+        let (copies, mut state) = (RefCell::new(Copies::<()>::new(me)), ShardState::empty(1));
+        for number in 1..3 * COPIES_AT_ONCE as u64 {
+            let name = Name::new(&number.to_string()).unwrap();
+            let (session, id) =
+                (SessionId { namespace: Namespace::new("m").unwrap(), name }, RequestId(number));
+            let command = Command::Session(session.clone(), SessionOp::Open);
+            let reply = state.apply(&Entry { from: me, id, oldest_open: id, command }, &mut |_, _| {});
+            copies.borrow_mut().replied(Time::default(), &session, &SessionOp::Open, &reply, Vec::new());
+        }
+        let (all, seen) =
+            (Vec::from_iter(state.sessions().map(|(id, _)| id.clone())), RefCell::new(Vec::new()));
+        let mut walk = pin!(walk(&copies, |id, _| seen.borrow_mut().push(id.clone())));
+
+        assert!(walk.as_mut().now_or_never().is_none());
+        assert_eq!(seen.borrow().len(), COPIES_AT_ONCE);
+        copies.borrow_mut().remove(&all[COPIES_AT_ONCE - 1]);
+        walk.await;
+
+        assert_eq!(*seen.borrow(), all);
     }
 }

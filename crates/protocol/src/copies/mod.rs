@@ -10,6 +10,7 @@
 mod copy;
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 pub use copy::{Held, Role, SessionCopy};
 use tensorkeel_core::{NodeId, SessionId, Slot};
@@ -38,6 +39,11 @@ impl<B> Copies<B> {
     /// Every copy.
     pub fn iter(&self) -> impl Iterator<Item = (&SessionId, &SessionCopy<B>)> {
         self.copies.iter()
+    }
+
+    /// Those that [`Self::iter`] gives after the copy of `last`, even if that has gone.
+    pub fn iter_after(&self, last: Option<SessionId>) -> impl Iterator<Item = (&SessionId, &SessionCopy<B>)> {
+        self.copies.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
     }
 
     /// The sessions with a copy here whose slots are `wanted`.
