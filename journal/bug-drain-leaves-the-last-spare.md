@@ -9,3 +9,6 @@
 **Test.** `a_drain_hands_over_a_spare_that_is_the_last_copy` in `cluster/holders.rs`.
 
 **Cost.** A question for each spare. A drain of a full cluster also waits for room for those that are handed over.
+
+**Later.** A chunk that was meant for disk passed for being there, so such a spare was still left behind if its fragments were lost or never written.
+The drives are now asked, which costs a search for each spare. The test is `a_drain_hands_over_a_spare_whose_fragments_are_lost`.

@@ -96,6 +96,10 @@ impl Device {
         self.health.lock().is_hung(Instant::now())
     }
 
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.health.lock().is_in_doubt(Instant::now())
+    }
+
     pub(crate) fn inject(&self, fault: Option<Fault>) {
         *self.fault.lock() = fault;
         *self.health.lock() = Health::default();

@@ -151,6 +151,11 @@ impl Drives {
         self.all().any(|drive| drive.device.is_hung() && drive.index.lock().get(id).is_some())
     }
 
+    /// Whether a record is on a drive that hangs, or whose last operation has failed. This is cheap.
+    pub fn is_in_doubt(&self, id: RecordId) -> bool {
+        self.all().any(|drive| drive.device.is_in_doubt() && drive.index.lock().get(id).is_some())
+    }
+
     /// Makes records absent at once. Their erasure starts within [`ERASE_DELAY`](crate::ERASE_DELAY) of the end of
     /// their last read. This is cheap.
     pub fn remove(&self, ids: &[RecordId]) {

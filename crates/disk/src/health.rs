@@ -23,6 +23,7 @@ pub(crate) struct Health {
     slow_until: Option<Instant>,
     failed_until: Option<Instant>,
     backoff: Duration,
+    has_failed_last: bool,
     /// When each operation that is under way began.
     pub(crate) under_way: Vec<Instant>,
 }
@@ -42,6 +43,11 @@ impl Health {
         self.under_way.iter().any(|began| now - *began >= HUNG)
     }
 
+    /// It hangs, or its last operation has failed.
+    pub(crate) fn is_in_doubt(&self, now: Instant) -> bool {
+        self.is_hung(now) || self.has_failed_last
+    }
+
     pub(crate) fn ended(&mut self, began: Instant) {
         if let Some(at) = self.under_way.iter().position(|it| *it == began) {
             self.under_way.swap_remove(at);
@@ -49,6 +55,7 @@ impl Health {
     }
 
     pub(crate) fn succeeded(&mut self, began: Instant, now: Instant) {
+        self.has_failed_last = false;
         if now - began >= SLOW {
             self.slow_until = Some(now + SLOW_FOR);
         }
@@ -56,6 +63,7 @@ impl Health {
 
     /// The drive is left alone for twice as long each time that it fails soon after its return.
     pub(crate) fn failed(&mut self, now: Instant) {
+        self.has_failed_last = true;
         if Some(now) >= self.failed_until {
             let again = self.failed_until.is_some_and(|until| now < until + LONGEST_BACKOFF);
             self.backoff = if again { (2 * self.backoff).min(LONGEST_BACKOFF) } else { FIRST_BACKOFF };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, Error, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tensorkeel_protocol::sessions::Handoff;
@@ -75,11 +75,11 @@ impl Sessions {
         self.holdings.with_copy(session, |copy| self.holdings.holds_any(session, copy)).unwrap_or(false)
     }
 
-    /// The spares that have a chunk which is not meant for disk. Their homes may have died, or evicted it.
+    /// The spares that have a chunk. Their homes may have died or evicted it, and the drives may lack it.
     pub(crate) fn spares_in_memory(&self) -> Vec<SessionId> {
         let copies = self.holdings.copies.borrow();
         let spares = copies.iter().filter(|(_, copy)| copy.role() == Role::Spare);
-        spares.filter(|(_, copy)| only_in_memory(copy).next().is_some()).map(|(id, _)| id.clone()).collect()
+        spares.filter(|(_, copy)| in_memory(copy).next().is_some()).map(|(id, _)| id.clone()).collect()
     }
 
     /// Whether one of a few holders that stay, or else `home`, has all that the spare of `session` has only in memory.
@@ -90,9 +90,13 @@ impl Sessions {
         };
         let question = self.holdings.with_copy(session, |copy| {
             let holders = copy.sources(1).filter(stays).take(MAX_SOURCES);
-            (Vec::from_iter(only_in_memory(copy)), home.map_or_else(|| holders.collect(), |home| vec![home]))
+            (Vec::from_iter(in_memory(copy)), home.map_or_else(|| holders.collect(), |home| vec![home]))
         });
-        let Some((chunks, nodes)) = question.filter(|(chunks, _)| !chunks.is_empty()) else { return true };
+        let Some((chunks, nodes)) = question else { return true };
+        let chunks = self.holdings.store.disks().lacking(&chunks).await;
+        if chunks.is_empty() {
+            return true;
+        }
         let answers = nodes.into_iter().map(|node| self.holdings.store.has_all(node, &chunks));
         FuturesUnordered::from_iter(answers).any(std::future::ready).await
     }
@@ -138,9 +142,8 @@ impl Sessions {
     }
 }
 
-fn only_in_memory(copy: &SessionCopy<Cached>) -> impl Iterator<Item = ChunkId> {
-    let chunks = copy.chunks().iter().filter(|held| held.chunk.stripe.is_none() && is_resident(held));
-    chunks.map(|held| held.chunk.id)
+fn in_memory(copy: &SessionCopy<Cached>) -> impl Iterator<Item = ChunkRef> {
+    copy.chunks().iter().filter(|held| is_resident(held)).map(|held| held.chunk)
 }
 
 /// Whether it is time to ask a chain's former homes again for what they did not give. They are asked less and less often.

@@ -64,6 +64,7 @@ struct Asked {
     state: State,
     silent_ticks: u32,
     pulse: u32,
+    is_drained: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -87,6 +88,12 @@ impl Search {
     /// Before it takes a chunk for lost, it asks [`super::members_beyond`] too.
     pub fn and_beyond(mut self, members: impl IntoIterator<Item = NodeId>) -> Self {
         self.members.extend(members.into_iter().map(Asked::new));
+        self
+    }
+
+    /// Drained members have given their fragments to others, which may then have several of one chunk.
+    pub fn with_drained(mut self, is_drained: impl Fn(NodeId) -> bool) -> Self {
+        self.members.iter_mut().for_each(|member| member.is_drained = is_drained(member.node));
         self
     }
 
@@ -147,9 +154,12 @@ impl Search {
         !self.is_waiting() || (self.ticks > 0 && self.has_reached_goal())
     }
 
-    /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment.
+    /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment,
+    /// and one of them with those of the drained members too.
     pub fn is_all_lost(&self) -> bool {
-        let unheard = self.members.iter().filter(|member| member.state != State::Answered).count();
+        let is_any_unheard = self.members.iter().any(|it| it.state != State::Answered && !it.is_drained);
+        let counts = |it: &&Asked| it.state != State::Answered || it.is_drained && is_any_unheard;
+        let unheard = self.members.iter().filter(counts).count();
         let usual = self.layout.on_hosts(self.near).fragments().next();
         self.found.iter().all(|Locations(found)| {
             let fragments =
@@ -182,7 +192,7 @@ impl Search {
 
 impl Asked {
     fn new(node: NodeId) -> Self {
-        Self { node, state: State::Due, silent_ticks: 0, pulse: 0 }
+        Self { node, state: State::Due, silent_ticks: 0, pulse: 0, is_drained: false }
     }
 }
 

@@ -478,6 +478,16 @@ mod searches {
     }
 
     #[test]
+    fn one_who_is_away_may_have_the_fragments_of_drained_members_too() {
+        for (away, is_lost) in [(0, true), (1, false)] {
+            let mut search = search().with_drained(|it| [4, 5].map(node).contains(&it));
+            answer(&mut search, 0, Some(0));
+            (1 + away..6).for_each(|from| answer(&mut search, from, None));
+            assert_eq!(search.is_all_lost(), is_lost);
+        }
+    }
+
+    #[test]
     fn silence_ends_in_a_miss_and_sooner_if_the_cluster_has_noticed() {
         assert_eq!([false, true].map(|is_deposed| ticks_until_over(&mut search(), is_deposed)), [47, 13]);
     }

@@ -154,10 +154,17 @@ impl Holder {
         let hung = self.drives().filter(|drives| !references.is_empty() && drives.hung_drives() > 0);
         holdings.fragments.retain(|&(index, fragment)| {
             let id = FragmentId { chunk: chunks[index as usize], fragment };
-            !(is_leaving && state.leaving.contains_key(&id)
+            !(is_leaving && !self.vouches_for(&state, id)
                 || hung.is_some_and(|it| it.is_stuck(record_id(id))))
         });
         holdings
+    }
+
+    /// Whether another holder may erase its copy of a fragment on the grounds that it is here.
+    fn vouches_for(&self, state: &State, id: FragmentId) -> bool {
+        state.references.has(id)
+            && !state.leaving.contains_key(&id)
+            && self.drives().is_some_and(|drives| !drives.is_in_doubt(record_id(id)))
     }
 
     /// A number that changes when a drive hangs or goes on, or a drain has given up a fragment.
@@ -250,7 +257,14 @@ impl Holder {
         if reason != Reason::New && written.is_ok() {
             state.arrivals.extend(puts.iter().map(|put| put.stored.stripe));
         }
-        if state.is_closed { Err(Refusal::Unable) } else { written }
+        if state.is_closed {
+            return Err(Refusal::Unable);
+        }
+        written?;
+        // The drives have skipped what they had, and the giver is about to erase its own.
+        let is_kept =
+            reason != Reason::Handover || puts.iter().all(|it| self.vouches_for(&state, it.stored.id));
+        if is_kept { Ok(()) } else { Err(Refusal::NoRoom) }
     }
 
     /// Whether [`Self::write_notes`] has anything to do.
@@ -420,6 +434,7 @@ fn record_id(FragmentId { chunk, fragment }: FragmentId) -> RecordId {
 #[cfg(test)]
 mod tests {
     use tensorkeel_core::{Name, NodeKey};
+    use tensorkeel_disk::Fault;
     use tensorkeel_protocol::disk::{Layout, stripe_of};
 
     use super::*;
@@ -461,5 +476,46 @@ mod tests {
         });
 
         assert!(new.iter().all(|put| holder.read(put.stored.id, Urgency::Turn).is_some()));
+    }
+
+    fn holder_of(put: &Put) -> (tempfile::TempDir, Arc<Holder>) {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let dirs = vec![dir.path().into()];
+        let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _] };
+        let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+        assert!(takes_over(&holder, put) && is_relied_on(&holder, put));
+        (dir, holder)
+    }
+
+    fn takes_over(holder: &Holder, put: &Put) -> bool {
+        holder.write(std::slice::from_ref(put), &[vec![&BYTES[..]]], Urgency::Turn, Reason::Handover).is_ok()
+    }
+
+    fn is_relied_on(holder: &Holder, put: &Put) -> bool {
+        let references = std::slice::from_ref(&put.reference);
+        !holder.locate(&[put.stored.id.chunk], references, true).fragments.is_empty()
+    }
+
+    #[test]
+    fn a_holder_that_is_about_to_erase_a_fragment_does_not_take_it_over() {
+        let put = put("agent", 0);
+        let (_dir, holder) = holder_of(&put);
+
+        let leaving = holder.leave(vec![put.stored.id]);
+
+        assert!(!is_relied_on(&holder, &put) && !takes_over(&holder, &put));
+        drop(leaving);
+        assert!(takes_over(&holder, &put));
+    }
+
+    #[test]
+    fn no_copy_is_erased_for_one_on_a_drive_that_fails() {
+        let put = put("agent", 0);
+        let (_dir, holder) = holder_of(&put);
+
+        holder.drives().unwrap().inject(None, Some(Fault::Errors));
+        assert!(holder.read(put.stored.id, Urgency::Turn).is_none());
+
+        assert!(!is_relied_on(&holder, &put) && !takes_over(&holder, &put));
     }
 }

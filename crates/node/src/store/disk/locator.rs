@@ -182,7 +182,9 @@ impl Locator {
         if let Scope::Siblings { away, .. } = scope {
             nodes.retain(|node| !away.contains(node));
         }
-        let search = Search::new(goal, layout, nodes, chunks);
+        let is_drained =
+            |node: NodeId| topology.member(node.key).is_some_and(|it| it.draining && !it.stopping);
+        let search = Search::new(goal, layout, nodes, chunks).with_drained(is_drained);
         match scope {
             Scope::Everywhere => search.and_beyond(members_beyond(topology, stripe).map(|it| it.id)),
             _ => search,

@@ -331,7 +331,8 @@ impl Repair {
         heirs.sort_by_key(|heir| Some(*heir) != first);
         // Two fragments on one host are better than one fewer.
         heirs.extend(others.into_iter().filter(|_| !is_kept));
-        match self.read(self.me, id).await {
+        // A read that is only late says nothing of the drive: turns may have held it up, or a pause of this node.
+        match self.try_read(self.me, id).await? {
             Some(bytes) => {
                 let fragment = OneFragment(put, slice(&bytes).into(), Reason::Handover);
                 let is_placed = self.placer.place(fragment, heirs.into_iter(), Urgency::Background).await;
@@ -350,8 +351,13 @@ impl Repair {
     }
 
     async fn read(&self, holder: NodeId, id: FragmentId) -> Option<Bytes> {
+        self.try_read(holder, id).await?
+    }
+
+    /// The answer of `holder`, if it gives one in time.
+    async fn try_read(&self, holder: NodeId, id: FragmentId) -> Option<Option<Bytes>> {
         let read = self.exchange.read(holder, vec![id], Urgency::Background);
-        timeout(READ_TIMEOUT, read).await.ok()?.ok()?.pop()?
+        timeout(READ_TIMEOUT, read).await.ok()?.ok()?.pop()
     }
 }
 

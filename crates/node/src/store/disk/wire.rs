@@ -69,6 +69,6 @@ pub(super) enum Refusal {
     NoDisk,
     /// Its drives are full of what is pinned, are failing or are far behind, or it does not answer.
     Unable,
-    /// It would soon have to evict, which their [`Reason`] does not allow.
+    /// It would soon have to evict, which their [`Reason`] does not allow. Or it is handed one that it has and may not keep.
     NoRoom,
 }

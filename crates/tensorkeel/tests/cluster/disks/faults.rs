@@ -8,12 +8,12 @@ use anyhow::Context;
 use super::*;
 
 /// Changes one byte in every 64 KiB of what a host has written, apart from the start of each record.
-fn flip_bits(cluster: &Fixture, host: usize) -> Result<()> {
+fn flip_bits(cluster: &Fixture, host: usize, bits: u8) -> Result<()> {
     let folder = cluster.data_dir(host)?.join("cache/tensorkeel-cache");
     let path = fs::read_dir(folder)?.next().context("there is no file")??.path();
     let (bytes, file) = (fs::read(&path)?, fs::File::options().write(true).open(&path)?);
     for at in (40_000..bytes.len()).step_by(64 << 10).filter(|&at| bytes[at..at + 16] != [0; 16]) {
-        file.write_all_at(&[bytes[at] ^ 1], at as u64)?;
+        file.write_all_at(&[bytes[at] ^ bits], at as u64)?;
     }
     Ok(file.sync_all()?)
 }
@@ -128,12 +128,14 @@ async fn flipped_bits_on_one_host_cost_nothing_and_on_two_a_miss() -> Result<()>
     append(&cluster, 0, "agent", 0..3).await?;
     push_out(&cluster, 0).await?;
 
-    flip_bits(&cluster, 1)?;
+    flip_bits(&cluster, 1, 1)?;
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
     assert!(disk(&cluster, 1).await?.errors > 0);
 
     push_out(&cluster, 1).await?;
-    flip_bits(&cluster, 2)?;
+    flip_bits(&cluster, 2, 1)?;
+    // What was found rotten on host 1 may have been made again by now.
+    flip_bits(&cluster, 1, 2)?;
     assert_eq!(cluster.caches[3].read("agent").await?.missed(), 3);
     Ok(())
 }
