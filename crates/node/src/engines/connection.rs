@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
-use tensorkeel_core::engine::{Answer, Call, MAX_FRAME_BYTES, Request, Response, clock_offset_us};
+use tensorkeel_core::engine::{
+    Answer, Call, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response, clock_offset_us,
+};
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Protocol, Result};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::Service;
 use super::engine::{Engine, Grants};
@@ -28,12 +31,15 @@ const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 /// After calls of this weight the reader lets them run, and everything else. Otherwise a flood would hold the
 /// control thread, and would reach the limit above with calls that only need to be started.
 const BURST_BYTES: usize = 256 * CALL_OVERHEAD_BYTES;
+/// How many of an engine's [listings](is_listing) are made at once.
+const MAX_LISTINGS: usize = 4;
 
 struct Connection<S> {
     engine: Engine,
     service: Rc<S>,
     outbox: Outbox,
     in_flight_bytes: Cell<usize>,
+    listings: Semaphore,
 }
 
 /// Serves `engine` until `socket` ends, and gives what it may still be using.
@@ -48,8 +54,13 @@ pub(super) async fn serve(
     engine: Engine,
     service: Rc<impl Service>,
 ) -> ManuallyDrop<Grants> {
-    let connection =
-        Rc::new(Connection { engine, service, outbox: Outbox::new(protocol), in_flight_bytes: Cell::new(0) });
+    let connection = Rc::new(Connection {
+        engine,
+        service,
+        outbox: Outbox::new(protocol),
+        in_flight_bytes: Cell::new(0),
+        listings: Semaphore::new(MAX_LISTINGS),
+    });
     let connection = ManuallyDrop::new(connection);
     // Reading goes on when writing has failed, because an engine's last words are its releases.
     let receive = async {
@@ -127,9 +138,37 @@ impl<S: Service> Connection<S> {
                 self.engine.reserve(&lens, session.as_ref(), deadline).await
             }
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
-            (request, deadline) => self.service.clone().serve(&self.engine, request, deadline).await,
+            (request, deadline) => {
+                let _place = match is_listing(&request) {
+                    true => Some(Box::pin(self.admit_listing(deadline)).await?),
+                    false => None,
+                };
+                self.service.clone().serve(&self.engine, request, deadline).await
+            }
         }
     }
+
+    /// Waits until few listings are being made, and the engine has read the earlier ones.
+    async fn admit_listing(&self, deadline: Instant) -> Result<SemaphorePermit<'_>> {
+        let place = async {
+            let place = self.listings.acquire().await.ok();
+            self.outbox.ready().await;
+            place.filter(|_| !self.outbox.is_closed())
+        };
+        let place = timeout_at(deadline, place).await.ok().flatten();
+        place.ok_or_else(|| Error::Unavailable("this engine has too many listings under way".into()))
+    }
+}
+
+/// Whether the answer grows with the cluster's contents, so that the size of the call says nothing of its cost.
+fn is_listing(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Operator(
+            OperatorRequest::Sessions(_) | OperatorRequest::Namespaces | OperatorRequest::Remains(_)
+        ) | Request::Models(ModelsRequest::List)
+            | Request::Inspect(_)
+    )
 }
 
 /// A call's deadline on the node's clock, unless it has passed.

@@ -58,6 +58,10 @@ impl Outbox {
         }
     }
 
+    pub(super) fn is_closed(&self) -> bool {
+        self.closed.get()
+    }
+
     /// Accepts no more answers. Those already queued are still sent.
     pub(super) fn close(&self) {
         self.closed.set(true);
@@ -76,7 +80,7 @@ impl Outbox {
                 self.filled.notified().await;
                 continue;
             }
-            self.drained.notify_one();
+            self.drained.notify_waiters();
             if socket.write_all(&batch).await.is_err() {
                 self.close();
             }

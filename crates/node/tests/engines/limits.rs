@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Write};
 use std::time::Duration;
 
 use tensorkeel_core::Error;
-use tensorkeel_core::engine::{DraftId, PinId, Request, SessionRequest};
+use tensorkeel_core::engine::{DraftId, OperatorRequest, PinId, Request, Response, SessionRequest};
 use tensorkeel_node::engines::Access;
 
 use crate::node::{CAPACITY, Node};
@@ -86,6 +86,18 @@ fn an_engine_that_does_not_read_is_not_read_either_and_loses_no_answer() {
 
     assert_eq!(RawEngine::connect(&node.socket).pins(), 0);
     assert!((0..sent / frame.len()).all(|_| deaf.answer().unwrap().result.is_ok()));
+}
+
+#[test]
+fn listings_are_not_made_for_an_engine_that_does_not_read_them() {
+    let node = Node::start();
+    let mut deaf = RawEngine::connect(&node.socket);
+    deaf.write(&call(1, NEVER, Request::Operator(OperatorRequest::Sessions(None))).repeat(100));
+    deaf.answer().unwrap();
+
+    let Ok(Response::Status(status)) = RawEngine::connect(&node.socket).call(status()) else { panic!() };
+    assert!(status.takeovers <= 30, "{} listings were made", status.takeovers);
+    assert!((1..100).all(|_| matches!(deaf.answer().unwrap().result, Err(Error::Miss(_)))));
 }
 
 #[test]

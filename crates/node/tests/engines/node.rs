@@ -1,6 +1,6 @@
 //! A gateway on its own thread, in front of a service that keeps one list of chunks.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::mpsc;
@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tensorkeel_core::engine::{NodeStatus, Request, Response, SessionRequest, Welcome};
-use tensorkeel_core::{ClusterId, Incarnation, Name, NodeId, NodeKey, Result};
+use tensorkeel_core::{ClusterId, Error, Incarnation, Name, NodeId, NodeKey, Result};
 use tensorkeel_memory::{Arena, Chunk};
 use tensorkeel_node::engines::{Access, Engine, Engines, Service};
 use tensorkeel_node::store::Memory;
 use tokio::sync::{Notify, oneshot};
-use tokio::task::{LocalSet, spawn_local};
+use tokio::task::{LocalSet, spawn_local, yield_now};
 use tokio::time::Instant;
 
 pub(crate) const CAPACITY: u32 = 1 << 20;
@@ -43,8 +43,12 @@ impl Node {
                 let engines =
                     Engines::bind(&socket, access, Memory::new(store, Memory::RELEASE_WAIT)).unwrap();
                 bound.send(()).unwrap();
-                let list =
-                    List { engines: engines.clone(), chunks: RefCell::default(), freed: Notify::new() };
+                let list = List {
+                    engines: engines.clone(),
+                    chunks: RefCell::default(),
+                    freed: Notify::new(),
+                    listings: Cell::new(0),
+                };
                 let node = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
                 spawn_local(engines.serve(
                     Welcome {
@@ -86,6 +90,8 @@ struct List {
     engines: Rc<Engines>,
     chunks: RefCell<Vec<Chunk>>,
     freed: Notify,
+    /// How many it has begun. Its status gives them as takeovers.
+    listings: Cell<u64>,
 }
 
 impl Service for List {
@@ -106,8 +112,18 @@ impl Service for List {
             }
             // A slow call: it ends with the next free.
             Request::Session(SessionRequest::Home(_)) => self.freed.notified().await,
+            // A small call whose answer is large, and comes later.
+            Request::Operator(_) => {
+                self.listings.update(|count| count + 1);
+                yield_now().await;
+                return Err(Error::Miss("x".repeat(1 << 20)));
+            }
             _ => {
-                let status = NodeStatus { pins: self.engines.pins(), ..NodeStatus::default() };
+                let status = NodeStatus {
+                    pins: self.engines.pins(),
+                    takeovers: self.listings.get(),
+                    ..NodeStatus::default()
+                };
                 return Ok(Response::Status(Box::new(status)));
             }
         }

@@ -1,0 +1,11 @@
+# Listings that nobody read filled the heap
+
+**How it showed.** 500 calls that list the sessions, 9 KB in all, held 1.6 GB of a node's heap and cost it its shards.
+
+**Cause.** A call was weighed by its request. All were started before the first answer could stop the reader.
+
+**Fix.** A connection makes four listings at a time, and begins none while 1 MiB of answers wait, or once the engine has gone.
+
+**Test.** `limits::listings_are_not_made_for_an_engine_that_does_not_read_them`.
+
+**Cost.** A fifth listing on one connection waits for an earlier one, and is `Unavailable` at its deadline.
