@@ -81,14 +81,14 @@ impl Search<'_> {
         for (head, middles) in &leads {
             tried.extend(self.request(*head, middles).await.into_iter().map(|chunk| (*head, chunk)));
         }
-        self.walk();
+        self.walk().await;
         while let Some((_, (_, arrival))) = self.followed.requested.range(start..=self.len).next_back()
             && let Some(arrival) =
                 arrival.clone().filter(|it| matches!(it.peek(), None | Some(Err(FetchError::Shed))))
             && !self.is_shed
         {
             self.is_shed = matches!(arrival.wait().await, Err(FetchError::Shed));
-            self.walk();
+            self.walk().await;
         }
         // What was asked for at the place where it has ended is of no use, but another chain's chunk may be.
         let stuck = self.followed.requested.remove(&self.len).map(|(chunk, _)| chunk);

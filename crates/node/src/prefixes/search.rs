@@ -8,11 +8,13 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::engine::{Query, View};
 use tensorkeel_core::{KeyHash, KeyId, Result};
 use tensorkeel_memory::Chunk;
+use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
 use super::Prefixes;
@@ -25,6 +27,8 @@ use crate::store::Purpose;
 
 /// The most keys that are looked up at once.
 pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
+/// How long a search keeps the control thread before it lets others run.
+pub(super) const SLICE: Duration = Duration::from_millis(1);
 
 /// A search under way.
 pub(super) struct Search<'a> {
@@ -127,9 +131,9 @@ impl Prefixes {
             followed,
             positions,
         };
-        search.walk();
+        search.walk().await;
         if !search.is_done() && timeout_at(deadline, Box::pin(search.look_elsewhere())).await.is_err() {
-            search.walk();
+            search.walk().await;
         }
         search
     }
@@ -139,7 +143,7 @@ impl Search<'_> {
     async fn look_elsewhere(&mut self) {
         let matches = self.prefixes.local_matches(self.query);
         self.follow_best(matches).await;
-        self.walk();
+        self.walk().await;
         while !self.is_done() && !self.is_shed {
             if !self.follow_chains().await && !self.is_shed {
                 let matches = self.remote_matches().await;
@@ -147,14 +151,24 @@ impl Search<'_> {
                     return;
                 }
             }
-            self.walk();
+            self.walk().await;
         }
     }
 
     /// Goes on through the blocks of chains that are here or have been described.
-    pub(super) fn walk(&mut self) {
+    ///
+    /// After the deadline it goes on for one slice only.
+    pub(super) async fn walk(&mut self) {
         let (query, memory) = (self.query, self.prefixes.store.memory());
+        let mut began = Instant::now();
         while let Some(key) = query.keys.get(self.len) {
+            if began.elapsed() >= SLICE {
+                yield_now().await;
+                began = Instant::now();
+                if began >= self.deadline {
+                    return;
+                }
+            }
             let score = |chunk: &_, first| accepted(query, self.len as u32, chunk, first..u32::MAX);
             if let Some((chunk, first, count)) = memory.find_key(&query.namespace, key.as_bytes(), score) {
                 self.push(chunk, first..first + count);

@@ -12,6 +12,9 @@ use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Use};
 use super::Memory;
 use super::content::{Content, Tag};
 
+/// The most chunks with one key among which the best is chosen.
+const MAX_RIVALS: usize = 8;
+
 /// A wish for something to stay in memory. It pins nothing. Dropping the last one frees the memory.
 pub struct Cached {
     memory: Rc<Memory>,
@@ -142,7 +145,7 @@ impl Memory {
         chunks.iter().filter_map(|chunk| known.get(chunk)).for_each(|entry| table.note_duplicate(*entry));
     }
 
-    /// The resident block of a chain that has `key` and the highest `score`, unless that is zero.
+    /// The resident block of a chain that has `key` and a `score` above zero: the highest of the first few.
     pub(crate) fn find_key(
         &self,
         namespace: &Namespace,
@@ -157,8 +160,9 @@ impl Memory {
                 let block = chunk.keys_from(0).position(|own| own == key)? as u32;
                 Some((chunk, block, score(chunk, block)))
             });
-        let (chunk, block, score) = found.max_by_key(|(.., score)| *score)?;
-        (score > 0).then(|| (chunk.clone(), block, score))
+        let (chunk, block, score) =
+            found.filter(|(.., score)| *score > 0).take(MAX_RIVALS).max_by_key(|(.., score)| *score)?;
+        Some((chunk.clone(), block, score))
     }
 
     /// The session that used a chunk last.
@@ -242,5 +246,36 @@ impl Drop for Cached {
             memory.entries.borrow_mut().remove(&chunk);
         }
         memory.wake();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{BlockInfo, Key, Version};
+    use tensorkeel_memory::Arena;
+
+    use super::*;
+
+    #[test]
+    fn few_of_the_chunks_that_share_a_key_are_scored_and_any_can_be_found() {
+        let memory = Memory::new(Arena::new(16 << 20).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let chain = Arc::new(SessionId::chain(&namespace, KeyId::of(&namespace, b"key")));
+        let keep = |number: u8| {
+            let version = Version::of(&namespace, b"key", &[number]);
+            let block = BlockInfo { key: Key::new(b"key").unwrap(), len: 1, version };
+            let chunk = memory.arena().reserve(&[1]).unwrap().seal(&namespace, &[block]).unwrap();
+            let cached = memory.refer(&chain, chunk.whole(), Class::Primary);
+            memory.admit(&chunk);
+            (chunk.id(), cached)
+        };
+        let (kept, scored) = (Vec::from_iter((0..200).map(keep)), Cell::new(0));
+
+        assert!(memory.find_key(&namespace, b"key", |_, _| scored.replace(scored.get() + 1) + 1).is_some());
+
+        assert!(scored.get() <= 10, "{scored:?}");
+        for (id, _) in &kept {
+            assert!(memory.find_key(&namespace, b"key", |chunk, _| (chunk.id() == *id).into()).is_some());
+        }
     }
 }
