@@ -119,6 +119,11 @@ impl IndexEntries {
         self.announce(self.inner.borrow().announced.range(KeyId::all_in(shard)).map(|(key, _)| (*key, true)));
     }
 
+    /// How many copies begin with `key`.
+    pub(super) fn count_from(&self, key: KeyId) -> usize {
+        self.inner.borrow().heads.get(&key).map_or(0, HashSet::len)
+    }
+
     /// The copies that begin with `key`.
     pub(super) fn sessions_from(&self, key: KeyId) -> Vec<SessionId> {
         self.inner.borrow().heads.get(&key).into_iter().flatten().cloned().collect()

@@ -9,17 +9,20 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkRef, KeyId, NodeId, SessionId};
+use tensorkeel_core::{ChunkRef, KeyId, Name, NodeId, SessionId};
 use tensorkeel_memory::Chunk;
-use tokio::time::Instant;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
 
 use super::Prefixes;
 use super::message::{Answer, Match, Question};
-use super::search::{Search, accepted};
+use super::search::{SLICE, Search, accepted};
 use crate::sessions::LocalCopy;
 
 /// The most sessions that a node proposes. The best may have been freed a moment ago.
 const MAX_MATCHES: usize = 3;
+/// Searches among more sessions than this wait for each other.
+const FEW_CANDIDATES: usize = 16;
 /// The most nodes that are asked at once.
 const MAX_ASKED: usize = 8;
 /// The most matches that are tried for one stretch of a prefix.
@@ -41,8 +44,15 @@ pub(super) struct QuietHeads {
 
 impl Prefixes {
     /// The best matches among the copies here. Of equals the shortest comes first: a prompt outlives its forks.
-    pub(super) fn local_matches(&self, query: &Query) -> Vec<Match> {
+    pub(super) async fn local_matches(&self, query: &Query) -> Vec<Match> {
         let Some(head) = query.keys.first() else { return Vec::new() };
+        let head = KeyId::of(&query.namespace, head.as_bytes());
+        // However many such searches there are, they then take one slice between two turns of everything else.
+        let mut _alone = None;
+        if self.index_entries.count_from(head) > FEW_CANDIDATES {
+            _alone = Some(self.long_matching.lock().await);
+            yield_now().await;
+        }
         // Forks share their chunks, so each is compared once.
         let mut compared = HashMap::default();
         let mut common_blocks = |copy: LocalCopy| {
@@ -57,16 +67,57 @@ impl Prefixes {
                     break;
                 }
             }
-            (Reverse(position), copy.len())
+            position
         };
-        let candidates =
-            self.index_entries.sessions_from(KeyId::of(&query.namespace, head.as_bytes())).into_iter();
-        let rank =
-            |id: SessionId| Some((self.sessions.look_at(&id, |copy| copy.map(&mut common_blocks))?, id.name));
-        let mut ranked: Vec<_> = candidates.filter_map(rank).collect();
-        ranked.sort_unstable();
-        let best = ranked.into_iter().take(MAX_MATCHES);
-        best.map(|((Reverse(blocks), _), session)| Match { session, blocks }).collect()
+        let agrees_at = |copy: LocalCopy, position| {
+            let part = copy.parts_from(position).next();
+            part.is_some_and(|(chunk, blocks)| {
+                accepted(query, position, &chunk, blocks.start..blocks.start + 1) > 0
+            })
+        };
+        let (mut ranking, mut began) = (Ranking::default(), Instant::now());
+        for id in self.index_entries.sessions_from(head) {
+            self.sessions.look_at(&id, |copy| {
+                if let Some(copy) = copy {
+                    ranking.offer(&id.name, copy.len(), |at| agrees_at(copy, at), || common_blocks(copy));
+                }
+            });
+            if began.elapsed() >= SLICE {
+                yield_now().await;
+                began = Instant::now();
+            }
+        }
+        ranking.0.into_iter().map(|(Reverse(blocks), _, session)| Match { session, blocks }).collect()
+    }
+
+    /// The same for another node, which does not wait for long.
+    pub(super) async fn matches_for_peer(&self, query: &Query) -> Vec<Match> {
+        timeout(NODE_TIMEOUT, self.local_matches(query)).await.unwrap_or_default()
+    }
+}
+
+/// The best sessions so far, in order: how many blocks each has in common with the query, its length and its name.
+#[derive(Default)]
+struct Ranking(Vec<(Reverse<u32>, u32, Name)>);
+
+impl Ranking {
+    /// Compares a session in full only if it agrees at the last position that it needs to get in.
+    fn offer(
+        &mut self,
+        name: &Name,
+        len: u32,
+        agrees_at: impl FnOnce(u32) -> bool,
+        common_blocks: impl FnOnce() -> u32,
+    ) {
+        if let Some((Reverse(blocks), last_len, last_name)) = self.0.get(MAX_MATCHES - 1) {
+            let wins_a_tie = (len, name) < (*last_len, last_name);
+            if blocks.checked_sub(wins_a_tie.into()).is_some_and(|position| !agrees_at(position)) {
+                return;
+            }
+        }
+        self.0.push((Reverse(common_blocks()), len, name.clone()));
+        self.0.sort_unstable();
+        self.0.truncate(MAX_MATCHES);
     }
 }
 
@@ -198,5 +249,32 @@ impl QuietHeads {
 
     fn forget(&mut self, head: KeyId) {
         self.heads.remove(&head);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_best_of_thousands_of_sessions_are_found_by_comparing_few_in_full() {
+        // All have one prompt, and then as many more blocks in common with the query as this says.
+        for spread in [1, 7, 3001] {
+            let (mut ranking, mut all, mut compared) = (Ranking::default(), Vec::new(), 0);
+            for number in (0..3001).map(|it| it * 1237 % 3001) {
+                let (name, common) = (Name::new(&number.to_string()).unwrap(), 1024 + number % spread);
+                let len = common + number % 5;
+                let common_blocks = || {
+                    compared += 1;
+                    common
+                };
+                ranking.offer(&name, len, |position| position < common, common_blocks);
+                all.push((Reverse(common), len, name));
+            }
+
+            all.sort_unstable();
+            assert_eq!(ranking.0, all[..MAX_MATCHES]);
+            assert!(compared < 100, "{compared}");
+        }
     }
 }

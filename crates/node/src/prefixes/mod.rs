@@ -45,6 +45,7 @@ pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
 use tensorkeel_core::{KeyId, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_transport::Links;
+use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -71,6 +72,8 @@ pub(crate) struct Prefixes {
     index_entries: IndexEntries,
     prefix_index: RefCell<PrefixIndex>,
     quiet_heads: RefCell<QuietHeads>,
+    /// Held by the one search that is going through many sessions.
+    long_matching: Mutex<()>,
     lookups: Cell<u64>,
 }
 
@@ -97,7 +100,7 @@ impl Prefixes {
         spawn_local(announcer.clone().announce_inherited(store.memory().clone()));
         spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
         let index_entries = IndexEntries::new(directory.clone(), peers.clone());
-        let (recent, first_keys, prefix_index, quiet_heads, lookups) = Default::default();
+        let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();
         let this = Rc::new(Self {
             directory,
             store,
@@ -113,13 +116,14 @@ impl Prefixes {
             index_entries,
             prefix_index,
             quiet_heads,
+            long_matching,
             lookups,
         });
 
         spawn_local(this.clone().check_new_heirs());
         spawn_local(this.clone().check_all_heirs());
         let prefixes = this.clone();
-        this.peers.serve(move |from, question| prefixes.answer(from, question));
+        this.peers.serve(move |from, question| prefixes.clone().answer(from, question));
         let prefixes = this.clone();
         this.sessions.watch(move |session, copy| prefixes.index_entries.update(session, copy));
         let prefixes = this.clone();
@@ -211,7 +215,7 @@ impl Prefixes {
         }
     }
 
-    fn answer(self: &Rc<Self>, from: NodeId, question: Question) -> Answer {
+    async fn answer(self: Rc<Self>, from: NodeId, question: Question) -> Answer {
         match question {
             Question::LookUp(namespace, keys) => {
                 self.lookups.update(|lookups| lookups + 1);
@@ -222,7 +226,7 @@ impl Prefixes {
             Question::CopyHints(keys, cursor) => return self.key_index.page(from, &keys, cursor),
             Question::HintsLost(keys) => self.disk_keys.lost(keys),
             Question::Inherited(chunks) => self.store.memory().note_duplicates(&chunks),
-            Question::Match(query) => return Answer::Matches(self.local_matches(&query)),
+            Question::Match(query) => return Answer::Matches(Box::pin(self.matches_for_peer(&query)).await),
             Question::IndexEntries { epoch, keys } => self.take_index_entries(from, epoch, keys),
             Question::Crowded(keys) => {
                 for session in self.index_entries.crowded(&keys) {

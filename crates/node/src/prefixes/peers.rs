@@ -1,16 +1,18 @@
 //! Questions to other nodes that change no record, and so need no log.
 //!
-//! A question is answered at once or not at all. Any of them may be repeated.
+//! A question is answered at once or not at all, unless it takes long to work out. Any of them may be repeated.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::oneshot;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
 use super::message::{Answer, Question};
@@ -59,14 +61,24 @@ impl Peers {
     }
 
     /// Starts to listen.
-    pub(super) fn serve(self: &Rc<Self>, answer: impl Fn(NodeId, Question) -> Answer + 'static) {
+    pub(super) fn serve<F: Future<Output = Answer> + 'static>(
+        self: &Rc<Self>,
+        answer: impl Fn(NodeId, Question) -> F + 'static,
+    ) {
         let this = self.clone();
         self.links.subscribe(Channel::Prefixes, move |from, message| {
             this.suspects.borrow_mut().remove(&from);
             match message {
-                Message::Question(None, question) => drop(answer(from, question)),
-                Message::Question(Some(id), question) => {
-                    this.send(from, &Message::Answer(id, answer(from, question)))
+                Message::Question(id, question) => {
+                    let (this, answer) = (this.clone(), answer(from, question));
+                    let mut reply = Box::pin(answer.map(move |answer| {
+                        if let Some(id) = id {
+                            this.send(from, &Message::Answer(id, answer));
+                        }
+                    }));
+                    if reply.as_mut().now_or_never().is_none() {
+                        spawn_local(reply);
+                    }
                 }
                 Message::Answer(id, answer) => {
                     drop(this.open.borrow_mut().remove(&id).map(|open| open.asker.send(answer)))

@@ -141,7 +141,7 @@ impl Prefixes {
 
 impl Search<'_> {
     async fn look_elsewhere(&mut self) {
-        let matches = self.prefixes.local_matches(self.query);
+        let matches = self.prefixes.local_matches(self.query).await;
         self.follow_best(matches).await;
         self.walk().await;
         while !self.is_done() && !self.is_shed {
