@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, KeyId, SessionId};
+use tensorkeel_core::engine::Query;
+use tensorkeel_core::{ChunkId, ChunkRef, Key, KeyHash, KeyId, SessionId, Version};
 use tokio::time::Instant;
 
 use super::message::Place;
@@ -40,16 +41,17 @@ pub(super) struct Followed {
     failed: HashSet<(KeyId, ChunkId)>,
     /// Those for which all of the chain's holders have been asked.
     sought: HashSet<(KeyId, ChunkId)>,
-    /// The positions that chunks elsewhere have, if nothing is fetched.
-    described: HashSet<usize>,
+    /// The blocks that chunks elsewhere have, if nothing is fetched. They have versions if the query has.
+    described: HashSet<(Key, Option<Version>)>,
 }
 
 /// A chain that may continue the search, with the indices of chunks that have a key in their middle.
 type Leads = Vec<(KeyId, HashMap<usize, usize>)>;
 
 impl Followed {
-    pub(super) fn is_described(&self, position: usize) -> bool {
-        self.described.contains(&position)
+    pub(super) fn is_described(&self, query: &Query, position: usize) -> bool {
+        let version = query.versions.as_ref().and_then(|all| all.get(position).copied());
+        self.described.contains(&(query.keys[position].clone(), version))
     }
 }
 
@@ -172,10 +174,8 @@ impl Search<'_> {
             for block in
                 prefixes.store.describe(&wants).await.iter().flatten().flat_map(|blocks| blocks.iter())
             {
-                let position = self.position_of(KeyHash::of(block.key.as_bytes()));
-                let position =
-                    position.filter(|&at| self.query.accepts(at, block.key.as_bytes(), block.version));
-                self.followed.described.extend(position);
+                let version = self.query.versions.as_ref().map(|_| block.version);
+                self.followed.described.insert((block.key.clone(), version));
             }
             wants.iter().map(|want| (want.chunk.id, None)).collect()
         };

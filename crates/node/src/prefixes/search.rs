@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tensorkeel_core::engine::{Query, View};
 use tensorkeel_core::{KeyHash, KeyId, Result};
 use tensorkeel_memory::Chunk;
@@ -51,8 +52,8 @@ pub(super) struct Search<'a> {
     /// What has been looked up, by position.
     pub(super) listings: BTreeMap<usize, Listing>,
     pub(super) followed: Followed,
-    /// The position of each key that was not here at first.
-    positions: OnceCell<HashMap<KeyHash, usize>>,
+    /// The positions of each key that was not here at first, in order.
+    positions: OnceCell<HashMap<KeyHash, SmallVec<[usize; 1]>>>,
 }
 
 impl Prefixes {
@@ -172,7 +173,7 @@ impl Search<'_> {
             let score = |chunk: &_, first| accepted(query, self.len as u32, chunk, first..u32::MAX);
             if let Some((chunk, first, count)) = memory.find_key(&query.namespace, key.as_bytes(), score) {
                 self.push(chunk, first..first + count);
-            } else if self.followed.is_described(self.len) {
+            } else if self.followed.is_described(query, self.len) {
                 self.len += 1;
             } else {
                 return;
@@ -206,13 +207,17 @@ impl Search<'_> {
         KeyId::of(&self.query.namespace, self.query.keys[position].as_bytes())
     }
 
-    /// Where the query has a key that has not been found yet.
+    /// Where the query next has `key`, beyond what has been found.
     pub(super) fn position_of(&self, key: KeyHash) -> Option<usize> {
-        let rest = || self.query.keys.iter().enumerate().skip(self.len);
-        let positions = self
-            .positions
-            .get_or_init(|| rest().map(|(at, key)| (KeyHash::of(key.as_bytes()), at)).collect());
-        positions.get(&key).copied().filter(|position| *position >= self.len)
+        let all = self.positions.get_or_init(|| {
+            let mut all = HashMap::<_, SmallVec<_>>::default();
+            for (at, key) in self.query.keys.iter().enumerate().skip(self.len) {
+                all.entry(KeyHash::of(key.as_bytes())).or_default().push(at);
+            }
+            all
+        });
+        let positions = all.get(&key)?;
+        positions.get(positions.partition_point(|at| *at < self.len)).copied()
     }
 
     /// Looks up those of `positions` that have not been looked up.
