@@ -173,9 +173,12 @@ impl Search<'_> {
                 None => break,
             }
         }
-        // Those whom a crowded index entry leaves out have others further on.
-        if is_crowded && position < len {
-            self.look_up(start + 1..len).await;
+        if position < len {
+            // Those whom a crowded index entry leaves out have others further on.
+            if is_crowded {
+                self.look_up(start + 1..len).await;
+            }
+            // A parent may go further than the fork that was followed, and is indexed before it.
             let deepest_first =
                 self.listings.values().rev().flat_map(|listing| listing.nodes.iter().copied());
             matches.extend(self.ask(deepest_first, &mut asked).await);
