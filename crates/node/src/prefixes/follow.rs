@@ -12,6 +12,7 @@ use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
 use tensorkeel_core::{ChunkId, ChunkRef, Key, KeyHash, KeyId, SessionId, Version};
+use tensorkeel_memory::Chunk;
 use tokio::time::Instant;
 
 use super::message::Place;
@@ -49,6 +50,11 @@ pub(super) struct Followed {
 type Leads = Vec<(KeyId, HashMap<usize, usize>)>;
 
 impl Followed {
+    /// The chunks that it keeps here.
+    pub(super) fn arrived(&self) -> impl Iterator<Item = Chunk> {
+        self.requested.values().filter_map(|(_, arrival)| arrival.as_ref()?.peek()?.ok())
+    }
+
     pub(super) fn is_described(&self, query: &Query, position: usize) -> bool {
         let version = query.versions.as_ref().and_then(|all| all.get(position).copied());
         self.described.contains(&(query.keys[position].clone(), version))
@@ -91,6 +97,14 @@ impl Search<'_> {
         {
             self.is_shed = matches!(arrival.wait().await, Err(FetchError::Shed));
             self.walk().await;
+        }
+        let last = self.followed.requested.range(start..=self.len).next_back();
+        if let Some(Err(FetchError::Full)) = last.and_then(|(_, (_, arrival))| arrival.as_ref()?.peek()) {
+            self.is_full = true;
+            // The next round asks again for those that it still needs.
+            let is_refused = |it: &Arrival| matches!(it.peek(), Some(Err(FetchError::Full)));
+            self.followed.requested.retain(|_, (_, arrival)| !arrival.as_ref().is_some_and(is_refused));
+            return false;
         }
         // What was asked for at the place where it has ended is of no use, but another chain's chunk may be.
         let stuck = self.followed.requested.remove(&self.len).map(|(chunk, _)| chunk);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkRef, KeyId, Name, NodeId, SessionId};
+use tensorkeel_core::{ChunkRef, Error, KeyId, Name, NodeId, SessionId};
 use tensorkeel_memory::Chunk;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
@@ -217,11 +217,12 @@ impl Search<'_> {
                 }
             }
         };
-        if let Ok((in_use, shed_at)) =
-            prefixes.sessions.take(session, blocks, purpose, deadline, arrived).await
-        {
-            self.sessions.push(in_use);
-            self.is_shed = shed_at.is_some_and(|position| position as usize <= self.len);
+        match prefixes.sessions.take(session, blocks, purpose, deadline, arrived).await {
+            Ok((in_use, shed_at)) => {
+                self.sessions.push(in_use);
+                self.is_shed = shed_at.is_some_and(|position| position as usize <= self.len);
+            }
+            Err(error) => self.is_full = matches!(error, Error::Full(_)),
         }
     }
 

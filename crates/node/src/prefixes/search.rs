@@ -2,7 +2,8 @@
 //!
 //! It takes what is in memory here, which asks nobody. At the first key that is not, it looks for chains (`follow`)
 //! and then for named sessions (`matching`) that go on, and starts again from there. Whatever cannot be had is a
-//! miss and ends the prefix, be it for a dead holder, a silent shard or a full arena.
+//! miss and ends the prefix, be it for a dead holder, or a silent shard. Memory that others have pinned is no
+//! miss: the search waits for it, and then fails as `Full`.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -13,10 +14,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tensorkeel_core::engine::{Query, View};
-use tensorkeel_core::{KeyHash, KeyId, Result};
+use tensorkeel_core::{Error, KeyHash, KeyId, Result};
 use tensorkeel_memory::Chunk;
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Prefixes;
 use super::follow::Followed;
@@ -30,6 +31,10 @@ use crate::store::Purpose;
 pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
 /// How long a search keeps the control thread before it lets others run.
 pub(super) const SLICE: Duration = Duration::from_millis(1);
+/// How long it waits for room for its next block,
+const ROOM_WAIT: Duration = Duration::from_secs(4);
+/// and between two attempts.
+const ROOM_RETRY: Duration = Duration::from_millis(100);
 
 /// A search under way.
 pub(super) struct Search<'a> {
@@ -43,6 +48,8 @@ pub(super) struct Search<'a> {
     pub(super) purpose: Purpose,
     /// The next block exists, but is not worth waiting for.
     pub(super) is_shed: bool,
+    /// The next block exists, but there was no room for it.
+    pub(super) is_full: bool,
     /// How many have been found.
     pub(super) len: usize,
     /// Those blocks, pinned, if they are fetched.
@@ -64,7 +71,7 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let (parts, missed, sessions) = self.fetch(query, None, purpose, deadline).await;
+        let (parts, missed, sessions) = self.fetch(query, None, purpose, deadline).await?;
         Ok(View { missed: missed.blocks, shed: missed.is_shed, ..engine.view(parts, sessions)? })
     }
 
@@ -78,8 +85,8 @@ impl Prefixes {
     ) -> Result<View> {
         let wanted = query.keys.len() as u32;
         let fetch = async move |feed| {
-            let (_, missed, sessions) = self.fetch(&query, Some(&feed), purpose, deadline).await;
-            feed.end(Ok((missed, sessions)));
+            let fetched = self.fetch(&query, Some(&feed), purpose, deadline).await;
+            feed.end(fetched.map(|(_, missed, sessions)| (missed, sessions)));
         };
         engine.stream(wanted, fetch).await
     }
@@ -95,16 +102,19 @@ impl Prefixes {
         feed: Option<&Feed>,
         purpose: Purpose,
         deadline: Instant,
-    ) -> (Vec<Part>, Missed, Vec<InUse>) {
-        let Search { len, parts, sessions, is_shed, .. } =
+    ) -> Result<(Vec<Part>, Missed, Vec<InUse>)> {
+        let Search { len, parts, sessions, is_shed, is_full, .. } =
             self.search(query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         self.store.memory().touch_read(chunks());
+        if is_full && len < query.keys.len() {
+            return Err(Error::Full(format!("there is no room here for more than {len} of these blocks")));
+        }
         if let Some((missed, (_, last))) = query.keys.get(len).zip(parts.last()) {
             let found = Found { chunks: chunks().collect(), last_block: last.end - 1 };
             self.recent.borrow_mut().insert(KeyId::of(&query.namespace, missed.as_bytes()), found);
         }
-        (parts, Missed::new((query.keys.len() - len) as u32, is_shed), sessions)
+        Ok((parts, Missed::new((query.keys.len() - len) as u32, is_shed), sessions))
     }
 
     /// Whatever has been found by `deadline` is still a prefix.
@@ -125,6 +135,7 @@ impl Prefixes {
             feed,
             purpose,
             is_shed: false,
+            is_full: false,
             len: 0,
             parts,
             sessions,
@@ -142,11 +153,33 @@ impl Prefixes {
 
 impl Search<'_> {
     async fn look_elsewhere(&mut self) {
+        let mut stuck: Option<(usize, Instant)> = None;
+        loop {
+            self.follow_leads().await;
+            // What could not fit even alone cannot be had, however long it waits.
+            self.is_full &= !self.is_done() && !self.fills_its_room();
+            if !self.is_full {
+                return;
+            }
+            let now = Instant::now();
+            let until = now + ROOM_WAIT.min(self.deadline.saturating_duration_since(now) / 2);
+            let (_, until) =
+                *stuck.insert(stuck.filter(|(len, _)| *len >= self.len).unwrap_or((self.len, until)));
+            if now + ROOM_RETRY >= until {
+                return;
+            }
+            sleep(ROOM_RETRY).await;
+            self.is_full = false;
+        }
+    }
+
+    /// Goes on until nothing leads further, or the next block is shed or finds no room.
+    async fn follow_leads(&mut self) {
         let matches = self.prefixes.local_matches(self.query).await;
         self.follow_best(matches).await;
         self.walk().await;
-        while !self.is_done() && !self.is_shed {
-            if !self.follow_chains().await && !self.is_shed {
+        while !self.is_done() && !self.is_shed && !self.is_full {
+            if !self.follow_chains().await && !self.is_shed && !self.is_full {
                 let matches = self.remote_matches().await;
                 if !self.follow_best(matches).await {
                     return;
@@ -154,6 +187,14 @@ impl Search<'_> {
             }
             self.walk().await;
         }
+    }
+
+    /// Whether its own blocks, with one more chunk like them, take nearly all that its namespace can have here.
+    fn fills_its_room(&self) -> bool {
+        let own = self.parts.iter().map(|(chunk, _)| chunk.clone()).chain(self.followed.arrived());
+        let sizes: HashMap<_, _> = own.map(|chunk| (chunk.id(), chunk.footprint())).collect();
+        let bytes = sizes.values().sum::<u64>() + sizes.values().max().unwrap_or(&0);
+        bytes > self.prefixes.store.memory().limit_bytes(&self.query.namespace) / 8 * 7
     }
 
     /// Goes on through the blocks of chains that are here or have been described.

@@ -17,6 +17,7 @@ mod fixture;
 mod forwarding;
 mod hints;
 mod holders;
+mod key_searches;
 mod large_shards;
 mod local_clusters;
 mod migration;

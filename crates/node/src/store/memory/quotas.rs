@@ -59,6 +59,12 @@ impl Memory {
             }
         }
     }
+
+    /// The most that `namespace` can have in memory.
+    pub(crate) fn limit_bytes(&self, namespace: &Namespace) -> u64 {
+        let capacity = self.arena.usage().capacity_bytes;
+        self.quotas.borrow().get(namespace).map_or(capacity, |quota| quota.bytes.min(capacity))
+    }
 }
 
 impl Drop for Allowance {
