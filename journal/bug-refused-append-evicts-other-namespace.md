@@ -4,9 +4,8 @@
 
 **Cause.** Memory was reserved before the quota was asked.
 
-**Fix.** The quota is asked before the reservation too. A put that is not sent inline still has the fault, because its reservation names no
-namespace: see `refused-put-evicts-other-namespace`.
+**Fix.** The quota is asked before the reservation too. A put had the same fault, so a reservation now names its namespace.
 
-**Test.** `an_append_that_its_quota_refuses_evicts_nothing_of_other_namespaces`.
+**Test.** `an_append_that_its_quota_refuses_evicts_nothing_of_other_namespaces`, and the same for a put.
 
-**Cost.** One more lookup of the quota for each append.
+**Cost.** One more lookup of the quota for each write, and a new field in `Reserve` of the engines' protocol.

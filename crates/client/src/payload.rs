@@ -114,7 +114,8 @@ impl Draft {
         deadline: Deadline,
     ) -> Result<Arc<Self>> {
         let lens = source.blocks.iter().map(|(_, data)| data.len() as u32).collect();
-        let response = connection.call(Request::Reserve(lens, session), Effect::Reads, deadline).await?;
+        let request = Request::Reserve(lens, session, Some(source.namespace.clone()));
+        let response = connection.call(request, Effect::Reads, deadline).await?;
         let (id, offsets) = answered!(response, Response::Reserved { draft, offsets } => (draft, offsets))?;
         assert_eq!(offsets.len(), source.blocks.len(), "the node reserves an offset for each block");
         let versions = vec![OnceLock::new(); offsets.len()];

@@ -125,7 +125,7 @@ async fn a_large_append_is_written_into_the_arena() {
     let script = async {
         let reserved = Response::Reserved { draft: DraftId(9), offsets: draft.offsets().collect() };
         assert!(
-            matches!(node.serve(Ok(reserved)).await, Request::Reserve(lens, Some(_)) if lens == [len; 5])
+            matches!(node.serve(Ok(reserved)).await, Request::Reserve(lens, Some(_), _) if lens == [len; 5])
         );
         node.serve(Ok(session_of(5))).await
     };

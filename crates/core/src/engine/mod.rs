@@ -35,7 +35,7 @@ pub use watch::{Changes, HeldChunk, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};
-use crate::{BlockInfo, ClusterId, Name, NodeId, Protocol, Result, SessionId, Version};
+use crate::{BlockInfo, ClusterId, Name, Namespace, NodeId, Protocol, Result, SessionId, Version};
 
 /// The longest frame on an engine's socket.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -102,7 +102,8 @@ impl Answer {
 pub enum Request {
     /// Sets aside memory for blocks of these lengths. Answered by [`Response::Reserved`].
     /// If they are for a session, that session is not evicted to make room for them.
-    Reserve(Vec<u32>, Option<SessionId>),
+    /// If their namespace is given, its quota is asked before anything else is evicted.
+    Reserve(Vec<u32>, Option<SessionId>, Option<Namespace>),
     /// Gives back a reservation that will not be used. Not answered.
     Discard(DraftId),
     /// Ends a view. Not answered.

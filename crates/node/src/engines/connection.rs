@@ -134,8 +134,8 @@ impl<S: Service> Connection<S> {
     async fn call(&self, request: Request, deadline_us: u64) -> Result<Response> {
         self.engine.authorise(&request)?;
         match (request, unexpired(deadline_us)?) {
-            (Request::Reserve(lens, session), deadline) => {
-                self.engine.reserve(&lens, session.as_ref(), deadline).await
+            (Request::Reserve(lens, session, namespace), deadline) => {
+                self.engine.reserve(&lens, session.as_ref(), namespace.as_ref(), deadline).await
             }
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => {

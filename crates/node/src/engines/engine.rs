@@ -157,6 +157,7 @@ impl Engine {
         &self,
         lens: &[u32],
         session: Option<&SessionId>,
+        namespace: Option<&Namespace>,
         deadline: Instant,
     ) -> Result<Response> {
         check_lens(lens)?;
@@ -168,11 +169,11 @@ impl Engine {
         let charge = self.permit.charge(bytes)?;
         let ticket = match session {
             None => Box::pin(self.memory.admit_put(bytes, deadline)).await?,
-            Some(id) => {
-                self.memory.allow(&id.namespace, bytes, &Need::of_call(session, deadline))?;
-                None
-            }
+            Some(_) => None,
         };
+        if let Some(namespace) = namespace {
+            self.memory.allow(namespace, bytes, &Need::of_call(session, deadline))?;
+        }
         let draft = self.new_draft(lens, session, deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));

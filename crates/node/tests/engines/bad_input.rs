@@ -83,11 +83,14 @@ fn no_corruption_of_a_call_harms_the_node() {
 fn impossible_reservations_are_refused() {
     let node = Node::start();
     let mut engine = RawEngine::connect(&node.socket);
-    assert_invalid(engine.call(Request::Reserve(vec![64, 0], None)), "not 0");
-    assert_invalid(engine.call(Request::Reserve(vec![MAX_BLOCK_BYTES as u32 + 1], None)), "a block has");
-    assert_invalid(engine.call(Request::Reserve(vec![1; MAX_CALL_BLOCKS + 1], None)), "at most");
-    assert!(matches!(engine.call(Request::Reserve(vec![CAPACITY, 1], None)), Err(Error::Full(_))));
-    assert!(engine.call(Request::Reserve(vec![CAPACITY], None)).is_ok());
+    assert_invalid(engine.call(Request::Reserve(vec![64, 0], None, None)), "not 0");
+    assert_invalid(
+        engine.call(Request::Reserve(vec![MAX_BLOCK_BYTES as u32 + 1], None, None)),
+        "a block has",
+    );
+    assert_invalid(engine.call(Request::Reserve(vec![1; MAX_CALL_BLOCKS + 1], None, None)), "at most");
+    assert!(matches!(engine.call(Request::Reserve(vec![CAPACITY, 1], None, None)), Err(Error::Full(_))));
+    assert!(engine.call(Request::Reserve(vec![CAPACITY], None, None)).is_ok());
 }
 
 #[test]
@@ -114,7 +117,7 @@ fn an_expired_call_is_not_started_and_still_uses_up_its_draft() {
     let mut engine = RawEngine::connect(&node.socket);
     let draft = engine.draft(b"abc").unwrap();
     for request in
-        [append(vec![info(b"abc")], Payload::Draft(draft)), Request::Reserve(vec![64], None), read()]
+        [append(vec![info(b"abc")], Payload::Draft(draft)), Request::Reserve(vec![64], None, None), read()]
     {
         engine.write(&call(1, 1, request));
         assert!(matches!(engine.answer().unwrap().result, Err(Error::Unavailable(_))));

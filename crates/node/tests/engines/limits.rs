@@ -25,7 +25,7 @@ fn pins_and_drafts_have_a_quota_for_each_engine() {
     let node = Node::start();
     let quotas = [
         (read(), Request::Release(PinId(1))),
-        (Request::Reserve(vec![], None), Request::Discard(DraftId(1))),
+        (Request::Reserve(vec![], None, None), Request::Discard(DraftId(1))),
     ];
     for (take, give_back) in quotas {
         let mut greedy = RawEngine::connect(&node.socket);
@@ -41,7 +41,7 @@ fn pins_and_drafts_have_a_quota_for_each_engine() {
 fn a_large_put_waits_for_another_but_not_for_ever() {
     let node = Node::start();
     let mut engine = RawEngine::connect(&node.socket);
-    let reserve = |id, session| call(id, NEVER, Request::Reserve(vec![CAPACITY / 4], session));
+    let reserve = |id, session| call(id, NEVER, Request::Reserve(vec![CAPACITY / 4], session, None));
 
     engine.write(&[reserve(1, None), reserve(2, None), reserve(3, Some(session()))].concat());
 
@@ -55,7 +55,7 @@ fn calls_beyond_the_limit_are_refused_and_the_others_answered() {
     let node = Node::start();
     let (mut engine, mut other) = (RawEngine::connect(&node.socket), RawEngine::connect(&node.socket));
     engine.write(&call(1, NEVER, Request::Session(SessionRequest::Home(session()))).repeat(CALLS));
-    engine.write(&call(2, NEVER, Request::Reserve(vec![], None)));
+    engine.write(&call(2, NEVER, Request::Reserve(vec![], None, None)));
 
     let answers = std::iter::from_fn(|| engine.answer()).take_while(|answer| answer.id == 1);
     let refusals: Vec<_> = answers.map(|answer| answer.result).collect();
@@ -113,7 +113,7 @@ fn without_a_quota_one_engine_may_pin_the_whole_arena_many_times() {
 fn a_quota_covers_the_views_and_reservations_of_all_the_connections_of_a_process() {
     let node = Node::with(Access { quota_bytes: Some(250_000), ..Access::default() });
     let (mut first, mut second) = (RawEngine::connect(&node.socket), RawEngine::connect(&node.socket));
-    let reserve = Request::Reserve(vec![100_000], None);
+    let reserve = Request::Reserve(vec![100_000], None, None);
     first.append(&[7; 100_000]).unwrap();
     let view = first.read();
     second.call(reserve.clone()).unwrap();

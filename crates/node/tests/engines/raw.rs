@@ -61,7 +61,7 @@ impl RawEngine {
 
     /// Reserves one block, and fills it.
     pub(crate) fn draft(&mut self, bytes: &[u8]) -> Result<DraftId> {
-        let reserved = self.call(Request::Reserve(vec![bytes.len() as u32], None))?;
+        let reserved = self.call(Request::Reserve(vec![bytes.len() as u32], None, None))?;
         let Response::Reserved { draft, offsets } = reserved else { panic!("{reserved:?}") };
         self.filler.fill(offsets[0], &session().namespace, b"key", bytes)?;
         Ok(draft)

@@ -16,7 +16,8 @@ async fn a_key_that_was_put_with_another_blocks_version_can_be_put_again() -> Re
     let version = Version::of(&namespace, other[0].0.as_bytes(), &other[0].1);
     let mut liar = UnixStream::connect(cluster.socket(0)?).await?;
     exchange(&mut liar, &Hello { magic: Hello::MAGIC, protocol: PROTOCOL_VERSION }).await?;
-    let Response::Reserved { draft, .. } = call(&mut liar, Request::Reserve(vec![64], None)).await? else {
+    let Response::Reserved { draft, .. } = call(&mut liar, Request::Reserve(vec![64], None, None)).await?
+    else {
         bail!("nothing was reserved")
     };
     let block = BlockInfo { key: key.clone(), len: 64, version };
@@ -39,7 +40,8 @@ async fn a_put_that_repeats_a_key_under_a_resident_chunks_versions_does_not_end_
     let namespace = cache.namespace().clone();
     let mut liar = UnixStream::connect(cluster.socket(0)?).await?;
     exchange(&mut liar, &Hello { magic: Hello::MAGIC, protocol: PROTOCOL_VERSION }).await?;
-    let Response::Reserved { draft, .. } = call(&mut liar, Request::Reserve(vec![100; 3], None)).await?
+    let Response::Reserved { draft, .. } =
+        call(&mut liar, Request::Reserve(vec![100; 3], None, None)).await?
     else {
         bail!("nothing was reserved")
     };

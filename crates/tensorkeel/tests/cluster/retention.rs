@@ -102,6 +102,19 @@ async fn an_append_that_its_quota_refuses_evicts_nothing_of_other_namespaces() -
 }
 
 #[tokio::test]
+async fn a_put_that_its_quota_refuses_evicts_nothing_of_other_namespaces() -> Result<()> {
+    let cluster = small(1).await?;
+    let other = cluster.clients[0].cache("other")?;
+    other.open("idle").await?.append(blocks(0..12, MIB)).await?;
+    cluster.command(0, &["namespaces", "quota", NAMESPACE, "1MiB"]).await?;
+
+    assert!(matches!(cluster.caches[0].put(blocks(0..12, MIB)).await, Err(Error::Full(_))));
+
+    assert_eq!(numbers(&other.read("idle").await?), Vec::from_iter(0..12));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_dropped_namespace_leaves_nothing_on_any_host() -> Result<()> {
     let cluster = small(3).await?;
     let other = cluster.clients[0].cache("other")?;
