@@ -1,6 +1,8 @@
 """A block is shared only if the model computed it from the tokens that its key covers, and nothing else."""
 
 from contextlib import closing
+from copy import deepcopy
+from functools import partial
 
 import pytest
 import torch
@@ -13,6 +15,8 @@ from transformers import (
     AutoConfig,
     AutoModelForCausalLM,
     LlamaConfig,
+    Qwen2VLConfig,
+    Qwen2VLForConditionalGeneration,
     SmolVLMConfig,
     SmolVLMForConditionalGeneration,
 )
@@ -185,3 +189,95 @@ def test_another_adapter_meets_no_block_of_the_first(hosts):
     layer.disable_adapters = True
 
     assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]
+
+
+def by_name(layer, arguments, adapter_names):
+    """As the hook by which PEFT passes `adapter_names` to its layers."""
+    layer.forward = lambda states: torch.nn.Linear.forward(layer, states)
+
+
+@pytest.mark.parametrize("how", ["switched", "named"])
+def test_a_restored_cache_is_refused_to_another_adapter(hosts, how):
+    model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt(how, 100)
+    (layer := model.model.layers[0].self_attn.v_proj).__class__ = Tuned
+    here, _ = hosts(model)
+    take_turn(here, tokens)
+    turn = here.restore(None, tokens)
+
+    if how == "switched":
+        layer.disable_adapters = True
+    else:
+        layer.register_forward_pre_hook(partial(by_name, adapter_names=["__base__"]))
+
+    with pytest.raises(ValueError, match="tensorkeel cannot use a restored cache"):
+        generate(model, tokens, turn.cache)
+
+
+def with_dropout(model, ids, cache):
+    model.train()(ids, past_key_values=cache)
+    model.eval()
+
+
+def with_autocast(model, ids, cache):
+    with torch.autocast("cpu", torch.bfloat16):
+        model(ids, past_key_values=cache)
+
+
+def looking_ahead(model, ids, cache):
+    model(ids, past_key_values=cache, is_causal=False)
+
+
+def by_a_trained_copy(model, ids, cache):
+    (other := deepcopy(model)).model.layers[0].self_attn.v_proj.weight.data.neg_()
+    other(ids, past_key_values=cache)
+
+
+def rewound_and_continued_within(model, ids, cache):
+    model(ids, past_key_values=cache)
+    cache.crop(-90)
+    model.model(ids[:, :90], past_key_values=cache)
+
+
+@pytest.mark.parametrize(
+    "compute", [with_dropout, with_autocast, looking_ahead, by_a_trained_copy, rewound_and_continued_within]
+)
+def test_nothing_is_saved_that_the_model_would_not_compute_again(hosts, compute):
+    here, there = hosts(AutoModelForCausalLM.from_pretrained(TINY, attention_dropout=0.5))
+    tokens = prompt(compute.__name__, 100)
+    turn = here.restore(None, tokens)
+
+    compute(here.model, torch.tensor([tokens]), turn.cache)
+
+    assert not turn.save(tokens)
+    assert [take_turn(sessions, tokens)[1] for sessions in (there, here)] == [0, 96]
+
+
+def test_a_model_whose_tokens_attend_to_later_ones_shares_nothing(hosts):
+    model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt("both ways", 100)
+    model.config.is_causal = False
+    here, there = hosts(model)
+    take_turn(here, tokens)
+
+    assert take_turn(there, tokens[:70] + prompt("another end", 30))[1] == 0
+
+
+def test_the_positions_of_a_picture_do_not_pass_to_the_next_conversation(hosts):
+    torch.manual_seed(0)
+    rope = {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [4, 6, 6]}
+    config = Qwen2VLConfig(
+        text_config={**TEXT, "num_key_value_heads": 2, "eos_token_id": 2, "rope_parameters": rope},
+        vision_config={"depth": 1, "embed_dim": 32, "hidden_size": 128, "num_heads": 2},
+        image_token_id=IMAGE_TOKEN,
+    )
+    here, there = hosts(model := Qwen2VLForConditionalGeneration(config).eval())
+    tokens, shown = prompt("text", 100), torch.tensor([[7, *[IMAGE_TOKEN] * 64, 8]])
+    picture = {"pixel_values": torch.randn(256, 1176), "image_grid_thw": torch.tensor([[1, 16, 16]])}
+    picture["mm_token_type_ids"] = (shown == IMAGE_TOKEN).int()
+    take_turn(here, tokens[:70])
+
+    turn = here.restore(None, tokens)
+    model(shown, **picture)
+    with pytest.raises(ValueError, match="tensorkeel cannot use a restored cache"):
+        model(torch.tensor([tokens[64:]]), past_key_values=turn.cache)
+
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [64, 96]

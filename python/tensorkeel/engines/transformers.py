@@ -92,6 +92,7 @@ class Sessions:
         layout = {
             "model": identity.model_settings(model.config.to_dict()),
             "adapters": self.rules.adapters,
+            "autocast": self.rules.autocast,
             "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
         self.namespace = identity.namespace(
@@ -130,7 +131,9 @@ class Turn:
     def __init__(self, sessions: Sessions, session: str | None, tokens: Sequence[int]) -> None:
         self._sessions = sessions
         self._is_shared = sessions.rules.may_share(tokens)
-        if not self._is_shared:
+        if self._is_shared:
+            sessions.rules.forget_pictures()
+        else:
             session, tokens = None, []
         self._context = Context(sessions.layer, sessions.namespace, sum(sessions.sizes), session)
         # The last token is always computed, for its logits.

@@ -20,6 +20,7 @@ _KNOWN_ARGUMENTS = frozenset(
     | {"output_attentions", "output_hidden_states", "output_router_logits"}
 )
 _PLACEHOLDER = re.compile(r"(image|img|video|audio)(_context)?_token_(id|index)")
+_NOISE = re.compile(r"p|.*dropout.*|.*jitter_noise|layerdrop")
 _ATTRIBUTE = "_tensorkeel_inputs"
 
 
@@ -29,25 +30,43 @@ class Rules:
     def __init__(self, model: Any) -> None:
         # Wrappers, such as PEFT's, leave `generate` to the model within.
         inner = next((one for one in model.modules() if isinstance(one, transformers.PreTrainedModel)), model)
-        self.config = inner.config
+        self.model, self.config = inner, inner.config
         self.placeholders = _placeholders(inner.config.to_dict())
         """The tokens that stand for a picture or a sound, whichever it is."""
         self.max_tokens = _max_tokens(inner.config.get_text_config(decoder=True))
-        """Beyond this length the rotary embedding of each token depends on how many follow."""
+        """Beyond this length the keys of each token depend on those that follow."""
         self._tuned = [one for one in model.modules() if hasattr(one, "adapter_layer_names")]
         self.adapters = self._adapters()
         """Which of PEFT's adapters apply, and how strongly. The parameters do not tell."""
+        self.autocast = self._autocast()
+        self._noisy = [one for one in model.modules() if _is_noisy(one)]
+        self._shifting = [one for one in model.modules() if hasattr(one, "rope_deltas")]
         if _before not in inner._forward_pre_hooks.values():
             inner.register_forward_pre_hook(_before, with_kwargs=True)
             inner.register_forward_hook(_after, with_kwargs=True)
+            inner.base_model.register_forward_pre_hook(_before_base, with_kwargs=True)
 
     def may_share(self, tokens: Sequence[int], start: int = 0) -> bool:
         """Whether keys can name what is computed now for ``tokens``, which follow ``start`` others."""
         return (
             start + len(tokens) <= self.max_tokens
             and (not self.placeholders or self.placeholders.isdisjoint(map(int, tokens)))
-            and self._adapters() == self.adapters
+            and self.has_same_adapters()
+            and self._autocast() == self.autocast
+            and not any(one.training for one in self._noisy)
         )
+
+    def has_same_adapters(self) -> bool:
+        return self._adapters() == self.adapters
+
+    def shifts_positions(self) -> bool:
+        """Some models remember how far their last picture has moved the positions, whatever the cache."""
+        return any(one.rope_deltas is not None and bool(one.rope_deltas.any()) for one in self._shifting)
+
+    def forget_pictures(self) -> None:
+        """As such a model does itself when it begins a prompt with an empty cache."""
+        for one in self._shifting:
+            one.rope_deltas = None
 
     def __deepcopy__(self, memo: object) -> "Rules":
         return self  # A copy of a cache must not copy the model.
@@ -56,7 +75,18 @@ class Rules:
         return [
             repr([getattr(one, name, None) for name in ("active_adapters", "disable_adapters", "scaling")])
             for one in self._tuned
+        ] + [
+            # PEFT passes a call's `adapter_names` to its layers by hooks.
+            repr(names)
+            for one in self._tuned
+            for hook in one._forward_pre_hooks.values()
+            if (names := getattr(hook, "keywords", {}).get("adapter_names"))
         ]
+
+    def _autocast(self) -> Any:
+        device = self.model.device.type
+        is_on = torch.amp.is_autocast_available(device) and torch.is_autocast_enabled(device)
+        return torch.get_autocast_dtype(device) if is_on else self.model.dtype
 
 
 class Inputs:
@@ -75,7 +105,7 @@ class Inputs:
             (at for at, (ours, theirs) in pairs if ours != theirs), min(len(self._tokens), len(tokens))
         )
 
-    def begin(self, cache: Any, call: Mapping[str, Any]) -> None:
+    def begin(self, model: Any, cache: Any, call: Mapping[str, Any]) -> None:
         """The model is about to extend ``cache``. Raises `ValueError` if what was restored does not fit."""
         ids, mask, start = call.get("input_ids"), call.get("attention_mask"), cache.get_seq_length()
         positions = [call[name] for name in ("position_ids", "cache_position") if call.get(name) is not None]
@@ -84,8 +114,12 @@ class Inputs:
         if start and positions and not any(one[..., 0].any() for one in positions) and _attends(mask, start):
             self._empty(cache)
             start = 0
-        del self._tokens[start:]
+        self.rewind(start)
         others = [name for name, value in call.items() if self._is_foreign(name, value)]
+        if model is not self._rules.model or not self._rules.has_same_adapters():
+            others.append("another model or adapter")
+        if start and not positions and self._rules.shifts_positions():
+            others.append("the positions of another prompt's picture")
         if start and start == self._restored:
             if others:
                 _refuse(others[0])
@@ -104,6 +138,10 @@ class Inputs:
         ):
             self._under_way = tokens
 
+    def rewind(self, length: int) -> None:
+        """The cache holds only so many tokens now."""
+        del self._tokens[length:]
+
     def end(self, cache: Any) -> None:
         """The call has succeeded."""
         if cache.get_seq_length() == len(self._tokens) + len(self._under_way):
@@ -113,6 +151,8 @@ class Inputs:
     def _is_foreign(self, name: str, value: Any) -> bool:
         if name in _KNOWN_ARGUMENTS:
             return False
+        if name == "is_causal":
+            return value is False
         if not isinstance(value, torch.Tensor):
             return bool(value)
         # A model for pictures marks text with zeros. Another may have an embedding for each type.
@@ -129,7 +169,14 @@ class Inputs:
 def _before(model: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
     call = _by_name(model, arguments, options)
     if inputs := getattr(cache := call.get("past_key_values"), _ATTRIBUTE, None):
-        inputs.begin(cache, call)
+        inputs.begin(model, cache, call)
+
+
+def _before_base(model: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+    """It may be called by itself, and then overwrites what was cropped."""
+    cache: Any = _by_name(model, arguments, options).get("past_key_values")
+    if inputs := getattr(cache, _ATTRIBUTE, None):
+        inputs.rewind(cache.get_seq_length())
 
 
 def _after(model: Any, arguments: tuple[Any, ...], options: dict[str, Any], output: Any) -> None:
@@ -164,7 +211,18 @@ def _placeholders(config: Mapping[str, Any]) -> set[int]:
     return found.union(*(_placeholders(value) for value in config.values() if isinstance(value, dict)))
 
 
+def _is_noisy(module: Any) -> bool:
+    """Whether it draws random numbers while it is being trained."""
+    return any(
+        isinstance(value, float) and value > 0 and _NOISE.fullmatch(name)
+        for name, value in vars(module).items()
+    )
+
+
 def _max_tokens(config: Any) -> float:
+    both_ways = getattr(config, "use_bidirectional_attention", None) in (True, "all")
+    if both_ways or not getattr(config, "is_causal", True):
+        return 0
     rope, limit = getattr(config, "rope_parameters", None) or {}, math.inf
     # It may have one entry for each type of layer.
     for one in [rope, *(value for value in rope.values() if isinstance(value, dict))]:
