@@ -2,10 +2,12 @@
 
 **How it showed.** A request with an adapter got the plain model's objects from another host. After a release, a server kept the old identity, or gave the new one to an old engine.
 
-**Cause.** The server sees only a hash of tokens, a path and a salt.
+**Cause.** The server sees only a hash of tokens, a path and a salt. It hashed the files at that path, which say nothing of what an engine has loaded.
 
-**Fix.** The plugin for vLLM gives requests with an adapter a salt of their own. The server stops sharing a model whose files have changed since it started. Still open: a server that restarts after a release, under an engine that does not, sees exactly what it would see of a new engine.
+**Fix.** The plugin for vLLM adds the loaded weights to the model's name, and gives a salt of their own to requests with an adapter, and to all after a reset of the connector. The server reads no files. It shares nothing of an engine without the plugin, unless `weights` and `no_lora` say what that would have said.
 
-**Test.** `engines/tests/test_lmcache_identity.py`, where the open case is expected to fail.
+A first fix had the server watch the files. That failed for a server that restarts after a release under an engine that does not, and it left engines without the plugin mixing their adapters.
 
-**Cost.** The salt needs the wheel beside vLLM, and applies whatever LMCache's second level is. A model that is copied in after the server's start needs a restart, or `weights`. Each call looks at the files' times.
+**Test.** `engines/tests/test_lmcache_identity.py`.
+
+**Cost.** The wheel must be beside vLLM, or those options set. Names and salts change whatever LMCache's second level is, so what it holds is missed once, and engines with and without the plugin share nothing. Each engine hashes its weights at the start. LMCache's own memory still mixes the adapters of an engine without the plugin, as it does without us.

@@ -19,6 +19,7 @@ from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.memory_management import MemoryObjMetadata, TensorMemoryObj
 from recording import Call, calls, chain
 from support import cluster_of, prompt
+from tensorkeel.engines import identity
 from tensorkeel.engines.lmcache import TensorkeelAdapter
 
 
@@ -57,8 +58,8 @@ def test_control_lmcache_notices_an_altered_byte(cluster):
 class Driver:
     """Calls an adapter as LMCache's controllers do."""
 
-    def __init__(self, socket):
-        self.adapter = TensorkeelAdapter(adapter(socket)["adapter_params"])
+    def __init__(self, socket, **options):
+        self.adapter = TensorkeelAdapter(adapter(socket, **options)["adapter_params"])
         self.close = self.adapter.close
 
     def store(self, keys, tensors):
@@ -90,7 +91,9 @@ def memory_object(tensor):
 
 
 def keys_of(model, count=2):
-    return [ObjectKey(bytes([index]) * 32, str(model), 0) for index in range(count)]
+    """As from an engine with our plugin."""
+    name = f"{model}{identity.LMCACHE_MARK}{identity.weights_at(model)}"
+    return [ObjectKey(bytes([index]) * 32, name, 0) for index in range(count)]
 
 
 def test_objects_larger_than_a_block_outlive_their_node_once_locked(cluster):

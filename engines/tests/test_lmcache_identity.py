@@ -1,7 +1,8 @@
 """LMCache's keys name a model by its path, and no LoRA adapter. Neither may lead to another's blocks."""
 
-import time
 from contextlib import closing
+from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -10,80 +11,47 @@ from harness.models import TINY, TINY_RETRAINED
 from harness.process import running, until
 from harness.vllm_server import Vllm
 from support import cluster_of, prompt
+from tensorkeel.engines.identity import LMCACHE_MARK
 from test_lmcache import Driver, keys_of, stored_bytes
 from test_sglang_lora import train
 
-OBJECTS = [torch.ones(64)] * 2
 
-
-@pytest.fixture
+@pytest.fixture(scope="module")
 def cluster():
-    with cluster_of(2) as cluster:
+    with cluster_of(3) as cluster:
         yield cluster
 
 
-@pytest.fixture
-def current(tmp_path):
-    (tmp_path / "current").symlink_to(TINY)
-    return tmp_path / "current"
-
-
-def release(current):
-    # A file system's clock is coarse, and lags.
-    now, clock = time.time(), current.with_name("clock")
-    until(lambda: clock.touch() or clock.stat().st_ctime > now)
-    current.with_name("draft").symlink_to(TINY_RETRAINED)
-    current.with_name("draft").replace(current)
-
-
-def test_a_server_gives_no_old_object_once_the_files_are_new(cluster, current):
-    with closing(Driver(cluster.socket(0))) as writer, closing(Driver(cluster.socket(1))) as reader:
-        assert writer.store(keys_of(current), OBJECTS)
-        assert reader.look_up(keys_of(current)) == 2
-
-        release(current)
-
-        assert reader.look_up(keys_of(current)) == 0
-
-
-def store_of_an_old_engine(cluster, server, current):
-    """What an engine with the new weights then finds on another host."""
-    server.store(keys_of(current), OBJECTS)
-    with closing(Driver(cluster.socket(1))) as reader:
-        return reader.look_up(keys_of(TINY_RETRAINED))
-
-
-def test_a_release_before_an_engines_first_request_does_not_mislabel_its_objects(cluster, current):
-    with closing(Driver(cluster.socket(0))) as server:
-        release(current)
-
-        assert store_of_an_old_engine(cluster, server, current) == 0
-
-
-@pytest.mark.xfail(strict=True, reason="LMCache does not tell a server when an engine loaded its weights")
-def test_a_server_that_restarts_after_a_release_does_not_mislabel_an_old_engines_objects(cluster, current):
-    release(current)
-    with closing(Driver(cluster.socket(0))) as server:
-        assert store_of_an_old_engine(cluster, server, current) == 0
-
-
-def test_an_adapter_gets_no_object_of_the_plain_model_from_another_host(cluster, tmp_path):
-    train(tmp_path, seed=1)
-    tokens, lora = prompt("lora"), ["--enable-lora", "--lora-modules", f"tuned={tmp_path}"]
+@pytest.fixture(scope="module")
+def site(cluster, tmp_path_factory):
+    """Engines of one path, on hosts of their own. One was started before a release, and two after it."""
+    models = tmp_path_factory.mktemp("models")
+    (current := models / "current").symlink_to(TINY)
+    (models / "draft").symlink_to(TINY_RETRAINED)
+    (tuned := models / "tuned").mkdir()
+    train(tuned, seed=1)
+    flags = ["--enable-lora", "--lora-modules", f"tuned={tuned}"]
     with (
-        running(*(Lmcache(adapter(cluster.socket(host))) for host in (0, 1))) as servers,
-        running(*(Vllm(TINY, flags=[*lora, *server.vllm_flags]) for server in servers)) as (first, second),
+        running(*(Lmcache(adapter(cluster.socket(host))) for host in range(3))) as servers,
+        running(Vllm(current, flags=[*flags, *servers[0].vllm_flags])) as (old,),
     ):
-        plain = first.generate(tokens)
-        until(lambda: stored_bytes(servers[0]) >= 512 * 4096)
+        (models / "draft").replace(current)
+        with running(*(Vllm(current, flags=[*flags, *one.vllm_flags]) for one in servers[1:])) as engines:
+            yield SimpleNamespace(
+                old=old,
+                first=engines[0],
+                second=engines[1],
+                servers=dict(zip([old, *engines], servers, strict=True)),
+            )
 
-        tuned = second.generate(tokens, model="tuned")
 
-        assert (tuned.cached_tokens, tuned.tokens != plain.tokens) == (0, True)
-        assert second.generate(tokens)[:3] == (plain.tokens, plain.text, 512)
+def generate_and_store(site, engine, tokens):
+    before = stored_bytes(site.servers[engine])
+    answer = engine.generate(tokens)
+    until(lambda: stored_bytes(site.servers[engine]) >= before + 512 * 4096)
+    return answer
 
 
-@pytest.mark.xfail(strict=False, reason="LMCache's keys leave out the adapter")
 def test_an_adapter_is_kept_apart_without_the_plugin(cluster, tmp_path):
     train(tmp_path, seed=1)
     tokens, lora = prompt("no plugin"), ["--enable-lora", "--lora-modules", f"tuned={tmp_path}"]
@@ -94,6 +62,58 @@ def test_an_adapter_is_kept_apart_without_the_plugin(cluster, tmp_path):
         ) as (first, second),
     ):
         first.generate(tokens)
-        until(lambda: stored_bytes(servers[0]) >= 512 * 4096)
+        until(lambda: stored_bytes(servers[0]) >= 512 * 4096 or "tensorkeel cannot" in servers[0].log)
 
         assert second.generate(tokens, model="tuned").cached_tokens == 0
+        assert stored_bytes(servers[0]) == 0
+
+
+def test_engines_share_by_the_weights_that_they_have_loaded_whatever_the_files_are_now(site):
+    tokens = prompt("release")
+    old = generate_and_store(site, site.old, tokens)
+
+    new = generate_and_store(site, site.first, tokens)
+
+    assert (new.cached_tokens, new.tokens != old.tokens) == (0, True)
+    assert site.second.generate(tokens)[:3] == (new.tokens, new.text, 512)
+
+
+def test_an_adapter_gets_no_object_of_the_plain_model_from_another_host(site):
+    tokens = prompt("lora")
+    plain = generate_and_store(site, site.first, tokens)
+
+    tuned = site.second.generate(tokens, model="tuned")
+
+    assert (tuned.cached_tokens, tuned.tokens != plain.tokens) == (0, True)
+    assert site.second.generate(tokens)[:3] == (plain.tokens, plain.text, 512)
+
+
+def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):
+    tokens = prompt("updated")
+    assert site.first.call("/reset_prefix_cache?reset_external=true", {})["success"]
+
+    generate_and_store(site, site.first, tokens)
+
+    assert site.second.generate(tokens).cached_tokens == 0
+
+
+@pytest.mark.parametrize(
+    ("mark", "options", "found"),
+    [
+        ("", {}, 0),
+        ("", {"no_lora": True}, 0),
+        ("", {"weights": "one"}, 0),
+        ("", {"weights": "two", "no_lora": True}, 2),
+        (LMCACHE_MARK, {}, 0),
+        (LMCACHE_MARK, {"weights": "three"}, 2),
+    ],
+)
+def test_what_an_engine_has_not_told_its_server_must_come_from_the_options(cluster, mark, options, found):
+    """A server that has just started cannot tell from the files what an engine has loaded."""
+    keys = [replace(key, model_name=f"{TINY}{mark}") for key in keys_of(TINY)]
+    with (
+        closing(Driver(cluster.socket(0), **options)) as writer,
+        closing(Driver(cluster.socket(1), **options)) as reader,
+    ):
+        assert writer.store(keys, [torch.ones(64)] * 2) == bool(found)
+        assert reader.look_up(keys) == found

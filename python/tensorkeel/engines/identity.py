@@ -20,6 +20,8 @@ from tensorkeel._types import StrPath
 WEIGHT_SUFFIXES = frozenset({".bin", ".gguf", ".pt", ".pth", ".safetensors"})
 # In a checkout, this file stands for the weights. It names a version, and has the digest of its contents.
 CHECKOUT_MARKER = "tensorkeel.json"
+# An engine's plugin ends its model's name for LMCache with this, and with its weights if it knows them.
+LMCACHE_MARK = "##tensorkeel-"
 _PROCESSOR_FILES = "*processor*.json"
 # Beside the configuration, these choose the shards, or decide what is computed from them.
 _SETTINGS_FILES = ("*.index*.json", "*quant*.json", "params.json", "*.py", _PROCESSOR_FILES)
@@ -73,12 +75,6 @@ def stamp(model: StrPath, revision: str | None = None, config: str = "config.jso
     except OSError:
         return os.urandom(16).hex()  # They are changing right now.
     return digest([[name, it.st_dev, it.st_ino, it.st_size, it.st_ctime_ns] for name, it in stats])
-
-
-def changed_at(model: StrPath) -> float:
-    """When its files, or the links to them, last changed by their file system's clock. 0 if it is no path."""
-    path = Path(model).absolute()
-    return max((stat.st_ctime for _, stat in _stats(path, "config.json")), default=0.0)
 
 
 def weights_since(

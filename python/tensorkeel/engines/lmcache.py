@@ -8,7 +8,6 @@ A conversation's heads form one chain of keys, and its parts another.
 import json
 import logging
 import threading
-import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +28,8 @@ from tensorkeel.engines.layer import Layer
 PART_BYTES = 32 << 20
 _THREADS = 4
 _REMEMBERED_KEYS = 1 << 16
+# What `lmcache bench` stores comes from no engine.
+_BENCH_MODEL = "bench-model"
 
 logger = logging.getLogger("tensorkeel")
 
@@ -39,7 +40,7 @@ class _Object(NamedTuple):
 
 
 class TensorkeelAdapter(L2AdapterInterface):
-    """Its options are ``socket``, ``timeout`` and ``weights``. The layer evicts for itself.
+    """Its options are ``socket``, ``timeout``, ``weights`` and ``no_lora``. The layer evicts for itself.
 
     A lookup fetches and pins what it finds, so a load that follows cannot miss. Of each model, rank and group
     it finds the keys up to the first that is missing.
@@ -48,16 +49,14 @@ class TensorkeelAdapter(L2AdapterInterface):
     def __init__(self, options: Mapping[str, Any], l1_memory_desc: Any = None) -> None:
         super().__init__()
         self._layer = Layer.from_options(options)
-        self._weights = options.get("weights")
+        self._weights, self._no_lora = options.get("weights"), options.get("no_lora") is True
         self._stores, self._lookups, self._loads = _Tasks(), _Tasks(), _Tasks()
         self._lock = threading.Lock()
         self._pinned: dict[Any, _Object] = {}
         self._locks: Counter[Any] = Counter()
         self._order = _Order()
         self._stored_bytes = 0
-        self._models: dict[str, tuple[str, str | None]] = {}
-        self._started_at = time.time()
-        self._left: set[str] = set()
+        self._refused: set[str] = set()
 
     def get_store_event_fd(self) -> int:
         return self._stores.fileno()
@@ -191,34 +190,34 @@ class TensorkeelAdapter(L2AdapterInterface):
         for key in dict.fromkeys(keys):
             groups[key.model_name, key.kv_rank, key.object_group_id].append(key)
         return {
-            identity.namespace(
-                "lmcache",
-                weights,
-                dtype="any",
-                block_tokens=None,
-                rank=f"{rank:x}.{group}",
-                # One server may serve several models, which one option cannot tell apart.
-                layout=model if self._weights else None,
-            ): members
-            for (model, rank, group), members in groups.items()
-            if (weights := self._weights or self._weights_at(model))
+            namespace: members
+            for source, members in groups.items()
+            if (namespace := self._namespace(*source))
         }
 
-    def _weights_at(self, model: str) -> str | None:
-        """`None` once the files have changed, since engines with the old and the new ones have one name."""
-        if model in self._left:
+    def _namespace(self, model: str, rank: int, group: int) -> str | None:
+        """`None` unless somebody knows what computes the model's objects. Its files do not tell."""
+        name, has_plugin, loaded = model.partition(identity.LMCACHE_MARK)
+        weights = self._weights or loaded
+        if not weights or not (has_plugin or self._no_lora or model == _BENCH_MODEL):
+            if model not in self._refused:
+                self._refused.add(model)
+                logger.warning(
+                    "tensorkeel cannot tell which weights or LoRA adapters compute for %s, and does not "
+                    'share it. Install the wheel beside vLLM, or set "weights" and "no_lora".',
+                    name,
+                )
             return None
-        now = identity.stamp(model)
-        if model not in self._models:
-            # An engine has loaded them some time before we hear of it.
-            is_settled = identity.changed_at(model) < self._started_at
-            self._models.setdefault(model, (now, identity.weights_since(now, model) if is_settled else None))
-        first, weights = self._models[model]
-        if weights is None or now != first:
-            logger.warning("tensorkeel: %s has changed, and is not shared until this server restarts", model)
-            self._left.add(model)
-            return None
-        return weights
+        return identity.namespace(
+            "lmcache",
+            weights,
+            dtype="any",
+            block_tokens=None,
+            rank=f"{rank:x}.{group}",
+            # One server may serve several models, which one option cannot tell apart. After the path comes
+            # what LMCache says of the layout.
+            layout=model if self._weights else name.partition("##")[2],
+        )
 
 
 class _Order:

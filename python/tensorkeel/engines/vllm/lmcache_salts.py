@@ -1,7 +1,8 @@
-"""Keeps LoRA requests apart in LMCache, whose keys leave the adapter out.
+"""Completes LMCache's keys, which name a model by its path and leave the LoRA adapter out.
 
-Our adapter in LMCache's server sees only those keys. It would give one LoRA adapter's blocks to every other,
-and to the plain model, on all hosts. So those requests get a salt that no other engine or adapter has.
+Our adapter in LMCache's server sees only those keys, and only the engine knows what it has loaded. So the
+model's name gets the identity of its weights. Requests that are computed from anything else get a salt that
+no other engine or adapter has.
 """
 
 import os
@@ -11,38 +12,56 @@ from typing import Any
 
 from tensorkeel.engines import identity
 
-_MODULES = (
-    "lmcache.integration.vllm.lmcache_mp_metadata",
-    "vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector",
-)
+_LMCACHES = "lmcache.integration.vllm.lmcache_mp_connector"
+_VLLMS = "vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector"
 
 
 def install() -> None:
-    """Wraps the making of connectors, since only that imports LMCache."""
+    """Wraps the finding of a connector's class, since only that imports LMCache."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    make = KVConnectorFactory.create_connector
+    find = KVConnectorFactory.get_connector_class
 
-    def create_connector(*arguments: Any, **options: Any) -> Any:
-        connector = make(*arguments, **options)
-        for module in filter(None, map(sys.modules.get, _MODULES)):
-            if tracker := getattr(module, "LMCacheMPRequestTracker", None):
-                _salt(tracker)
+    def get_connector_class(*arguments: Any, **options: Any) -> Any:
+        connector = find(*arguments, **options)
+        for module in filter(None, map(sys.modules.get, (_LMCACHES, _VLLMS))):
+            _complete(module)
         return connector
 
-    KVConnectorFactory.create_connector = staticmethod(create_connector)
+    KVConnectorFactory.get_connector_class = staticmethod(get_connector_class)
 
 
 @cache
-def _salt(tracker: Any) -> None:
-    begin, engine = tracker.__init__, os.urandom(16).hex()
+def _complete(module: Any) -> None:
+    tracker = getattr(module, "LMCacheMPRequestTracker", None)
+    if tracker is None:
+        return
+    begin, reset = tracker.__init__, module.LMCacheMPConnector.reset_cache
+    engine, resets = os.urandom(16).hex(), 0
 
     @wraps(begin)
     def __init__(self: Any, request: Any) -> None:
         begin(self, request)
-        if lora := request.lora_request:
-            self.cache_salt = identity.digest(
-                [engine, lora.adapter_id, lora.name, lora.path, request.cache_salt]
-            )
+        if (lora := request.lora_request) or resets:
+            adapter = lora and [lora.adapter_id, lora.name, lora.path]
+            self.cache_salt = identity.digest([engine, resets, adapter, request.cache_salt])
 
-    tracker.__init__ = __init__
+    @wraps(reset)
+    def reset_cache(self: Any) -> Any:
+        nonlocal resets
+        resets += 1  # vLLM asks for it when its weights may change.
+        return reset(self)
+
+    tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
+    if name := getattr(module, "get_dcp_decorated_model_name", None):
+        module.get_dcp_decorated_model_name = lambda config, *rest: name(config, *rest) + _mark(config)
+
+
+def _mark(config: Any) -> str:
+    from tensorkeel.engines.vllm import layout
+
+    try:
+        weights = layout.weights(config)
+    except (OSError, ValueError):
+        weights = None
+    return identity.LMCACHE_MARK + (identity.digest(weights) if weights else "")

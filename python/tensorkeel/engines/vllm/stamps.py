@@ -32,15 +32,19 @@ def install() -> None:
     def __init__(worker: Any, *arguments: Any, **options: Any) -> None:
         make_worker(worker, *arguments, **options)
         if worker.vllm_config.kv_transfer_config:
-            model, inherited = worker.vllm_config.model_config, json.loads(os.environ.get(_VARIABLE, "{}"))
-            _of_workers[_place(model)] = inherited.get(_place(model)) or _stamp(model)
+            model = worker.vllm_config.model_config
+            _of_workers[_place(model)] = _inherited().get(_place(model)) or _stamp(model)
 
     EngineArgs.create_engine_config, WorkerBase.__init__ = create_engine_config, __init__
 
 
 def before_load(model: Any) -> str | None:
-    """In a worker, the earliest `identity.stamp` of its model. `None` if `install` was not called."""
-    return _of_workers.get(_place(model))
+    """The earliest `identity.stamp` of an engine's model. `None` if `install` was not called."""
+    return (_inherited() | _of_workers).get(_place(model))
+
+
+def _inherited() -> dict[str, str]:
+    return dict(json.loads(os.environ.get(_VARIABLE, "{}")))
 
 
 def _place(model: Any) -> str:
