@@ -6,6 +6,8 @@
 
 **Fix.** `vllm/resets.py` wraps the reset. It has the workers finish all loads and saves, frees their pages, and turns loads whose requests have not run into failed ones. Abandoning the saves instead would let them read pages that a sleep has discarded.
 
+Under `MultiConnector` it first left all loads alone, and a quarter of the resets under load raised. It now tells ours from another connector's, which may still make vLLM refuse.
+
 **Test.** `engines/tests/test_vllm_resets.py`.
 
 **Cost.** A reset blocks the engine until the transfers under way have ended. It relies on fields of vLLM's scheduler.

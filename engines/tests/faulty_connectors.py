@@ -4,6 +4,7 @@ import hashlib
 import sys
 import time
 from pathlib import Path
+from threading import Event
 
 import torch
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
@@ -63,6 +64,27 @@ class Slow(TensorkeelConnector):
 
         pages = self._worker._pages
         pages.load, pages.read = slowed(pages.load), slowed(pages.read)
+
+
+class Held(TensorkeelConnector):
+    """Its first load goes on only when a reset waits for it."""
+
+    def register_kv_caches(self, kv_caches):
+        super().register_kv_caches(kv_caches)
+        load, self._is_holding, self._is_let = self._worker._pages.load, Event(), Event()
+
+        def load_when_let(*arguments):
+            self._is_holding.set()
+            print("holds a load", flush=True)
+            self._is_let.wait()
+            return load(*arguments)
+
+        self._worker._pages.load = load_when_let
+
+    def settle_worker(self, saves):
+        if self._is_holding.is_set():
+            self._is_let.set()
+        return super().settle_worker(saves)
 
 
 class Watched(TensorkeelConnector):

@@ -52,9 +52,15 @@ def site():
     with cluster_of(2) as cluster:
         variables = {"TENSORKEEL_SOCKET": cluster.socket(0), "VLLM_ENABLE_V1_MULTIPROCESSING": 0}
         trainer = Server([sys.executable, __file__], 0, variables)
+        nested = connector(
+            "MultiConnector", connectors=[json.loads(connector("Held", "faulty_connectors")[1])]
+        )
+        servers = [
+            Vllm(TINY, cluster.socket(1), one) for one in (connector("Slow", "faulty_connectors"), nested)
+        ]
         try:
-            with running(Vllm(TINY, cluster.socket(1), connector("Slow", "faulty_connectors"))) as (server,):
-                yield SimpleNamespace(trainer=trainer, server=server)
+            with running(*servers) as (server, multi):
+                yield SimpleNamespace(trainer=trainer, server=server, multi=multi)
         finally:
             trainer.stop()
 
@@ -93,6 +99,19 @@ def test_a_server_is_reset_under_requests_that_load_and_save(site):
 
     site.server.forget()
     assert site.server.generate(known[0]).cached_tokens == 192
+
+
+def test_a_multi_connector_is_reset_under_a_load_of_ours(site):
+    tokens = prompt("nested")
+    computed = site.multi.generate(tokens)
+    site.multi.forget()
+
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(site.multi.generate, tokens)
+        until(lambda: "holds a load" in site.multi.log)
+
+        assert site.multi.call("/reset_prefix_cache?reset_running_requests=true", {})["success"]
+        assert answer.result().tokens == computed.tokens
 
 
 def test_a_trainer_resets_sleeps_and_gets_the_tokens_of_its_new_weights(site):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from typing import Any
+from weakref import WeakSet
 
 import torch
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
@@ -47,6 +48,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._groups = Groups.of(vllm_config, kv_cache_config) if self._may_share() else None
         # vLLM's default would fail a request over a cache. Its scheduler reads this after making us.
         self._kv_transfer_config.kv_load_failure_policy = "recompute"
+        self.loaded: WeakSet[Any] = WeakSet()
+        """The requests whose latest pages were allocated for a load of ours."""
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
         self._greeting: Greeting | None = None
@@ -95,6 +98,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
         self._scheduler.allocated(request, blocks.get_block_ids(), num_external_tokens)
+        (self.loaded.add if num_external_tokens else self.loaded.discard)(request)
         if self._announcer:
             self._announcer.request_began(request)
 

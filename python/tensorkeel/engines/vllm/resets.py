@@ -34,10 +34,7 @@ def install() -> None:
             if reset_connector:
                 connector.reset_cache()  # vLLM does not get that far if its own reset raises.
             connector.settle(partial(_on_workers, core, index))
-        # Another connector may still be copying.
-        if connectors != [scheduler.connector]:
-            return reset(core, reset_running_requests, reset_connector)
-        _undo_loads(scheduler)
+        _undo_loads(scheduler, connectors)
         # vLLM keeps the pages of steps under way from a connector's loads. The workers are past those steps.
         while scheduler.deferred_frees:
             scheduler.kv_cache_manager.block_pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
@@ -50,12 +47,15 @@ def install() -> None:
     EngineCore.reset_prefix_cache = reset_prefix_cache
 
 
-def _undo_loads(scheduler: Any) -> None:
+def _undo_loads(scheduler: Any, connectors: list[Any]) -> None:
     """Takes their pages from requests that have loaded blocks and not run yet. vLLM cannot preempt those."""
     for request in scheduler.requests.values():
-        is_loading = request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        # Another connector may still be copying for its own.
+        is_ours = any(request in connector.loaded for connector in connectors)
+        is_loading = is_ours and request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        was_aborted = is_ours and request.is_finished()
         is_waiting = request.status in (RequestStatus.WAITING, RequestStatus.PREEMPTED)
-        if is_loading or request.is_finished() or (is_waiting and request in scheduler._inflight_prefills):
+        if is_loading or was_aborted or (is_waiting and request in scheduler._inflight_prefills):
             scheduler.kv_cache_manager.free(request)
             request.num_computed_tokens = 0
         if is_loading:
