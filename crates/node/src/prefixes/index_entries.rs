@@ -28,6 +28,9 @@ const STEP: usize = 8;
 const SETTLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How many steps it waits for.
 const MAX_AWAITED_STEPS: usize = 32;
+/// The tables shrink once they have room for this many times their sessions, unless they are small.
+const MAX_SPARSENESS: usize = 8;
+const MIN_ROOM: usize = 8;
 
 /// The index entries of the copies on this node.
 pub(super) struct IndexEntries {
@@ -85,6 +88,11 @@ impl IndexEntries {
         }
         if indexed.head.is_some() || !indexed.own.is_empty() {
             inner.sessions.insert(id, indexed);
+        } else if inner.sessions.capacity() > MAX_SPARSENESS * inner.sessions.len().max(MIN_ROOM) {
+            // Sessions that come and go can make a table double, although there are never more of them.
+            let room = 2 * inner.sessions.len().max(MIN_ROOM);
+            inner.sessions.shrink_to(room);
+            inner.heads.shrink_to(room);
         }
     }
 
