@@ -9,3 +9,5 @@
 **Test.** `the_only_holder_that_has_the_blocks_is_asked_however_many_have_none` in `cluster/holders.rs`.
 
 **Cost.** A miss of a session with over eight holders takes a question to each, and up to half a second more if one is silent. A move that misses asks the directory before it fails.
+
+**Comparisons.** An append over listed blocks, and a fork whose child exists, also asked only eight holders, and were then a `Miss`. They now ask all, if the first fails. `a_repeated_append_is_compared_however_many_holders_have_nothing` shows it.

@@ -40,7 +40,7 @@ impl Sessions {
         if is_current && !truncate && at < len {
             let new = Vec::from_iter(chunks.iter().flat_map(Chunk::infos));
             agreement =
-                Box::pin(self.agrees(&session, self.locate(&session, |_, _| true), at, &new, deadline)).await;
+                Box::pin(self.agrees(&session, self.with_all_holders(&session), at, &new, deadline)).await;
         }
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
         let outcome = self.drive_append(lock, appending, &chunks, || agreement == Ok(true), deadline).await?;

@@ -1,12 +1,22 @@
 //! Compares blocks with a session's list, however either is cut into chunks and wherever the listed bytes are.
 
 use tensorkeel_core::{BlockInfo, ChunkId, Error, KeyHash, Result, SessionId};
+use tensorkeel_protocol::copies::Held;
 use tokio::time::{Instant, timeout_at};
 
 use super::Sessions;
 use crate::store::Want;
 
 impl Sessions {
+    /// The chunks of the local copy. A description costs little, so it is sought from more holders than a fetch asks.
+    pub(super) fn with_all_holders(&self, session: &SessionId) -> Vec<Want> {
+        let wants = self.holdings.with_copy(session, |copy| {
+            let want = |held: &Held<_>| Want { chunk: held.chunk, sources: copy.sources(1).collect() };
+            copy.chunks().iter().map(want).collect()
+        });
+        wants.unwrap_or_default()
+    }
+
     /// Whether `listed`, all the chunks of `session`, has the blocks `new` from `at` on, as far as either goes.
     ///
     /// It is a miss if that depends on a chunk which nobody can describe.

@@ -8,8 +8,8 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use tokio::time::Instant;
 
+use super::Sessions;
 use super::prefix::versions;
-use super::{MAX_SOURCES, Sessions};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Want};
 
@@ -98,7 +98,7 @@ impl Sessions {
             blocks.iter().flat_map(|(part, chunk)| chunk.infos().into_iter().take(part.blocks as usize));
         let holders =
             std::iter::once(record.home).chain(record.holders.iter().rev().map(|holder| holder.node));
-        let sources = holders.filter(|node| node.key != self.me.key).take(MAX_SOURCES);
+        let sources = holders.filter(|node| node.key != self.me.key);
         let listed = record.chunks.iter().map(|&chunk| Want { chunk, sources: sources.clone().collect() });
         Box::pin(self.agrees(session, listed.collect(), 0, &Vec::from_iter(ours), deadline)).await
     }

@@ -238,6 +238,22 @@ async fn the_only_holder_that_has_the_blocks_is_asked_however_many_have_none() -
 }
 
 #[tokio::test]
+async fn a_repeated_append_is_compared_however_many_holders_have_nothing() -> Result<()> {
+    let shape = ClusterOptions { memory_bytes: 16 << 20, link_bytes_per_s: Some(100_000_000), ..options(11) };
+    let cluster = Fixture::without_spares(shape).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..2, MIB)).await?;
+    let open = async |host: usize| {
+        cluster.caches[host].with_fetch_limit(Some(FetchLimit::fixed(Duration::ZERO))).open("agent").await
+    };
+    for host in 1..10 {
+        open(host).await?;
+    }
+
+    open(10).await?.append_at(1, blocks(1..2, MIB)).await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_lifetime_begins_again_when_a_view_ends() -> Result<()> {
     let (cluster, lifetime) = (small(1).await?, Duration::from_secs(2));
     let cache = &cluster.caches[0];
