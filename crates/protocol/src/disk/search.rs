@@ -161,6 +161,12 @@ impl Search {
         let counts = |it: &&Asked| it.state != State::Answered || it.is_drained && is_any_unheard;
         let unheard = self.members.iter().filter(counts).count();
         let usual = self.layout.on_hosts(self.near).fragments().next();
+        // A chunk that was written on two hosts has stayed on two.
+        let near =
+            self.members[..self.near].iter().filter(|it| it.state != State::Answered && !it.is_drained);
+        if near.count() >= 2 {
+            return false;
+        }
         self.found.iter().all(|Locations(found)| {
             let fragments =
                 found.iter().map(|(_, fragment)| *fragment).chain(usual.filter(|_| found.is_empty()));

@@ -488,6 +488,15 @@ mod searches {
     }
 
     #[test]
+    fn two_who_are_away_may_have_all_of_a_chunk_from_before_a_growth() {
+        for (away, is_lost) in [(1, true), (2, false)] {
+            let mut search = search();
+            (away..6).for_each(|from| answer(&mut search, from, None));
+            assert_eq!(search.is_all_lost(), is_lost);
+        }
+    }
+
+    #[test]
     fn silence_ends_in_a_miss_and_sooner_if_the_cluster_has_noticed() {
         assert_eq!([false, true].map(|is_deposed| ticks_until_over(&mut search(), is_deposed)), [47, 13]);
     }
