@@ -3,7 +3,7 @@
 //! What is `put` becomes a chain, which is a session without a name: see [`tensorkeel_protocol::chains`]. A `search`
 //! serves what is in memory here without asking anybody. It `follow`s links and the `key_index` to the chains that go
 //! on. The `announcer` and `disk_keys` fill that index, and `sweep` removes links and hints once their chains have ended.
-//! `heirs` keeps a chain from serving what it has inherited, once that has been replaced.
+//! `heirs` keeps a chain from serving what it has inherited, once that has been replaced. `relinking` makes up for a lost shard.
 //!
 //! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
 //! their keys, and `matching` on the node that looks.
@@ -24,6 +24,7 @@ mod peers;
 mod prefix_index;
 mod put;
 mod recent;
+mod relinking;
 mod search;
 mod stale;
 mod sweep;
@@ -41,6 +42,7 @@ use message::{Answer, Question};
 use peers::Peers;
 use prefix_index::PrefixIndex;
 use recent::RecentResolves;
+use relinking::Generations;
 pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
 use tensorkeel_core::{KeyId, NodeId, Result, SessionId, ShardConfig};
@@ -75,6 +77,7 @@ pub(crate) struct Prefixes {
     /// Held by the one search that is going through many sessions.
     long_matching: Mutex<()>,
     lookups: Cell<u64>,
+    generations: Generations,
 }
 
 impl Prefixes {
@@ -101,6 +104,7 @@ impl Prefixes {
         spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
         let index_entries = IndexEntries::new(directory.clone(), peers.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();
+        let generations = Generations::of(directory.machine().topology().shards());
         let this = Rc::new(Self {
             directory,
             store,
@@ -118,6 +122,7 @@ impl Prefixes {
             quiet_heads,
             long_matching,
             lookups,
+            generations,
         });
 
         spawn_local(this.clone().check_new_heirs());
@@ -178,7 +183,7 @@ impl Prefixes {
         self.key_index.copy(shard).await
     }
 
-    fn hear(&self, news: &News) {
+    fn hear(self: &Rc<Self>, news: &News) {
         match news {
             News::Recheck(shard) => {
                 if shard.owner != self.peers.me() {
@@ -187,6 +192,9 @@ impl Prefixes {
                 self.index_entries.announce_again(shard);
                 self.announcer.recheck(shard);
                 self.disk_keys.recheck(shard);
+                if self.generations.has_changed(shard) {
+                    self.relink(shard);
+                }
             }
             News::Members => {
                 self.forwarding.flush_if_draining();

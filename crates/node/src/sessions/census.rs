@@ -5,7 +5,7 @@
 
 use foldhash::HashSet;
 use futures::stream::{self, StreamExt};
-use tensorkeel_core::{ChunkId, NodeId, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId};
 use tensorkeel_protocol::state::Holder;
 
 use super::Sessions;
@@ -23,7 +23,7 @@ impl Sessions {
     pub(super) async fn census(
         &self,
         session: &SessionId,
-        chunks: &[ChunkId],
+        chunks: &[ChunkRef],
         concerned: impl Fn(&Holder) -> bool,
         patience: Patience,
     ) -> Option<Possession> {
@@ -49,9 +49,12 @@ impl Sessions {
 
     /// Whether a fetch that has missed `chunks` should be repeated, because it could not ask all holders and one has some.
     pub(crate) async fn find_further_source(&self, session: &SessionId, chunks: &[ChunkId]) -> bool {
-        let holders = self.holdings.with_copy(session, |copy| Vec::from_iter(copy.sources(0)));
-        let Some(holders) = holders.filter(|holders| holders.len() > MAX_SOURCES) else { return false };
-        self.ask_holders(session, holders, chunks, Patience::Once).await == Possession::Has
+        let question = self.holdings.with_copy(session, |copy| {
+            let missed = copy.chunks().iter().map(|held| held.chunk).filter(|it| chunks.contains(&it.id));
+            (copy.holders().len() > MAX_SOURCES).then(|| (copy.sources(0).collect(), Vec::from_iter(missed)))
+        });
+        let Some((holders, chunks)) = question.flatten() else { return false };
+        self.ask_holders(session, holders, &chunks, Patience::Once).await == Possession::Has
     }
 
     /// The first that has any of `chunks` becomes the copy's best source.
@@ -59,7 +62,7 @@ impl Sessions {
         &self,
         session: &SessionId,
         mut holders: Vec<NodeId>,
-        chunks: &[ChunkId],
+        chunks: &[ChunkRef],
         patience: Patience,
     ) -> Possession {
         holders.retain(|holder| !self.directory.machine().topology().is_proved_dead(*holder));

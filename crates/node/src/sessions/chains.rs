@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use tensorkeel_core::{ChunkId, ChunkRef, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
-use tensorkeel_protocol::copies::{Held, Role};
+use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
 use tensorkeel_protocol::state::{Reply, SessionOp};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -118,8 +118,8 @@ impl Sessions {
         let unsure =
             || Error::Unavailable(format!("the holders of {chain} neither give its blocks nor lack them"));
         while fruitless < MAX_FRUITLESS_FETCHES && Instant::now() < deadline {
-            let gathered =
-                self.holdings.fetch(chain, u32::MAX, |index, _| index >= first, Purpose::Turn, Tiers::All);
+            let wanted = |index, chunk: &ChunkRef| index >= first && !self.is_given_up(chain, index, chunk);
+            let gathered = self.holdings.fetch(chain, u32::MAX, wanted, Purpose::Turn, Tiers::All);
             let pinned = gathered.wait_for_any(chain, deadline).await?;
             let absent = self.absent(chain, first);
             if absent.is_empty() {
@@ -130,8 +130,7 @@ impl Sessions {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
-            let ids = Vec::from_iter(absent.iter().map(|chunk| chunk.id));
-            match timeout_at(deadline, self.census(chain, &ids, |_| true, Patience::Full)).await {
+            match timeout_at(deadline, self.census(chain, &absent, |_| true, Patience::Full)).await {
                 Ok(Some(Possession::Has)) => {}
                 Ok(Some(Possession::Lacks | Possession::Unknown)) => return Ok(pinned),
                 Ok(None) | Err(_) => break,
@@ -143,14 +142,15 @@ impl Sessions {
         Err(unsure())
     }
 
-    /// The chunks of the local copy that are not here, from the one at index `first` on.
+    /// The chunks of the local copy that are not here and not given up, from the one at index `first` on.
     pub(super) fn absent(&self, session: &SessionId, first: usize) -> Vec<ChunkRef> {
         let absent = self.holdings.with_copy(session, |copy| {
             copy.chunks()
                 .iter()
+                .enumerate()
                 .skip(first)
-                .filter(|held| !is_resident(held))
-                .map(|held| held.chunk)
+                .filter(|(index, held)| !is_resident(held) && !self.is_given_up(session, *index, &held.chunk))
+                .map(|(_, held)| held.chunk)
                 .collect()
         });
         absent.unwrap_or_default()
@@ -170,13 +170,13 @@ impl Sessions {
         let Some(Some(epoch)) = unsettled() else { return true };
         let mut fewest = usize::MAX;
         loop {
-            let absent = Vec::from_iter(self.absent(chain, 0).iter().map(|chunk| chunk.id));
+            let absent = self.absent(chain, 0);
             if absent.is_empty() {
                 return true;
             }
             match self.census(chain, &absent, |holder| holder.needed, Patience::Once).await {
                 Some(Possession::Lacks) => {
-                    let denied: HashSet<_> = absent.into_iter().collect();
+                    let denied: HashSet<_> = absent.iter().map(|chunk| chunk.id).collect();
                     return unsettled().flatten().is_none_or(|now| now == epoch)
                         && self.absent(chain, 0).iter().all(|chunk| denied.contains(&chunk.id));
                 }
@@ -275,14 +275,37 @@ impl Sessions {
 
     /// The chains that have inherited these chunks let go of them, and fetch them for no engine again.
     pub(crate) fn disinherit(&self, replaced: &HashSet<ChunkId>) {
+        self.give_up_within(replaced, first_own_chunk);
+    }
+
+    /// The same for all chains that list them.
+    pub(crate) fn give_up(&self, replaced: &HashSet<ChunkId>) {
+        self.give_up_within(replaced, |_, copy| copy.chunks().len());
+    }
+
+    fn is_given_up(&self, chain: &SessionId, index: usize, chunk: &ChunkRef) -> bool {
+        self.holdings.given_up.borrow().get(chain).is_some_and(|all| all.contains(&(index, chunk.id)))
+    }
+
+    /// The epoch of the copy of `chain`, and its chunks.
+    pub(crate) fn listing(&self, chain: &SessionId) -> Option<(Stamp, Vec<ChunkRef>)> {
+        let chunks = |copy: &SessionCopy<Cached>| copy.chunks().iter().map(|held| held.chunk).collect();
+        self.holdings.with_copy(chain, |copy| (copy.handle().epoch, chunks(copy)))
+    }
+
+    fn give_up_within(
+        &self,
+        replaced: &HashSet<ChunkId>,
+        end: fn(&SessionId, &SessionCopy<Cached>) -> usize,
+    ) {
         for chain in self.chains() {
             self.holdings.copies.borrow_mut().edit(&chain, |copy| {
-                for index in 0..first_own_chunk(&chain, copy) {
+                for index in 0..end(&chain, copy) {
                     let chunk = copy.chunks()[index].chunk.id;
                     if replaced.contains(&chunk) {
                         copy.set_bytes(index, None);
                         self.holdings
-                            .disinherited
+                            .given_up
                             .borrow_mut()
                             .entry(chain.clone())
                             .or_default()
@@ -306,8 +329,7 @@ impl Sessions {
         mut wanted: impl FnMut(usize, &ChunkRef) -> bool,
         purpose: Purpose,
     ) -> Vec<(ChunkRef, Arrival)> {
-        let replaced = self.holdings.disinherited.borrow().get(chain).cloned().unwrap_or_default();
-        let wanted = |index, chunk: &ChunkRef| !replaced.contains(&(index, chunk.id)) && wanted(index, chunk);
+        let wanted = |index, chunk: &ChunkRef| !self.is_given_up(chain, index, chunk) && wanted(index, chunk);
         let gathered = self.holdings.fetch(chain, u32::MAX, wanted, purpose, Tiers::All);
         let arrival = |bytes| match bytes {
             Bytes::Here(chunk) => Arrival::ready(Ok(chunk)),
@@ -326,7 +348,7 @@ impl Sessions {
             let mut end = 0;
             let located = copy.chunks().iter().enumerate().filter_map(|(index, held)| {
                 end += held.chunk.blocks;
-                wanted(index, &held.chunk)
+                (!self.is_given_up(session, index, &held.chunk) && wanted(index, &held.chunk))
                     .then(|| want(copy, held.chunk, end - held.chunk.blocks, Tiers::All))
             });
             located.collect()

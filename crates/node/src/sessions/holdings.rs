@@ -37,8 +37,8 @@ pub(crate) struct Holdings {
     /// The spares that are kept on purpose, and not just left over.
     replicas: RefCell<HashSet<SessionId>>,
     users: RefCell<HashMap<SessionId, Users>>,
-    /// The chunks that chains have inherited and whose keys have been stored again, with their indices.
-    pub(super) disinherited: RefCell<HashMap<SessionId, HashSet<(usize, ChunkId)>>>,
+    /// The chunks that chains list although their keys have been stored again, with their indices.
+    pub(super) given_up: RefCell<HashMap<SessionId, HashSet<(usize, ChunkId)>>>,
 }
 
 /// How many use a session, and the tickets of its turns.
@@ -82,18 +82,8 @@ pub(crate) struct Gathered {
 
 impl Holdings {
     pub(super) fn new(copies: Copies<Cached>, clock: Clock, store: Rc<Store>) -> Self {
-        let (locks, watcher, change, replicas, users, disinherited) = Default::default();
-        Self {
-            copies: RefCell::new(copies),
-            locks,
-            clock,
-            store,
-            watcher,
-            change,
-            replicas,
-            users,
-            disinherited,
-        }
+        let (locks, watcher, change, replicas, users, given_up) = Default::default();
+        Self { copies: RefCell::new(copies), locks, clock, store, watcher, change, replicas, users, given_up }
     }
 
     /// Looks at the copy of a session, if there is one.
@@ -159,7 +149,7 @@ impl Holdings {
         let copy = copies.get(session);
         copy.into_iter().for_each(|copy| self.classify(session, copy));
         if copy.is_none() {
-            self.disinherited.borrow_mut().remove(session);
+            self.given_up.borrow_mut().remove(session);
         }
         self.change.notify_waiters();
         if let Some(watcher) = self.watcher.get() {

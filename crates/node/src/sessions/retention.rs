@@ -9,13 +9,13 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::copies::{Role, SessionCopy};
+use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Handoff;
 use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sessions;
-use super::holdings::{MAX_SOURCES, is_resident};
+use super::holdings::{MAX_SOURCES, resident};
 use crate::store::Cached;
 
 /// How much later than its lifetime says a session may be freed.
@@ -109,7 +109,7 @@ impl Sessions {
 
     /// The terms on which this node can hand `session` over.
     pub(crate) fn handoff(&self, session: &SessionId) -> Handoff {
-        let has = |held: &_| self.holdings.may_have(held);
+        let has = |held: &Held<_>| can_give(held) || self.holdings.store.is_fetching(held.chunk.id);
         let handoff = self.holdings.with_copy(session, |copy| Handoff::of(self.me, copy, has));
         handoff.unwrap_or(Handoff {
             from: self.me,
@@ -129,7 +129,7 @@ impl Sessions {
             }
         };
         drop(timeout(SETTLEMENT_TIMEOUT, released).await);
-        if self.holdings.with_copy(session, |copy| handoff.covers(copy, is_resident)) == Some(true) {
+        if self.holdings.with_copy(session, |copy| handoff.covers(copy, can_give)) == Some(true) {
             self.holdings.remove(session);
         }
     }
@@ -142,8 +142,13 @@ impl Sessions {
     }
 }
 
+/// Whether it is here as it is listed. One that was listed under false versions may have a namesake of another size.
+fn can_give(held: &Held<Cached>) -> bool {
+    resident(held).is_some_and(|chunk| chunk.bytes() == held.chunk.bytes)
+}
+
 fn in_memory(copy: &SessionCopy<Cached>) -> impl Iterator<Item = ChunkRef> {
-    copy.chunks().iter().filter(|held| is_resident(held)).map(|held| held.chunk)
+    copy.chunks().iter().filter(|held| can_give(held)).map(|held| held.chunk)
 }
 
 /// Whether it is time to ask a chain's former homes again for what they did not give. They are asked less and less often.

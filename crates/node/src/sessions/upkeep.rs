@@ -205,8 +205,7 @@ impl Sessions {
             })
         };
         let (handle, chunks) = own()?;
-        let ids = Vec::from_iter(chunks.iter().map(|chunk| chunk.id));
-        let is_elsewhere = self.census(session, &ids, |_| true, Patience::Once).await
+        let is_elsewhere = self.census(session, &chunks, |_| true, Patience::Once).await
             != Some(Possession::Lacks)
             || holdings.store.disks().may_have_any(&chunks).await;
         // The answers say nothing of a copy that has changed meanwhile.

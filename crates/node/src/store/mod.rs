@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::FetchLimit;
-use tensorkeel_core::{BlockInfo, ChunkId, ClusterId, Namespace, NodeId};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, ClusterId, Namespace, NodeId};
 use tensorkeel_transport::{Transport, Urgency};
 use tokio::time::Instant;
 
@@ -149,14 +149,14 @@ impl Store {
     pub(crate) async fn possession(
         &self,
         node: NodeId,
-        chunks: &[ChunkId],
+        chunks: &[ChunkRef],
         patience: Patience,
     ) -> Possession {
         self.possessions.ask(node, chunks, patience).await
     }
 
     /// Whether `node` says that it has all of `chunks` in its memory.
-    pub(crate) async fn has_all(&self, node: NodeId, chunks: &[ChunkId]) -> bool {
+    pub(crate) async fn has_all(&self, node: NodeId, chunks: &[ChunkRef]) -> bool {
         self.possessions.has_all(node, chunks).await
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tensorkeel_client::{Cache, Version};
-use tensorkeel_cluster::ClusterOptions;
+use tensorkeel_cluster::{ClusterOptions, Disk};
+use tensorkeel_core::{KeyId, NodeId, NodeKey, ShardConfig};
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, options};
@@ -111,5 +112,98 @@ async fn a_chain_gives_up_what_it_inherited_once_those_keys_have_been_stored_aga
         assert_eq!(cache.put(signed(0..70, 3)).await?, new);
     }
     assert_eq!(served(&cluster.caches[1], 200..201).await?, branch);
+    Ok(())
+}
+
+/// A conversation on host 0, of which the second put begins in a shard that can be lost without the first's.
+struct Straddling {
+    cluster: Fixture,
+    shard: ShardConfig,
+    /// Their loss takes that shard.
+    hosts: [usize; 2],
+    second: Range<u32>,
+    versions: Vec<Version>,
+}
+
+impl Straddling {
+    async fn start(len: u32) -> Result<Self> {
+        let cluster = Fixture::without_spares(options(7)).await?;
+        let (cache, map) = (&cluster.caches[0], cluster.clients[0].map().await?);
+        let host = |node: NodeId| (0..7).find(|host| NodeKey::of(&cluster.clients[*host].node()) == node.key);
+        let has_any = |shard: &ShardConfig, hosts: &[usize]| {
+            shard.members().filter_map(host).any(|member| hosts.contains(&member))
+        };
+        let choices = map.shards.iter().filter(|shard| !has_any(shard, &[0])).find_map(|shard| {
+            let hosts = [host(shard.owner)?, host(*shard.backups.first()?)?];
+            Some((shard.clone(), hosts, map.shards.iter().find(|other| !has_any(other, &hosts))?))
+        });
+        let (shard, hosts, safe) = choices.unwrap();
+        let key_in = |shard: &ShardConfig, from: u32| {
+            let slot = |number| KeyId::of(cache.namespace(), keys(number..number + 1)[0].as_bytes()).slot();
+            (from..).find(|number| shard.covers(slot(*number))).unwrap()
+        };
+        let first = key_in(safe, 0);
+        let start = key_in(&shard, first + 1);
+        cache.put(signed(first..first + 1, 0)).await?;
+        let second = start..start + len;
+        let versions = cache.put_after(keys(first..first + 1).pop(), signed(second.clone(), 0)).await?;
+        Ok(Self { cluster, shard, hosts, second, versions })
+    }
+
+    /// Returns another host that has not been restarted.
+    async fn lose_shard(&self) -> Result<usize> {
+        let Self { cluster, shard, hosts, .. } = self;
+        hosts.iter().try_for_each(|host| cluster.pause(*host))?;
+        tokio::try_join!(cluster.kill(hosts[0]), cluster.kill(hosts[1]))?;
+        tokio::try_join!(cluster.restart(hosts[0], Disk::Same), cluster.restart(hosts[1], Disk::Same))?;
+        let other = (1..7).find(|host| !hosts.contains(host)).unwrap();
+        let is_new =
+            |it: &ShardConfig| it.shard == shard.shard && it.token.generation > shard.token.generation;
+        eventually("it is lost", async || Ok(cluster.clients[other].map().await?.shards.iter().any(is_new)))
+            .await?;
+        Ok(other)
+    }
+}
+
+#[tokio::test]
+async fn a_host_gives_up_a_version_whose_key_was_won_again_after_its_shard_was_lost() -> Result<()> {
+    // Two chunks, of which only the first has a link.
+    let scene = Straddling::start(70).await?;
+    let Straddling { cluster, second, versions, .. } = &scene;
+    cluster.pause(0)?;
+    shards_leave(cluster, 0).await?;
+    let caches = [0, scene.lose_shard().await?].map(|host| &cluster.caches[host]);
+    eventually("it is stored", async || Ok(caches[1].put(signed(second.clone(), 1)).await.is_ok())).await?;
+    let new = caches[1].put(signed(second.clone(), 1)).await?;
+
+    cluster.resume(0).await?;
+
+    assert_ne!(new, *versions);
+    for cache in caches {
+        eventually("it serves the later version", async || Ok(served(cache, second.clone()).await? == new))
+            .await?;
+        assert_eq!(cache.put(signed(second.clone(), 2)).await?, new);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_first_version_wins_again_after_the_shard_of_its_key_was_lost() -> Result<()> {
+    let scene = Straddling::start(4).await?;
+    let Straddling { cluster, second, versions, .. } = &scene;
+
+    let other = scene.lose_shard().await?;
+
+    // A shard that changes hands meanwhile may be counted twice.
+    eventually("a chain and a link are listed", async || {
+        let (before, mut entries) = (cluster.clients[other].map().await?.shards, 0);
+        for host in 0..7 {
+            entries += cluster.connect(host).await?.status().await?.directory_entries;
+        }
+        sleep(Duration::from_millis(200)).await;
+        Ok(entries == 2 && cluster.clients[other].map().await?.shards == before)
+    })
+    .await?;
+    assert_eq!(cluster.caches[other].put(signed(second.clone(), 1)).await?, *versions);
     Ok(())
 }

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::DiskStatus;
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, ClusterId, Namespace, SessionId, Stamp, Stripe};
+use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stamp, Stripe};
 use tensorkeel_disk::Options;
 use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
@@ -184,9 +184,9 @@ impl Disks {
     }
 
     /// Those of `chunks` that their stripes' members could not restore now, or that have no stripe.
-    pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkId> {
+    pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkRef> {
         let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Near).await.locations;
-        chunks.iter().zip(found).filter(|(_, it)| !it.is_readable()).map(|(chunk, _)| chunk.id).collect()
+        chunks.iter().zip(found).filter(|(_, it)| !it.is_readable()).map(|(chunk, _)| *chunk).collect()
     }
 
     /// Who holds what of each of `chunks`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, NodeId};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +22,9 @@ const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 /// The ticks end a call long before this.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
 const MAX_CHUNKS: usize = 4096;
+
+/// Some chunks, each with its size.
+type Question = Vec<(ChunkId, u32)>;
 
 /// What a node has of some chunks, from least to most.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,15 +49,16 @@ pub(crate) enum Patience {
 /// Both ends of that question.
 pub(in crate::store) struct Possessions {
     fetcher: Rc<Fetcher>,
-    calls: Rc<Calls<Vec<ChunkId>, Vec<Possession>>>,
+    calls: Rc<Calls<Question, Vec<Possession>>>,
     silent_until: RefCell<HashMap<NodeId, Instant>>,
 }
 
 impl Possessions {
     pub(in crate::store) fn start(links: Rc<Links>, memory: Rc<Memory>, fetcher: Rc<Fetcher>) -> Self {
         let (calls, promises) = (Calls::new(links, Channel::Possession), fetcher.promises().clone());
-        calls.serve(move |chunks: Vec<ChunkId>, _| {
-            let possession = |id| match memory.kept(id) {
+        calls.serve(move |chunks: Question, _| {
+            // If an engine has lied about versions, a chunk may have a namesake of another size, which no fetch accepts.
+            let possession = |(id, bytes)| match memory.kept(id).filter(|chunk| chunk.bytes() == bytes) {
                 Some(_) => Possession::Has,
                 None if promises.is_pending(id) => Possession::Unknown,
                 None => Possession::Lacks,
@@ -68,7 +72,7 @@ impl Possessions {
     pub(in crate::store) async fn ask(
         &self,
         node: NodeId,
-        chunks: &[ChunkId],
+        chunks: &[ChunkRef],
         patience: Patience,
     ) -> Possession {
         let mut most = Possession::Lacks;
@@ -82,7 +86,7 @@ impl Possessions {
         most
     }
 
-    pub(in crate::store) async fn has_all(&self, node: NodeId, chunks: &[ChunkId]) -> bool {
+    pub(in crate::store) async fn has_all(&self, node: NodeId, chunks: &[ChunkRef]) -> bool {
         for part in chunks.chunks(MAX_CHUNKS) {
             if self.ask_part(node, part, Patience::Once).await != Some(vec![Possession::Has; part.len()]) {
                 return false;
@@ -94,7 +98,7 @@ impl Possessions {
     async fn ask_part(
         &self,
         node: NodeId,
-        chunks: &[ChunkId],
+        chunks: &[ChunkRef],
         patience: Patience,
     ) -> Option<Vec<Possession>> {
         let was_silent = self.silent_until.borrow().get(&node).is_some_and(|until| *until > Instant::now());
@@ -112,10 +116,11 @@ impl Possessions {
         answer
     }
 
-    async fn call(&self, node: NodeId, chunks: &[ChunkId], patience: Patience) -> Option<Vec<Possession>> {
+    async fn call(&self, node: NodeId, chunks: &[ChunkRef], patience: Patience) -> Option<Vec<Possession>> {
         let calls = async {
             loop {
-                let answer = self.calls.call(node, chunks.to_vec(), Instant::now() + CALL_TIMEOUT).await;
+                let question = chunks.iter().map(|chunk| (chunk.id, chunk.bytes)).collect();
+                let answer = self.calls.call(node, question, Instant::now() + CALL_TIMEOUT).await;
                 if answer.is_some() || patience == Patience::Once {
                     return answer?.ok();
                 }
