@@ -8,4 +8,4 @@
 
 **Tests:** `engines_that_open_a_version_together_make_room_for_it_once`.
 
-**Cost:** none.
+**Cost:** callers that are each refused only after a wait now wait one after another. Sixteen took 6.4 s: `known_issues/refused-opens-wait-in-turn.py`.

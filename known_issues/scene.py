@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 
 import tensorkeel as tk
@@ -122,3 +123,10 @@ def free_port():
     with socket.socket() as probe:
         probe.bind(("127.0.0.1", 0))
         return probe.getsockname()[1]
+
+
+def bench(*workload):
+    """Replays a workload of bench/generate.py. The report is on standard output, as JSON."""
+    with tempfile.NamedTemporaryFile() as trace:
+        subprocess.run([sys.executable, "-B", "bench/generate.py", *workload], stdout=trace, check=True)
+        return subprocess.run([BINARY, "bench", "--json", trace.name], capture_output=True, text=True)
