@@ -165,10 +165,14 @@ impl Turn {
             None => Box::pin(call.resolve_stale(prompt)).await?,
         };
         let (blocks, by_keys) = match self.switch_to_keys(&listed, prompt) {
-            Some(from) => {
-                let rest = Box::pin(call.resolve_keys(prompt, from)).await?;
-                (listed.joined(from, &rest), Some((from, vec![rest])))
-            }
+            Some(from) => match Box::pin(call.resolve_keys(prompt, from)).await {
+                Ok(rest) => (listed.joined(from, &rest), Some((from, vec![rest]))),
+                // The session's own blocks may be what takes the room, and then no repeat would fare better.
+                Err(Error::Full(_)) if !listed.is_empty() => {
+                    (listed.cut(from, prompt.blocks() - from, 0, listed.stale()), None)
+                }
+                Err(error) => return Err(error),
+            },
             None => (listed, None),
         };
         let last = blocks.len().checked_sub(1).and_then(|last| prompt.keys_from(last).next());

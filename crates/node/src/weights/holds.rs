@@ -1,6 +1,6 @@
 //! Keeps the shards that are in use in memory. When its last [`Hold`] ends, a shard is left to the store as a spare.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -19,7 +19,6 @@ pub(super) struct Holds {
     cache: Arc<WeightCache>,
     memory: Rc<Memory>,
     idle: RefCell<HashMap<Blob, Cached>>,
-    held_bytes: Cell<u64>,
     /// The shards for which somebody is waiting for memory.
     reserving: RefCell<HashSet<Blob>>,
     reserved: Notify,
@@ -40,8 +39,8 @@ pub(super) struct Hold {
 
 impl Holds {
     pub(super) fn new(cache: Arc<WeightCache>, memory: Rc<Memory>) -> Rc<Self> {
-        let (idle, held_bytes, reserving, reserved) = Default::default();
-        Rc::new(Self { cache, memory, idle, held_bytes, reserving, reserved })
+        let (idle, reserving, reserved) = Default::default();
+        Rc::new(Self { cache, memory, idle, reserving, reserved })
     }
 
     /// Holds all of `blobs` or none, and reserves memory for those that are new. The hold keeps their order.
@@ -73,7 +72,7 @@ impl Holds {
 
     fn check_capacity(&self, wanted_bytes: u64) -> Result<()> {
         let (capacity_bytes, held_bytes) =
-            (self.memory.arena().usage().capacity_bytes, self.held_bytes.get());
+            (self.memory.arena().usage().capacity_bytes, self.memory.held_weight_bytes.get());
         if wanted_bytes > capacity_bytes - held_bytes {
             return Err(Error::Full(format!(
                 "the shards need {wanted_bytes} more bytes, but this node has {capacity_bytes}, of which \
@@ -86,7 +85,7 @@ impl Holds {
     fn hold_residents(self: &Rc<Self>, topic: Topic, residents: Vec<Arc<Resident>>) -> Hold {
         for resident in residents.iter().filter(|resident| resident.add_hold(topic)) {
             self.idle.borrow_mut().remove(&resident.blob);
-            self.held_bytes.update(|bytes| bytes + resident.blob.len);
+            self.memory.held_weight_bytes.update(|bytes| bytes + resident.blob.len);
         }
         Hold { holds: self.clone(), topic, residents }
     }
@@ -101,11 +100,11 @@ impl Drop for Reserving<'_> {
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        let Holds { memory, idle, held_bytes, .. } = &*self.holds;
+        let Holds { memory, idle, .. } = &*self.holds;
         // The last shards go first, since a reload can use the first ones while it waits for the rest.
         for resident in self.residents.drain(..).rev().filter(|resident| resident.remove_hold(self.topic)) {
             let blob = resident.blob;
-            held_bytes.update(|bytes| bytes - blob.len);
+            memory.held_weight_bytes.update(|bytes| bytes - blob.len);
             idle.borrow_mut().insert(blob, memory.keep_weights(resident, blob.len));
         }
     }

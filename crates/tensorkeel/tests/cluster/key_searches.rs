@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::Error;
+use tensorkeel_client::{Error, Source};
 use tensorkeel_cluster::ClusterOptions;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
@@ -56,4 +56,38 @@ async fn pinned_memory_is_no_miss_by_keys() -> Result<()> {
     drop(view);
     eventually("all is found", async || Ok(here.resolve(&keys(0..8)).await.is_ok_and(|it| it.len() == 8)))
         .await
+}
+
+#[tokio::test]
+async fn a_search_that_cannot_fit_beside_weights_gets_the_prefix_that_does() -> Result<()> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(2) }).await?;
+    let shard = ("shard".into(), vec![7; 16 * MIB].into());
+    cluster.clients[0].publish("model", "1", Source::Buffers(vec![shard])).await?;
+    let _weights = cluster.clients[1].weights("model", "1").await?;
+    for first in (0..22).step_by(2) {
+        cluster.caches[0].put(blocks(first..first + 2, MIB)).await?;
+    }
+
+    eventually("a prefix is found", async || {
+        Ok(cluster.caches[1].resolve(&keys(0..22)).await.is_ok_and(|it| it.len() >= 12))
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_turn_whose_session_leaves_no_room_for_the_rest_gets_its_session() -> Result<()> {
+    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(2) }).await?;
+    let session = cluster.caches[1].open("agent").await?;
+    for first in (0..20).step_by(2) {
+        session.append(blocks(first..first + 2, MIB)).await?;
+        cluster.caches[0].put(blocks(first + 20..first + 22, MIB)).await?;
+    }
+    let (cache, prompt) = (&cluster.caches[1], keys(0..40));
+    eventually("the rest is known", async || Ok(cache.prefix_len(&prompt[20..]).await? == 20)).await?;
+
+    let found = cache.turn("agent").await?.resolve(&prompt[..]).await?;
+
+    assert!(found.len() >= 20);
+    assert_eq!(found.len() + found.missed(), 40);
+    Ok(())
 }

@@ -53,6 +53,8 @@ pub struct Memory {
     admission_changed: Notify,
     verifying: tokio::sync::Mutex<()>,
     damaged_chunks: Cell<u64>,
+    /// What weights that are in use take.
+    pub(crate) held_weight_bytes: Cell<u64>,
     audit: OnceCell<Audit>,
 }
 
@@ -122,6 +124,7 @@ impl Memory {
             unannounced,
             verifying: tokio::sync::Mutex::default(),
             damaged_chunks: Cell::new(0),
+            held_weight_bytes: Cell::new(0),
             admission_changed,
             audit: OnceCell::new(),
         })

@@ -60,9 +60,9 @@ impl Memory {
         }
     }
 
-    /// The most that `namespace` can have in memory.
+    /// The most that `namespace` can have in memory, beside the weights that are in use.
     pub(crate) fn limit_bytes(&self, namespace: &Namespace) -> u64 {
-        let capacity = self.arena.usage().capacity_bytes;
+        let capacity = self.arena.usage().capacity_bytes.saturating_sub(self.held_weight_bytes.get());
         self.quotas.borrow().get(namespace).map_or(capacity, |quota| quota.bytes.min(capacity))
     }
 }
