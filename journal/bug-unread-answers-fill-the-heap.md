@@ -9,3 +9,6 @@
 **Test.** `limits::listings_are_not_made_for_an_engine_that_does_not_read_them`.
 
 **Cost.** A fifth listing on one connection waits for an earlier one, and is `Unavailable` at its deadline.
+
+**A sibling.** 20,000 unread calls of `read` on a session of 2,000 chunks held 600 MB, and ended all at once, which cost the node its shards.
+A connection now makes 256 reads at a time, in the same way, and further ones wait. The test is `limits::few_of_an_engine_s_reads_wait_at_once`.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use rustix::time::{ClockId, clock_gettime};
 use tensorkeel_core::engine::{
-    Answer, Call, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response, clock_offset_us,
+    Answer, Call, MAX_FRAME_BYTES, ModelsRequest, OperatorRequest, Request, Response, SessionRequest,
+    clock_offset_us,
 };
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Protocol, Result};
@@ -33,6 +34,8 @@ const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 const BURST_BYTES: usize = 256 * CALL_OVERHEAD_BYTES;
 /// How many of an engine's [listings](is_listing) are made at once.
 const MAX_LISTINGS: usize = 4;
+/// And of its reads. One confirmation ends all that wait for it, and each answer lists a whole session.
+const MAX_READS: usize = 256;
 
 struct Connection<S> {
     engine: Engine,
@@ -40,6 +43,7 @@ struct Connection<S> {
     outbox: Outbox,
     in_flight_bytes: Cell<usize>,
     listings: Semaphore,
+    reads: Semaphore,
 }
 
 /// Serves `engine` until `socket` ends, and gives what it may still be using.
@@ -60,6 +64,7 @@ pub(super) async fn serve(
         outbox: Outbox::new(protocol),
         in_flight_bytes: Cell::new(0),
         listings: Semaphore::new(MAX_LISTINGS),
+        reads: Semaphore::new(MAX_READS),
     });
     let connection = ManuallyDrop::new(connection);
     // Reading goes on when writing has failed, because an engine's last words are its releases.
@@ -139,24 +144,29 @@ impl<S: Service> Connection<S> {
             }
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => {
-                let _place = match is_listing(&request) {
-                    true => Some(Box::pin(self.admit_listing(deadline)).await?),
-                    false => None,
+                let _place = match &request {
+                    Request::Session(SessionRequest::Read(..)) => {
+                        Some(Box::pin(self.admit(&self.reads, deadline)).await?)
+                    }
+                    request if is_listing(request) => {
+                        Some(Box::pin(self.admit(&self.listings, deadline)).await?)
+                    }
+                    _ => None,
                 };
                 self.service.clone().serve(&self.engine, request, deadline).await
             }
         }
     }
 
-    /// Waits until few listings are being made, and the engine has read the earlier ones.
-    async fn admit_listing(&self, deadline: Instant) -> Result<SemaphorePermit<'_>> {
+    /// Waits for one of `places`, and until the engine has read the earlier answers.
+    async fn admit<'a>(&self, places: &'a Semaphore, deadline: Instant) -> Result<SemaphorePermit<'a>> {
         let place = async {
-            let place = self.listings.acquire().await.ok();
+            let place = places.acquire().await.ok();
             self.outbox.ready().await;
             place.filter(|_| !self.outbox.is_closed())
         };
         let place = timeout_at(deadline, place).await.ok().flatten();
-        place.ok_or_else(|| Error::Unavailable("this engine has too many listings under way".into()))
+        place.ok_or_else(|| Error::Unavailable("this engine has too many such calls under way".into()))
     }
 }
 

@@ -3,8 +3,8 @@
 use std::io::{ErrorKind, Write};
 use std::time::Duration;
 
-use tensorkeel_core::Error;
 use tensorkeel_core::engine::{DraftId, OperatorRequest, PinId, Request, Response, SessionRequest};
+use tensorkeel_core::{Error, Name, SessionId};
 use tensorkeel_node::engines::Access;
 
 use crate::node::{CAPACITY, Node};
@@ -98,6 +98,17 @@ fn listings_are_not_made_for_an_engine_that_does_not_read_them() {
     let Ok(Response::Status(status)) = RawEngine::connect(&node.socket).call(status()) else { panic!() };
     assert!(status.takeovers <= 30, "{} listings were made", status.takeovers);
     assert!((1..100).all(|_| matches!(deaf.answer().unwrap().result, Err(Error::Miss(_)))));
+}
+
+#[test]
+fn few_of_an_engine_s_reads_wait_at_once() {
+    let node = Node::start();
+    let mut engine = RawEngine::connect(&node.socket);
+    let slow = SessionId { name: Name::new("slow").unwrap(), ..crate::raw::session() };
+    engine.write(&call(1, NEVER, Request::Session(SessionRequest::Read(slow, None))).repeat(2000));
+
+    let Ok(Response::Status(status)) = engine.call(status()) else { panic!() };
+    assert!((1..=256).contains(&status.takeovers), "{} reads were begun", status.takeovers);
 }
 
 #[test]

@@ -105,6 +105,11 @@ impl Service for List {
                     engine.take_payload(&append.session.namespace, append.new, None, deadline).await?;
                 self.chunks.borrow_mut().extend(chunks);
             }
+            // A read that waits for the directory.
+            Request::Session(SessionRequest::Read(session, _)) if session.name.as_str() == "slow" => {
+                self.listings.update(|count| count + 1);
+                self.freed.notified().await
+            }
             Request::Session(SessionRequest::Read(..)) => return view().map(Response::View),
             Request::Session(SessionRequest::Free(..)) => {
                 self.chunks.take();
