@@ -129,6 +129,7 @@ pub async fn run(options: Options) -> Result<Record> {
         load.spawn(turn_agent::converse(stage.clone(), seeds.random()));
     }
     let stalls = stalls::Watchers::start(&stage);
+    let caller_watcher = tokio::spawn(stalls::watch_caller(stage.clone()));
 
     let faults = nemesis.run().await;
     stage.end_load();
@@ -137,11 +138,12 @@ pub async fn run(options: Options) -> Result<Record> {
             stage.demand(Promise::Progress, "the client not to panic", Err(panic.into()));
         }
     }
+    stalls.finish(&stage).await;
     if stage.demand(Promise::Progress, "every process to run until it was killed, and to come back", faults) {
         finale::finish(&stage).await;
     }
-    stalls.finish(&stage).await;
     watcher.abort();
+    caller_watcher.abort();
     stage.cluster.close();
     Ok(std::mem::take(&mut *stage.record.lock()))
 }

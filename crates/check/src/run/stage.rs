@@ -97,7 +97,7 @@ impl Stage {
         self.ending.load(Relaxed)
     }
 
-    /// The last call has ended.
+    /// The load's last call has ended.
     pub(super) fn end(&self) {
         self.over.store(true, Relaxed);
     }

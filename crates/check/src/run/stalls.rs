@@ -26,17 +26,16 @@ impl Watchers {
     pub(super) fn start(stage: &Arc<Stage>) -> Self {
         let mut watchers = JoinSet::from_iter((0..HOSTS).map(|host| watch_node(stage.clone(), host)));
         watchers.spawn(watch_etcd(stage.clone()));
-        watchers.spawn(watch_caller(stage.clone()));
         Self(watchers)
     }
 
-    /// Call this after the last call. A stall that is under way is still noted.
+    /// Call this after the load's last call. The finale takes no turn and is owed no hit. A stall that is under way is still noted.
     pub(super) async fn finish(mut self, stage: &Stage) {
         let outcome = match self.0.try_join_next() {
             Some(ended) => Err(anyhow!("a watcher had ended: {ended:?}")),
             None => Ok(()),
         };
-        stage.demand(Promise::Progress, "stalls to be watched for as long as calls were made", outcome);
+        stage.demand(Promise::Progress, "stalls to be watched for as long as the load made calls", outcome);
         stage.end();
         while self.0.join_next().await.is_some() {}
     }
@@ -72,8 +71,9 @@ async fn watch_etcd(stage: Arc<Stage>) {
     }
 }
 
-async fn watch_caller(stage: Arc<Stage>) {
-    while !stage.is_over() {
+/// Runs until it is aborted, since any call may be late.
+pub(super) async fn watch_caller(stage: Arc<Stage>) {
+    loop {
         let start = stage.now();
         tokio::time::sleep(GAP).await;
         if stage.now() - start > NODE_STALL {
