@@ -11,3 +11,5 @@
 **Cost.** A miss of a session with over eight holders takes a question to each, and up to half a second more if one is silent. A move that misses asks the directory before it fails.
 
 **Comparisons.** An append over listed blocks, and a fork whose child exists, also asked only eight holders, and were then a `Miss`. They now ask all, if the first fails. `a_repeated_append_is_compared_however_many_holders_have_nothing` shows it.
+
+**Turns that fall back** asked only eight too. They now go on to all that the record lists, four at a time, so their misses take longer. `a_turn_that_fell_back_finds_its_blocks_however_many_holders_have_nothing` shows it.

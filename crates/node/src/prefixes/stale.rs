@@ -25,7 +25,7 @@ use super::search::accepted;
 use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::peer_calls::Calls;
-use crate::sessions::{MAX_SOURCES, Part, Sessions};
+use crate::sessions::{Part, Sessions};
 use crate::store::{Arrival, Cached, FetchError, Purpose, Store, Want};
 
 /// How long those who are asked for a list are waited for.
@@ -183,7 +183,7 @@ impl List {
         let wants = self.chunks.iter().map(|&chunk| {
             let holders = self.holders.iter().rev().filter(|holder| holder.blocks > position);
             let nodes = std::iter::once(self.home).chain(holders.map(|holder| holder.node));
-            let sources = nodes.filter(|node| node.key != me.key).take(MAX_SOURCES).collect();
+            let sources = nodes.filter(|node| node.key != me.key).collect();
             position = position.saturating_add(chunk.blocks);
             Want { chunk, sources }
         });

@@ -21,7 +21,7 @@ use crate::session_lock::SessionLocks;
 use crate::store::{Arrival, Cached, Purpose, Store, Want};
 
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
-pub(crate) const MAX_SOURCES: usize = 8;
+pub(super) const MAX_SOURCES: usize = 8;
 
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tensorkeel_client::{Blocks, Error, Key, Turn};
-use tensorkeel_core::{KeyId, Namespace, ShardConfig};
+use tensorkeel_client::{Blocks, Error, FetchLimit, Key, Turn};
+use tensorkeel_core::{KeyId, Name, Namespace, SessionId, ShardConfig};
 
 use crate::fixture::{BLOCK_BYTES, Fixture, NAMESPACE, blocks, eventually, numbers, options};
 
@@ -81,6 +81,32 @@ async fn a_turn_that_fell_back_gets_only_its_own_keys_and_shows_them_to_no_other
     assert!(cache.resolve(&keys(&[0, 1])).await?.is_empty());
     assert!(matches!(cache.read(&story.name).await, Err(Error::Unavailable(_))));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_turn_that_fell_back_finds_its_blocks_however_many_holders_have_nothing() -> Result<()> {
+    let mut shape = options(13);
+    (shape.memory_bytes, shape.link_bytes_per_s) = (16 << 20, Some(100_000_000));
+    let cluster = Fixture::without_spares(shape).await?;
+    let (name, shards) = (cluster.name_owned_by(0, "agent").await?, groups(&cluster).await?);
+    let slot = SessionId { namespace: Namespace::new(NAMESPACE)?, name: Name::new(&name)? }.slot();
+    let victims = &shards.iter().find(|(config, _)| config.covers(slot)).context("no shard")?.1[..2];
+    let others = (0..13).filter(|host| !victims.contains(host)).map(|host| &cluster.caches[host]);
+    let [writer, reader, empty @ ..] = &Vec::from_iter(others)[..] else { unreachable!() };
+    writer.open(&name).await?.append(blocks(0..2, 1 << 20)).await?;
+    for cache in empty {
+        cache.with_fetch_limit(Some(FetchLimit::fixed(Duration::ZERO))).open(&name).await?;
+    }
+    // So that the backup which is sent its entries in batches has all of this.
+    for _ in 0..200 {
+        writer.home(&name).await?;
+    }
+    victims.iter().try_for_each(|&host| cluster.pause(host))?;
+
+    let turn = reader.turn(&name).await?;
+
+    assert!(turn.fell_back());
+    eventually("it finds them", async || Ok(numbers(&resolve(&turn, &[0, 1]).await?) == [0, 1])).await
 }
 
 #[tokio::test]
@@ -203,7 +229,7 @@ async fn groups(cluster: &Fixture) -> Result<Vec<(ShardConfig, Vec<usize>)>> {
     let map = cluster.clients[0].map().await?;
     let host_of = |node| {
         let member = map.members.iter().find(|member| member.id == node)?;
-        (0..HOSTS).find(|&host| cluster.name(host) == member.name.as_str())
+        (0..cluster.caches.len()).find(|&host| cluster.name(host) == member.name.as_str())
     };
     Ok(map
         .shards
