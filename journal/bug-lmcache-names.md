@@ -8,6 +8,8 @@
 
 A first fix had the server watch the files. That failed for a server that restarts after a release under an engine that does not, and it left engines without the plugin mixing their adapters.
 
+The plugin then still shared objects among engines with other overrides of the configuration. Those are now part of the name, as are the loader, the data types and the quantization. And a request that had been looked up before a reset stored the new weights' objects with its old salt. It now stores nothing.
+
 **Test.** `engines/tests/test_lmcache_identity.py`.
 
 **Cost.** The wheel must be beside vLLM, or those options set. Names and salts change whatever LMCache's second level is, so what it holds is missed once, and engines with and without the plugin share nothing. Each engine hashes its weights at the start. LMCache's own memory still mixes the adapters of an engine without the plugin, as it does without us.

@@ -12,6 +12,7 @@ from harness.process import running, until
 from harness.vllm_server import Vllm
 from support import cluster_of, prompt
 from tensorkeel.engines.identity import LMCACHE_MARK
+from tensorkeel.engines.vllm import lmcache_salts
 from test_lmcache import Driver, keys_of, stored_bytes
 from test_sglang_lora import train
 
@@ -86,6 +87,35 @@ def test_an_adapter_gets_no_object_of_the_plain_model_from_another_host(site):
 
     assert (tuned.cached_tokens, tuned.tokens != plain.tokens) == (0, True)
     assert site.second.generate(tokens)[:3] == (plain.tokens, plain.text, 512)
+
+
+def test_an_engine_with_other_settings_gets_no_object_from_another_host(site):
+    tokens, overrides = prompt("settings"), ["--hf-overrides", '{"rms_norm_eps": 0.1}']
+    plain = generate_and_store(site, site.first, tokens)
+
+    with running(Vllm(TINY_RETRAINED, flags=[*overrides, *site.servers[site.old].vllm_flags])) as (engine,):
+        other = engine.generate(tokens)
+
+    assert (other.cached_tokens, other.tokens != plain.tokens) == (0, True)
+
+
+def test_a_request_that_waits_through_a_reset_stores_nothing_under_the_old_weights():
+    from lmcache.integration.vllm import lmcache_mp_connector as module
+    from vllm import SamplingParams
+    from vllm.v1.request import Request
+
+    def begin():
+        tracker = module.LMCacheMPRequestTracker(Request("one", [1] * 256, SamplingParams(), None))
+        tracker.allocated_block_ids, tracker.num_engine_computed_tokens = {0: list(range(8))}, 256
+        return tracker
+
+    lmcache_salts._complete(module)
+    early = begin()
+
+    module.LMCacheMPConnector.reset_cache(SimpleNamespace(role=None, request_trackers={"one": early}))
+
+    assert module.LMCacheMPRequestMetadata.GetStoreMetadata(early, 256, [32]) is None
+    assert module.LMCacheMPRequestMetadata.GetStoreMetadata(begin(), 256, [32]).cache_salt
 
 
 def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):

@@ -50,6 +50,8 @@ def _complete(module: Any) -> None:
     def reset_cache(self: Any) -> Any:
         nonlocal resets
         resets += 1  # vLLM asks for it when its weights may change.
+        for begun in self.request_trackers.values():
+            begun.max_offload_tokens = 0  # It keeps the old salt, and will run on the new weights.
         return reset(self)
 
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
@@ -58,10 +60,10 @@ def _complete(module: Any) -> None:
 
 
 def _mark(config: Any) -> str:
-    from tensorkeel.engines.vllm import layout
+    from tensorkeel.engines.vllm import layout, stamps
 
     try:
         weights = layout.weights(config)
     except (OSError, ValueError):
         weights = None
-    return identity.LMCACHE_MARK + (identity.digest(weights) if weights else "")
+    return identity.LMCACHE_MARK + (identity.digest([weights, stamps.settings(config)]) if weights else "")

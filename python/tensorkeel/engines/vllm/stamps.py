@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 from functools import wraps
 from typing import Any
@@ -12,6 +13,7 @@ from tensorkeel.engines import identity
 _VARIABLE = "TENSORKEEL_MODEL_STAMP"
 
 _of_workers: dict[str, str] = {}
+_settings_of_engines: dict[str, str] = {}
 
 
 def install() -> None:
@@ -34,6 +36,7 @@ def install() -> None:
         if worker.vllm_config.kv_transfer_config:
             model = worker.vllm_config.model_config
             _of_workers[_place(model)] = _inherited().get(_place(model)) or _stamp(model)
+            settings(worker.vllm_config)
 
     EngineArgs.create_engine_config, WorkerBase.__init__ = create_engine_config, __init__
 
@@ -41,6 +44,19 @@ def install() -> None:
 def before_load(model: Any) -> str | None:
     """The earliest `identity.stamp` of an engine's model. `None` if `install` was not called."""
     return (_inherited() | _of_workers).get(_place(model))
+
+
+def settings(config: Any) -> str:
+    """What computes a cache from the weights, as at the first call.
+
+    Loading a model changes its worker's copy of these, and the scheduler must still agree.
+    """
+    model = config.model_config
+    # A function's text has its address, which differs among an engine's processes.
+    overrides = re.sub(r" at 0x\w+", "", repr(model.hf_overrides))
+    loader = [config.load_config.load_format, model.model_impl, model.code_revision]
+    numbers = [model.dtype, model.quantization, config.cache_config.cache_dtype]
+    return _settings_of_engines.setdefault(config.instance_id, identity.digest([overrides, loader, numbers]))
 
 
 def _inherited() -> dict[str, str]:
