@@ -22,4 +22,4 @@ Two fsyncs before each acknowledgement.
 **Still open.** A loss of shard records alone goes unnoticed if, before any witness asks, the revision catches up and the last of those records is written again.
 `a_store_is_refused_although_it_has_issued_a_forgotten_token_again` is expected to fail. Telling the two histories apart would take each record's ancestry, which etcd compacts away.
 Nor can anybody notice a loss whose every witness has ended without a note: its disk was wiped or hung, or it saw only shard records, within the 5 s between saves.
-`known_issues/rollback-without-a-witness.py` shows that with a drain. `late-refusal-spoils-the-latest-etcd.py` beside it shows that a refusal kept on disk also hits the latest state.
+`known_issues/rollback-without-a-witness.py` shows that with a drain. The refusal on disk caused [a bug of its own](bug-late-refusal-spoils-the-latest-etcd.md).

@@ -1,7 +1,7 @@
-"""A node that could not write its refusal of an old etcd writes it into the latest, which all then refuse.
+"""A node that could not write its refusal of an old etcd refuses the latest too.
 
 Once faults have ended, every call should work again. docs/runbook.md, "Restore the catalog", admits this
-case. The way out is a backup and a restore, which loses every session.
+case. The way out is to delete that node's watermark. Only node a refuses: c shows that etcd is not spoilt.
 
 etcd comes back from an old copy. Node a refuses it, but its connection breaks as it writes so. Then etcd's
 latest state is brought back. Node b starts, which is the control. Node a should start too, and then node c.

@@ -104,6 +104,7 @@ impl Catalog {
         if !response.succeeded {
             return Err(match (response.into_records().pop(), shard) {
                 (Some(reason), _) if reason.key == refusal => {
+                    self.guard.owes_refusal.store(false, Ordering::Relaxed);
                     self.guard.refuse(format!("a node has found that \"{}\"", reason.value.escape_ascii()))
                 }
                 (Some(record), Some((_, shard))) if Some(&record.value) == founding.as_ref() => {
@@ -113,7 +114,9 @@ impl Catalog {
                 _ => self.guard.refuse("it no longer holds this cluster".into()),
             });
         }
-        Ok(Reply { revision: response.revision(), records: response.into_records() })
+        let reply = Reply { revision: response.revision(), records: response.into_records() };
+        reply.records.iter().for_each(|record| self.guard.observe_write(record.mod_revision));
+        Ok(reply)
     }
 
     /// The record at `key`, as of some moment during the call.

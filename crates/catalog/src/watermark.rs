@@ -7,6 +7,7 @@
 //! The store's revision soon passes the mark again, with a different history. So the node writes its refusal into the
 //! store, where every node finds it from then on. It goes with that history: a restore clears it, and the store's latest
 //! state never had it. If the write fails, the node's disk keeps the refusal until a later life can make it.
+//! That life may meet the latest state, so it writes only into a store that it finds lacking, and refuses any other alone.
 //!
 //! The revision is a tripwire and not a proof: a store may pass the mark before a node asks. Models have no such gap,
 //! because a name that was saved keeps its meaning in every true history. The shard record that was written last closes
@@ -17,7 +18,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,6 +50,8 @@ pub struct Watermark {
     models: BTreeMap<ModelName, Bytes>,
     /// The last write of a shard's record that the node has seen, with its revision.
     latest_shard: Option<(i64, ShardId)>,
+    /// The revision of the newest record that the node has read.
+    latest_write: i64,
 }
 
 impl Watermark {
@@ -70,7 +73,8 @@ impl Watermark {
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
-        let body = [line.as_bytes(), &encode(&(self.has_refused, &self.models, self.latest_shard))].concat();
+        let rest = encode(&(self.has_refused, &self.models, self.latest_shard, self.latest_write));
+        let body = [line.as_bytes(), &rest].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(&[&body[..], &Digest::of(&body).0].concat())?;
@@ -84,14 +88,22 @@ impl Watermark {
         let end = file.iter().position(|&byte| byte == b'\n')?;
         let (cluster, revision) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-        let (has_refused, models, latest_shard) = if file.len() == end + 1 {
+        let (has_refused, models, latest_shard, latest_write) = if file.len() == end + 1 {
             Default::default()
         } else {
             let (body, _) =
                 file.split_last_chunk().filter(|(body, digest)| Digest::of(body).0 == **digest)?;
-            postcard::from_bytes(body.get(end + 1..)?).ok()?
+            // The zero stands in for the last field, where a mark has none.
+            postcard::from_bytes(&[body.get(end + 1..)?, &[0]].concat()).ok()?
         };
-        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, latest_shard })
+        Some(Self {
+            cluster,
+            revision: revision.parse().ok()?,
+            has_refused,
+            models,
+            latest_shard,
+            latest_write,
+        })
     }
 }
 
@@ -99,14 +111,20 @@ impl Catalog {
     /// The furthest that this process has seen the store get. `None` before it has found its cluster there.
     pub fn watermark(&self) -> Option<Watermark> {
         let guard = &self.guard;
+        let has_refused = guard.owes_refusal.load(Ordering::Relaxed);
+        if let Some(mark) = &*guard.unmet.borrow() {
+            return Some(Watermark { has_refused, ..mark.clone() });
+        }
+        let latest_write = guard.latest_write.load(Ordering::Relaxed);
         // The revision comes last, so that it covers the records.
         let (models, latest_shard) = (guard.models.borrow().clone(), guard.latest_shard());
         Some(Watermark {
             cluster: guard.cluster.get()?.0,
             revision: *guard.revision.borrow(),
-            has_refused: guard.owes_refusal.load(Ordering::Relaxed),
+            has_refused,
             models,
             latest_shard,
+            latest_write,
         })
     }
 
@@ -171,15 +189,14 @@ impl Catalog {
 
     /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
     pub(crate) async fn resume(&self, mark: &Watermark) -> Result<()> {
+        self.guard.unmet.send_replace(Some(mark.clone()));
+        self.guard.owes_refusal.fetch_or(mark.has_refused, Ordering::Relaxed);
         self.guard.observe(mark.revision);
+        self.guard.observe_write(mark.latest_write);
         if let Some((revision, shard)) = mark.latest_shard {
             self.guard.observe_shard(shard, revision);
         }
         self.guard.models.send_modify(|known| known.clone_from(&mark.models));
-        if mark.has_refused {
-            self.guard.owes_refusal.store(true, Ordering::Relaxed);
-            return Err(self.condemn("this node has refused it before".into()).await);
-        }
         // The revision is checked even if there is no model, and before anything is written.
         self.get(self.keys.cluster()).await?;
         for models in Vec::from_iter(&mark.models).chunks(MODELS_PER_TXN) {
@@ -190,7 +207,24 @@ impl Catalog {
                 self.admit_model(name, Some(known), records.iter().find(|it| it.key == key)).await?;
             }
         }
+        if mark.has_refused {
+            return Err(self.refuse_again(mark).await?);
+        }
+        self.guard.unmet.send_replace(None);
         Ok(())
+    }
+
+    /// Refuses a store that has passed the usual checks. It may be the one that was refused, or the latest state.
+    async fn refuse_again(&self, mark: &Watermark) -> Result<CatalogError> {
+        let is_behind = Compare::all_modified_before(self.keys.all(), mark.latest_write);
+        let probe = Txn::when([is_behind], [Op::get(self.keys.cluster())], []);
+        if !self.transact(vec![probe.into()]).await?.records.is_empty() {
+            return Ok(self.condemn("it has lost the newest record that this node has seen".into()).await);
+        }
+        Ok(self.guard.refuse(format!(
+            "this node has refused it before, and cannot tell whether its latest state is back (if it is, \
+             delete `{FILE_NAME}` in this node's data directory)"
+        )))
     }
 
     /// Applies `ops` as [`Self::transact`] does, and returns the record of the model `name` afterwards, with
@@ -261,11 +295,14 @@ pub(crate) struct Guard {
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,
     latest_shard: watch::Sender<Option<(i64, ShardId)>>,
+    latest_write: AtomicI64,
+    /// An earlier life's mark, until the store has met it. What a refused store says must not raise the mark.
+    unmet: watch::Sender<Option<Watermark>>,
     /// How many flushes have been asked for, and how many of those a finished save has covered.
     saves_wanted: watch::Sender<u64>,
     saves_done: watch::Sender<u64>,
     refusal: OnceLock<CatalogError>,
-    owes_refusal: AtomicBool,
+    pub(crate) owes_refusal: AtomicBool,
 }
 
 impl Guard {
@@ -289,6 +326,10 @@ impl Guard {
             *highest = revision.max(*highest);
             rose
         });
+    }
+
+    pub(crate) fn observe_write(&self, revision: i64) {
+        self.latest_write.fetch_max(revision, Ordering::Relaxed);
     }
 
     /// Notes that the record of `shard` was written at `revision`. No such record is ever deleted.

@@ -46,7 +46,7 @@ impl Rpc for Txn {
 /// A test of one key.
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct Compare {
-    /// Zero is "equal", and one is "greater".
+    /// Zero is "equal", one is "greater", and two is "less".
     #[prost(int32, tag = "1")]
     relation: i32,
     #[prost(int32, tag = "2")]
@@ -55,6 +55,9 @@ pub(crate) struct Compare {
     key: Bytes,
     #[prost(oneof = "Operand", tags = "6, 7")]
     operand: Option<Operand>,
+    /// Empty for a single key.
+    #[prost(bytes = "bytes", tag = "64")]
+    end: Bytes,
 }
 
 #[derive(Clone, PartialEq, Oneof)]
@@ -68,7 +71,7 @@ enum Operand {
 impl Compare {
     /// The key was last written at `revision`. Zero means that it does not exist.
     pub(crate) fn modified_at(key: Bytes, revision: i64) -> Self {
-        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)) }
+        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)), end: Bytes::new() }
     }
 
     /// The key was last written at `revision` or later.
@@ -76,9 +79,14 @@ impl Compare {
         Self { relation: 1, ..Self::modified_at(key, revision - 1) }
     }
 
+    /// Every key that starts with `prefix` was last written before `revision`.
+    pub(crate) fn all_modified_before(prefix: Bytes, revision: i64) -> Self {
+        Self { relation: 2, end: prefix_end(&prefix), ..Self::modified_at(prefix, revision) }
+    }
+
     /// The key exists and holds `value`.
     pub(crate) fn value(key: Bytes, value: Bytes) -> Self {
-        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)) }
+        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)), end: Bytes::new() }
     }
 }
 

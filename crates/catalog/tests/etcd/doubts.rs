@@ -101,6 +101,26 @@ async fn a_refusal_that_could_not_be_written_is_kept_on_disk_until_it_is() -> Re
     Ok(())
 }
 
+#[tokio::test]
+async fn a_refusal_that_could_not_be_written_does_not_spoil_the_latest_state() -> Result<()> {
+    let (latest, old, mut returning) = two_states().await?;
+    let mut live = async |endpoints: Vec<String>| {
+        let catalog = connect(&endpoints);
+        assert!(is_refusal(persist(async || catalog.join(&returning).await).await));
+        returning.remembered = catalog.watermark();
+    };
+    live(switch(&old, b"it is at revision", None).await?).await;
+    // The old state overtakes the latest, and the node can no longer tell which is which.
+    (0..3).try_for_each(|_| write_elsewhere(&old))?;
+    persist(async || connect(&old.endpoints()).join(&applicant("b")).await).await?;
+    live(old.endpoints()).await;
+
+    live(latest.endpoints()).await;
+
+    persist(async || connect(&latest.endpoints()).join(&applicant("c")).await).await?;
+    Ok(())
+}
+
 /// Has a node issue a token that the store then forgets, and lets the revision catch up.
 async fn lose_a_token(etcd: &Metadata) -> Result<(Catalog, Catalog)> {
     let [issuer, watcher] = [(); 2].map(|()| connect(&etcd.endpoints()));
