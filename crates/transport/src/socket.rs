@@ -127,6 +127,18 @@ pub(crate) fn worse(known: Option<io::Error>, next: io::Error) -> Option<io::Err
 mod tests {
     use super::*;
 
+    #[test]
+    fn an_idle_connection_answers_every_probe() -> io::Result<()> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let (socket, _callee) = (std::net::TcpStream::connect(listener.local_addr()?)?, listener.accept()?);
+        for _ in 0..2 {
+            std::thread::sleep(PROBE_AFTER + Duration::from_millis(100));
+            assert!(is_answered(&socket, Duration::from_secs(10)));
+            assert!(!SockRef::from(&socket).keepalive()?);
+        }
+        Ok(())
+    }
+
     fn min_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<Duration> {
         let mut micros: u32 = 0;
         let (value, mut len) = ((&raw mut micros).cast(), size_of_val(&micros) as libc::socklen_t);
