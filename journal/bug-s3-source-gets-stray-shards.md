@@ -5,8 +5,8 @@
 **Cause.** The listing had no filter for hidden folders, and took only direct parents for folders.
 
 **Fix.** Hidden folders are left out as the listing arrives, and the prefix and every ancestor count as folders. A listing that is too long
-is refused rather than cut. The marker of an empty folder still looks like an empty file.
+is refused rather than cut. The marker of an empty folder is listed like an empty file, so the store is asked whether each empty file exists.
 
-**Test.** `a_prefix_gives_neither_hidden_folders_nor_the_markers_of_folders`.
+**Test.** `a_prefix_gives_neither_hidden_folders_nor_the_markers_of_folders`, and `test_a_prefix_in_s3_is_saved` for an empty folder.
 
-**Cost.** Such a prefix gives another version than before.
+**Cost.** Such a prefix gives another version than before. Each empty file takes one more request.

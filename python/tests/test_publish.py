@@ -84,7 +84,7 @@ def test_a_prefix_in_s3_is_saved(
 ) -> None:
     files, s3 = checkpoint(), boto3.client("s3", endpoint_url=s3_endpoint, region_name="us-east-1")
     s3.create_bucket(Bucket="models")
-    for name, contents in {**files, "": b"", "tokenizer/": b""}.items():
+    for name, contents in {**files, "": b"", "tokenizer/": b"", "logs/": b""}.items():
         s3.put_object(Bucket="models", Key=f"smol/v1/{name}", Body=contents)
     s3.put_object(Bucket="models", Key="smol/v10/other", Body=b"not under the prefix")
 

@@ -19,6 +19,7 @@ use super::blocking;
 
 const PIECE_BYTES: u64 = 4 << 20;
 const S3_RETRIES: usize = 4;
+const S3_CHECKS: usize = 16;
 
 /// The files of a version. Each becomes a shard, named by its path within the source.
 #[derive(Debug, Clone)]
@@ -168,8 +169,11 @@ async fn list_url(url: &str) -> Result<Vec<Entry>> {
     let store = Arc::new(blocking(|| builder.with_allow_http(true).build()).await.map_err(from_store)?);
 
     let files = files_among(store.list(Some(&prefix)), &prefix).await?;
+    let checks = stream::iter(files).map(|object| unless_marker(&store, object)).buffered(S3_CHECKS);
+    let files: Vec<_> = checks.try_collect().await?;
     files
         .iter()
+        .flatten()
         .map(|object| {
             let name = object.location.as_ref().strip_prefix(prefix.as_ref()).ok_or_else(invalid)?;
             let origin = Origin::Object(store.clone(), Arc::new(object.clone()));
@@ -202,6 +206,18 @@ async fn files_among(
     }
     objects.retain(|object| object.size > 0 || !folders.contains(object.location.as_ref()));
     Ok(objects)
+}
+
+/// The listing drops the slash that ends an empty folder's marker, so no object has the name that it gives.
+async fn unless_marker(store: &AmazonS3, object: ObjectMeta) -> Result<Option<ObjectMeta>> {
+    if object.size > 0 {
+        return Ok(Some(object));
+    }
+    match store.get_opts(&object.location, GetOptions { head: true, ..GetOptions::default() }).await {
+        Ok(_) => Ok(Some(object)),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) => Err(from_store(error)),
+    }
 }
 
 fn unreadable(path: &Path, error: io::Error) -> Error {
