@@ -28,7 +28,7 @@ const PUTTING_DIVISOR: u64 = 4;
 const HEADROOM_DIVISOR: u64 = 8;
 /// A turn that lacks less than this fraction does not count as fetching. A put of less is not large.
 const BRIEF_DIVISOR: u64 = 32;
-/// A ticket lapses this long after its fetch, and as long after a reservation was last held up,
+/// A ticket lapses this long after its fetch, and as long after memory was last short,
 const LAPSE: Duration = Duration::from_secs(1);
 /// but no later than this after its fetch.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
@@ -47,7 +47,7 @@ pub struct Admission {
     last_departure: Time,
     /// What the last poll gave, unless something has changed since. Every waiter polls, and only the first has to work.
     polled: Option<Option<Time>>,
-    /// When a turn's reservation last waited or was refused.
+    /// When a turn's reservation last waited or was refused, or the fetches that wait would not have fitted.
     pub(super) last_shortage: Time,
 }
 
@@ -190,7 +190,7 @@ impl Admission {
             return due;
         }
         let shortage = self.last_shortage;
-        let lapse = |it: &Admitted| it.fetched.map(|end| (end.max(shortage) + LAPSE).min(end + LONGEST_HOLD));
+        let lapse = |it: &Admitted| it.lapse(shortage);
         let lapsed = self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now));
         self.admitted_bytes -= lapsed.map(|(_, it)| it.demand.bytes).sum::<u64>();
 
@@ -198,6 +198,20 @@ impl Admission {
             self.admit_turns();
         }
         *self.polled.insert(self.admitted.values().filter_map(lapse).min())
+    }
+
+    /// If a ticket is about to lapse in favour of fetches: the memory that they and the appends will need.
+    pub(super) fn needed_after_lapse(&self, now: Time) -> Option<u64> {
+        if self.polled.is_some_and(|due| due.is_none_or(|due| now < due)) {
+            return None;
+        }
+        let waiting_bytes: u64 = self.waiting.values().map(|(_, demand)| demand.absent_bytes).sum();
+        let is_due = |it: &Admitted| it.lapse(self.last_shortage).is_some_and(|lapse| lapse <= now);
+        (waiting_bytes > 0 && self.admitted.values().any(is_due)).then(|| {
+            let fetching = self.admitted.values().filter(|it| it.fetched.is_none());
+            let fetching_bytes: u64 = fetching.map(|it| it.demand.absent_bytes).sum();
+            waiting_bytes + fetching_bytes + self.capacity_bytes / HEADROOM_DIVISOR
+        })
     }
 
     /// Returns whether turns may follow. They may not while a put waits for their memory.
@@ -264,6 +278,12 @@ impl Admission {
 
     fn is_fetching(&self, demand: &Demand) -> bool {
         demand.absent_bytes > self.capacity_bytes / BRIEF_DIVISOR
+    }
+}
+
+impl Admitted {
+    fn lapse(&self, last_shortage: Time) -> Option<Time> {
+        self.fetched.map(|end| (end.max(last_shortage) + LAPSE).min(end + LONGEST_HOLD))
     }
 }
 

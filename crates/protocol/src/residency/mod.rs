@@ -172,6 +172,19 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
+    /// [`Self::admission`], for a call that may let turns in.
+    ///
+    /// A view still pins its memory when its ticket has lapsed. So the lapse is put off while the fetches that it would let
+    /// in do not fit beside what is pinned: they would be refused, and so would the appends that end the other turns.
+    pub fn admission_at(&mut self, now: Time) -> &mut Admission {
+        if let Some(bytes) = self.admission.needed_after_lapse(now)
+            && !self.could_grant(&Claim { bytes, is_urgent: true, ..Claim::default() })
+        {
+            self.admission.last_shortage = now;
+        }
+        &mut self.admission
+    }
+
     /// Asks for memory. The outcome follows, at once or after a later [`Self::poll`].
     pub fn reserve(&mut self, now: Time, request: A::Request, claim: Claim) {
         let evicted_bytes = self.evicted_bytes;

@@ -36,11 +36,12 @@ impl Memory {
     }
 
     fn change_admission<T>(&self, change: impl FnOnce(&mut Admission, Time) -> T) -> T {
-        let admission = &mut self.residency.borrow_mut().admission;
+        let (mut residency, now) = (self.residency.borrow_mut(), self.clock.now());
+        let admission = residency.admission_at(now);
         if admission.has_waiters() {
             self.admission_changed.notify_waiters();
         }
-        change(admission, self.clock.now())
+        change(admission, now)
     }
 }
 
@@ -63,7 +64,8 @@ impl Ticket {
     pub(crate) async fn wait(&self, until: Instant) {
         let Memory { residency, clock, admission_changed, .. } = &*self.memory;
         while Instant::now() < until {
-            let due = residency.borrow_mut().admission.poll(clock.now());
+            let now = clock.now();
+            let due = residency.borrow_mut().admission_at(now).poll(now);
             if !self.is_waiting() {
                 return;
             }

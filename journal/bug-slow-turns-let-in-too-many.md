@@ -1,0 +1,15 @@
+# Slow turns let in more turns than memory could hold
+
+**How it showed.** On a loaded machine, `turns_that_need_more_than_the_memory_together_all_finish` failed now and then with `there is no room here for session`. The build before protocol 9's fixes fails in the same way.
+
+**Cause.** A ticket lapsed a second after its fetch unless a reservation had already been held up, although its view still pinned the memory. More fetches were let in, and took the room
+for appends. Five views of 6 MiB and a sixth fetch filled 32 MiB, so no turn could end, and after 200 ms the fetch or an append was refused. All four refusals that were traced followed two lapses.
+
+**Fix.** Before a ticket lapses, residency checks that the fetches which wait, and the room for appends, fit beside what is pinned. If not, the lapse is put off, up to the existing limit of 5 s.
+
+**Test.** `a_view_counts_for_longer_if_the_fetch_that_waits_would_leave_no_room_for_appends`. With six copies of the cluster test on two cores of a loaded machine, 3 of 48 runs failed before and none of 48 after.
+
+**What remains.** With twelve copies on two cores, 57 of 72 failed before and 41 of 72 after. Of those, 33 reached the documented limit of the wait for admission, and 7 still had a fetch refused.
+In one, a session's last block was missed afterwards, as also happened before. Neither of these two was traced. Likely causes are the lapse after 5 s, and an eviction after 4 s of waiting for moves.
+
+**Cost.** A fetch that does not fit beside a newly kept view waits for up to 4.5 s instead of 1 s, and then gets `Full` if other turns have ended meanwhile.
