@@ -14,3 +14,5 @@
 A connection now makes 256 reads at a time, in the same way, and further ones wait. The test is `limits::few_of_an_engine_s_reads_wait_at_once`.
 
 **Still open.** Resolves that wait for one long session also end at once: see `resolve-flood-freezes-the-node` among the known issues. The same limit would have them hold up local hits.
+
+**Still open.** A read keeps its place while its shard is down, so 256 of those hold up the connection's reads of other shards: `known_issues/reads-wait-behind-a-dead-shard.py`.
