@@ -10,6 +10,8 @@ A first fix had the server watch the files. That failed for a server that restar
 
 The plugin then still shared objects among engines with other overrides of the configuration. Those are now part of the name, as are the loader, the data types and the quantization. And a request that had been looked up before a reset stored the new weights' objects with its old salt. It now stores nothing.
 
+Reading found two more. The name left out how pictures are prepared, and the maximum length, which can choose a rotary embedding. It now has both, so engines that ask for different lengths share nothing. And a request that had been looked up before a reset could still load the old weights' objects. Its lookup now counts as a miss. Unit tests show both; neither was reproduced with a running engine.
+
 **Test.** `engines/tests/test_lmcache_identity.py`.
 
 **Cost.** The wheel must be beside vLLM, or those options set. Names and salts change whatever LMCache's second level is, so what it holds is missed once, and engines with and without the plugin share nothing. Each engine hashes its weights at the start. LMCache's own memory still mixes the adapters of an engine without the plugin, as it does without us.

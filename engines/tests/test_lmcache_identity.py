@@ -3,6 +3,7 @@
 from contextlib import closing
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 import torch
@@ -116,6 +117,47 @@ def test_a_request_that_waits_through_a_reset_stores_nothing_under_the_old_weigh
 
     assert module.LMCacheMPRequestMetadata.GetStoreMetadata(early, 256, [32]) is None
     assert module.LMCacheMPRequestMetadata.GetStoreMetadata(begin(), 256, [32]).cache_salt
+
+
+def test_a_request_that_was_looked_up_before_a_reset_loads_nothing():
+    from lmcache.integration.vllm import lmcache_mp_connector as module
+    from vllm import SamplingParams
+    from vllm.v1.request import Request
+
+    lmcache_salts._complete(module)
+    kind, server = module.LMCacheMPConnector, MagicMock(lmcache_tokens_per_chunk=256)
+    connector = MagicMock(request_trackers={}, scheduler_adapter=server, _hit_alignment_tokens=32)
+    connector._get_or_create_request_tracker = lambda it: kind._get_or_create_request_tracker(connector, it)
+    connector._get_request_tracker = connector.request_trackers.get
+    early, late = (Request(name, [1] * 300, SamplingParams(), None) for name in ("early", "late"))
+    server.check_lookup_result.return_value = 256
+    assert kind.get_num_new_matched_tokens(connector, early, 0) == (256, True)
+
+    kind.reset_cache(connector)
+
+    assert kind.get_num_new_matched_tokens(connector, early, 0) == (0, False)
+    kind.update_state_after_alloc(connector, early, SimpleNamespace(get_block_ids=tuple), 0)
+    assert not connector.request_trackers["early"].is_ready_for_retrieving()
+    assert server.free_lookup_locks.call_args.kwargs["end"] == 256
+    assert kind.get_num_new_matched_tokens(connector, late, 0) == (256, True)
+
+
+@pytest.mark.parametrize(
+    "other",
+    [{"length": 512}, {"pictures": {"mm_processor_kwargs": {"size": 8}}}, {"processor": '{"size": 8}'}],
+)
+def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_path, other):
+    from vllm.config import CacheConfig, LoadConfig, ModelConfig, MultiModalConfig
+
+    def mark(length=256, pictures=None, processor="{}"):
+        model = ModelConfig(str(TINY), max_model_len=length)
+        model.model, model.multimodal_config = str(tmp_path), MultiModalConfig(**pictures or {})
+        (tmp_path / "preprocessor_config.json").write_text(processor)
+        config = MagicMock(model_config=model, load_config=LoadConfig(), cache_config=CacheConfig())
+        config.kv_transfer_config.kv_connector_extra_config = {"weights": "one"}
+        return lmcache_salts._mark(config)
+
+    assert mark() == mark() != mark(**other)
 
 
 def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):

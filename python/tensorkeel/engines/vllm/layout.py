@@ -84,7 +84,7 @@ def namespace(
         "model": identity.model_settings(model.hf_config.to_dict()),
         # A folder may hold several saves, and the format chooses among them.
         "loader": [config.load_config.load_format, model.model_impl, model.code_revision],
-        "media": [processor, _media_settings(model.multimodal_config)],
+        "media": [processor, media_settings(model.multimodal_config)],
         # Some rotary embeddings are chosen by it.
         "max_model_len": model.max_model_len,
         "quantization": [model.quantization, getattr(model, "quantization_config", None)],
@@ -111,7 +111,7 @@ def namespace(
     )
 
 
-def _media_settings(config: Any) -> list[object]:
+def media_settings(config: Any) -> list[object]:
     if config is None:
         return []
     scales = config.mm_encoder_fp8_scale_path

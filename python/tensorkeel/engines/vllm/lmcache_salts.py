@@ -37,11 +37,13 @@ def _complete(module: Any) -> None:
     if tracker is None:
         return
     begin, reset = tracker.__init__, module.LMCacheMPConnector.reset_cache
+    match = module.LMCacheMPConnector.get_num_new_matched_tokens
     engine, resets = os.urandom(16).hex(), 0
 
     @wraps(begin)
     def __init__(self: Any, request: Any) -> None:
         begin(self, request)
+        self.tensorkeel_resets = resets
         if (lora := request.lora_request) or resets:
             adapter = lora and [lora.adapter_id, lora.name, lora.path]
             self.cache_salt = identity.digest([engine, resets, adapter, request.cache_salt])
@@ -54,7 +56,16 @@ def _complete(module: Any) -> None:
             begun.max_offload_tokens = 0  # It keeps the old salt, and will run on the new weights.
         return reset(self)
 
+    @wraps(match)
+    def get_num_new_matched_tokens(self: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        found = match(self, request, *arguments, **options)
+        begun = self.request_trackers.get(request.request_id)
+        if found[0] and begun and begun.tensorkeel_resets != resets:
+            return 0, False  # These are the old weights' objects. LMCache unlocks what is not loaded.
+        return found
+
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
+    module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
     if name := getattr(module, "get_dcp_decorated_model_name", None):
         module.get_dcp_decorated_model_name = lambda config, *rest: name(config, *rest) + _mark(config)
 
@@ -63,7 +74,9 @@ def _mark(config: Any) -> str:
     from tensorkeel.engines.vllm import layout, stamps
 
     try:
+        media = [layout.processor(config), layout.media_settings(config.model_config.multimodal_config)]
         weights = layout.weights(config)
     except (OSError, ValueError):
-        weights = None
-    return identity.LMCACHE_MARK + (identity.digest([weights, stamps.settings(config)]) if weights else "")
+        return identity.LMCACHE_MARK
+    settings = [stamps.settings(config), media]
+    return identity.LMCACHE_MARK + (identity.digest([weights, settings]) if weights else "")

@@ -56,6 +56,8 @@ def settings(config: Any) -> str:
     overrides = re.sub(r" at 0x\w+", "", repr(model.hf_overrides))
     loader = [config.load_config.load_format, model.model_impl, model.code_revision]
     numbers = [model.dtype, model.quantization, config.cache_config.cache_dtype]
+    # It chooses some rotary embeddings. As it was asked for, since vLLM may fit it to the memory later.
+    numbers.append(model.original_max_model_len)
     return _settings_of_engines.setdefault(config.instance_id, identity.digest([overrides, loader, numbers]))
 
 
