@@ -1,0 +1,16 @@
+# What the last round's fixes have cost
+
+Each file `bug-NAME.md` has its own cost in availability, formats and messages, and [the changelog](../CHANGELOG.md) has those that users will notice. The protocol's version went from 8 to 9.
+
+These runs are of seed 1, on 32 cores of an otherwise idle EPYC, with the two commits taking turns. None had a miss, a failed turn or a wrong block.
+
+| | f5a7baf | bd7cf7e |
+|---|---|---|
+| `turns`, `tail_ms` | 51.1, 50.3, 49.7 | 54.9, 53.7, 54.0 |
+| `turns`, median in ms | 2.74, 2.71, 2.76 | 2.96, 2.77, 2.99 |
+| `workday`, `tail_ms`, one run each | 447 | 452 |
+
+So `turns` is about 7% slower. Which fix costs that was not traced. One pair of `workday` cannot tell 1% from noise.
+
+Later fixes are not measured. Two are on a turn's path: the probe of an idle stream, and the longer life of an admission ticket.
+On this machine f5a7baf itself takes 50 ms, where [the benchmarks](../docs/benchmarks.md) have about 30 from another. Compare only within the table.
