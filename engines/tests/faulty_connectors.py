@@ -2,6 +2,7 @@
 
 import hashlib
 import sys
+import threading
 import time
 from pathlib import Path
 from threading import Event
@@ -88,18 +89,23 @@ class Held(TensorkeelConnector):
 
 
 class Watched(TensorkeelConnector):
-    """Logs how many blocks each copy takes to the pages."""
+    """Logs how many blocks each copy takes to the pages, and how many its load then still lacks."""
 
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         pages = self._worker._pages
-        load = pages.load
+        load, transfer, current = pages.load, self._worker._load, threading.local()
+
+        def count_and_transfer(order, held, after):
+            current.lacking = len(order.pages)
+            transfer(order, held, after)
 
         def load_and_log(group, blocks, ids, after):
             load(group, blocks, ids, after)
-            sys.stderr.write(f"copied {len(blocks)} blocks\n")
+            current.lacking = max(0, current.lacking - len(blocks))
+            sys.stderr.write(f"copied {len(blocks)} blocks, and {current.lacking} are to come\n")
 
-        pages.load = load_and_log
+        pages.load, self._worker._load = load_and_log, count_and_transfer
 
 
 class Inspected(TensorkeelConnector):

@@ -42,6 +42,11 @@ def copies(site):
     return list(map(int, re.findall(r"copied (\d+) blocks", site.second.log)))
 
 
+def blocks_to_come(site):
+    """For the load that has copied last."""
+    return int(re.findall(r"and (\d+) are to come", site.second.log)[-1])
+
+
 @pytest.mark.parametrize("session", [None, "chat"])
 def test_blocks_are_copied_as_they_arrive_and_each_once(site, session):
     tokens = prompt(f"streamed {session}", TOKENS)
@@ -116,7 +121,8 @@ def test_a_crowd_whose_source_dies_half_way_gets_the_right_tokens_and_saves_the_
     earlier, failures = len(copies(site)), site.second.log.count("a transfer failed")
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(crowd, site.second)
-        until(lambda: len(copies(site)) > earlier + 3)
+        # Between two loads nothing is promised, and so nothing could fail. Each has 60 blocks.
+        until(lambda: len(copies(site)) > earlier + 3 and blocks_to_come(site) >= 40)
         site.cluster.kill(0)
         assert [answer.tokens for answer in waiting.result()] == expected
     assert site.second.log.count("a transfer failed") > failures
