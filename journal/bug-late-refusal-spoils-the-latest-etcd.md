@@ -1,18 +1,14 @@
 # A late refusal spoilt etcd's latest state
 
 **How it showed.** A node refused an old etcd, but could not write that into it. etcd's latest state came back, the node wrote its refusal there, and all nodes refused it until a restore.
+After a first fix, that node still refused it alone. It also still spoilt it if the newest record that it had read was deleted since, or if it had met an old store with a higher revision while it ran.
 
-**Cause.** A refusal that was kept on disk was written at the next start, into whichever store the node found.
-Besides, a start that ended in a refusal saved the refused store's revision in the watermark. If that was the higher one, the latest state then seemed to have gone backwards.
+**Cause.** A node could not tell the two histories apart. And it kept the revision of an answer even if that answer made it refuse the store.
 
-**Fix.** The node writes its refusal only into a store that it finds lacking: by the usual checks, or because no record is as new as the newest that it has read.
-Any other store it refuses alone. A start that fails leaves the watermark's revisions and models as they were.
+**Fix.** [Signatures](bug-rollback-without-a-witness.md) tell them apart, so a node accepts a store that has its latest one. The write of a refusal is conditional on the lack of it, so a late repeat spoils nothing.
+Only an answer that has passed every check raises the watermark. A watermark of an earlier release has no signature until its node has joined once. With that, a node that has refused still stays out alone.
 
-**Test.** `a_refusal_that_could_not_be_written_does_not_spoil_the_latest_state` in `crates/catalog/tests/etcd/doubts.rs`.
+**Test.** In `crates/catalog/tests/etcd/doubts.rs`: `a_refusal_that_could_not_be_written_does_not_spoil_the_latest_state`, which now demands that the node itself joins,
+`a_node_that_could_not_write_its_refusal_accepts_the_latest_state_although_a_host_was_forgotten` and `the_revision_of_a_refused_store_is_not_held_against_the_latest_state`.
 
-**Cost.** Format: one more number in `watermark`; older ones are still read. If an old store has caught up, has been written to, and lacks no model or shard record that the node can check, only that node refuses it. Before, its next start stopped the others too.
-
-**Still open.** The node itself refuses the latest state until its `watermark` is deleted: `known_issues/late-refusal-spoils-the-latest-etcd.py`.
-Accepting it would take proof of the store's history, and an old store can repeat a record at the same revision.
-By reading, the latest state can still be spoilt in two ways. The newest record that the node has read is deleted, as by forgetting a host, and nothing is written after it.
-Or a running node meets an old store whose revision has passed the latest state's, and saves that revision.
+**Cost.** That of the signatures.

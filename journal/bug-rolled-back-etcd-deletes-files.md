@@ -19,7 +19,5 @@ and `a_store_that_has_forgotten_a_token_is_refused_although_its_revision_has_cau
 **Cost.** Availability: one node's refusal stops all nodes' use of etcd until an operator acts. Format: a new key, and a longer `watermark` with a digest; the old one is still read. An fsync for each change of a model, on nodes that read it.
 Two fsyncs before each acknowledgement.
 
-**Still open.** A loss of shard records alone goes unnoticed if, before any witness asks, the revision catches up and the last of those records is written again.
-`a_store_is_refused_although_it_has_issued_a_forgotten_token_again` is expected to fail. Telling the two histories apart would take each record's ancestry, which etcd compacts away.
-Nor can anybody notice a loss whose every witness has ended without a note: its disk was wiped or hung, or it saw only shard records, within the 5 s between saves.
-`known_issues/rollback-without-a-witness.py` shows that with a drain. The refusal on disk caused [a bug of its own](bug-late-refusal-spoils-the-latest-etcd.md).
+**Later.** A loss of shard records alone could still go unnoticed, and so could one whose witnesses were killed within 5 s. [Signatures](bug-rollback-without-a-witness.md) have replaced the check of the last shard record.
+The refusal on disk caused [a bug of its own](bug-late-refusal-spoils-the-latest-etcd.md).

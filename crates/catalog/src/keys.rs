@@ -7,6 +7,9 @@
 //! | `map/m/<node key>` | a member | yes |
 //! | `map/s/<first slot>` | a shard's configuration | yes |
 //! | `map/r/all` | the operators' rules | yes |
+//! | `map/w/all` | the writer that last wrote under `map` | yes |
+//! | `history/latest` | the writer that last wrote anything | no |
+//! | `history/<writer>` | a writer's signature, which is this record's revision | no |
 //! | `intent/<node key>` | the shards that the node last set out to take | no |
 //! | `receipt/<record>/<slot>` | which recent write of aliases or of the rules has won | no |
 //! | `weights/m/<model>` | a model's versions and aliases | no |
@@ -38,6 +41,7 @@ pub(crate) enum MapKey {
     Member(NodeKey),
     Shard,
     Rules,
+    Writer,
 }
 
 impl Keys {
@@ -50,8 +54,9 @@ impl Keys {
     }
 
     /// The prefixes of everything but the founding record.
-    pub(crate) fn contents(&self) -> [Bytes; 5] {
-        ["map", "intent", "weights", "refusal", "receipt"].map(|part| self.key(format_args!("{part}/")))
+    pub(crate) fn contents(&self) -> [Bytes; 6] {
+        ["map", "intent", "weights", "refusal", "receipt", "history"]
+            .map(|part| self.key(format_args!("{part}/")))
     }
 
     pub(crate) fn cluster(&self) -> Bytes {
@@ -81,6 +86,18 @@ impl Keys {
 
     pub(crate) fn rules(&self) -> Bytes {
         self.key(format_args!("map/r/all"))
+    }
+
+    pub(crate) fn map_writer(&self) -> Bytes {
+        self.key(format_args!("map/w/all"))
+    }
+
+    pub(crate) fn latest_writer(&self) -> Bytes {
+        self.key(format_args!("history/latest"))
+    }
+
+    pub(crate) fn signature(&self, writer: u32) -> Bytes {
+        self.key(format_args!("history/{writer:05x}"))
     }
 
     pub(crate) fn intent(&self, node: NodeKey) -> Bytes {
@@ -135,6 +152,7 @@ impl Keys {
             ("m", node) => u64::from_str_radix(node, 16).ok().map(NodeKey).map(MapKey::Member),
             ("s", _) => Some(MapKey::Shard),
             ("r", _) => Some(MapKey::Rules),
+            ("w", _) => Some(MapKey::Writer),
             _ => None,
         }
     }

@@ -10,6 +10,7 @@ mod error;
 mod etcd;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod history;
 mod keys;
 mod members;
 mod quorum;
@@ -37,6 +38,7 @@ pub use weights::{Shipment, Touched};
 
 use etcd::Etcd;
 use etcd::kv::{Compare, KeyValue, Op, Txn, TxnResponse};
+use history::Signature;
 use keys::Keys;
 use watermark::Guard;
 
@@ -91,32 +93,43 @@ impl Catalog {
     /// Applies `ops` at once, and only to the cluster that was joined. Returns all that they read, in order.
     ///
     /// They may be applied more than once and after this returns, so each write needs its own comparison.
-    async fn transact(&self, ops: Vec<Op>) -> Result<Reply> {
-        let (cluster, refusal) = (self.keys.cluster(), self.keys.refusal());
-        let (founding, shard) = (self.guard.founding(), self.guard.latest_shard());
+    async fn transact(&self, mut ops: Vec<Op>) -> Result<Reply> {
+        let (cluster, refusal, latest) =
+            (self.keys.cluster(), self.keys.refusal(), self.keys.latest_writer());
+        let founding = self.guard.founding();
         let is_sound =
             |record| [Compare::value(cluster.clone(), record), Compare::modified_at(refusal.clone(), 0)];
-        let is_kept =
-            shard.map(|(revision, shard)| Compare::modified_since(self.keys.shard(shard), revision));
+        let is_kept = self.guard.history.latest().map(|it| self.is_kept(it));
         let compare = founding.clone().map(is_sound).into_iter().flatten().chain(is_kept);
+        let signing = self.sign(&mut ops);
+        ops.push(Op::get(latest.clone()));
         let response =
             self.submit(Txn::when(compare, ops, [Op::get(cluster), Op::get(refusal.clone())])).await?;
         if !response.succeeded {
-            return Err(match (response.into_records().pop(), shard) {
-                (Some(reason), _) if reason.key == refusal => {
+            return Err(match response.into_records().pop() {
+                Some(reason) if reason.key == refusal => {
                     self.guard.owes_refusal.store(false, Ordering::Relaxed);
                     self.guard.refuse(format!("a node has found that \"{}\"", reason.value.escape_ascii()))
                 }
-                (Some(record), Some((_, shard))) if Some(&record.value) == founding.as_ref() => {
-                    self.condemn(format!("it has lost a record of shard {shard} that this node has seen"))
-                        .await
+                Some(record) if Some(&record.value) == founding.as_ref() => {
+                    self.condemn("it has lost a write that this node has seen".into()).await
                 }
                 _ => self.guard.refuse("it no longer holds this cluster".into()),
             });
         }
-        let reply = Reply { revision: response.revision(), records: response.into_records() };
-        reply.records.iter().for_each(|record| self.guard.observe_write(record.mod_revision));
+        let mut reply = Reply { revision: response.revision(), records: response.into_records() };
+        let latest = reply.records.pop_if(|record| record.key == latest);
+        // Only a store that has passed every check may be held against another.
+        if founding.is_some() {
+            self.guard.observe(reply.revision);
+            latest.as_ref().map(Signature::of).transpose()?.into_iter().for_each(|it| self.witness(it));
+            signing.answered();
+        }
         Ok(reply)
+    }
+
+    fn is_kept(&self, signature: Signature) -> Compare {
+        Compare::modified_since(self.keys.signature(signature.writer), signature.revision)
     }
 
     /// The record at `key`, as of some moment during the call.
@@ -140,7 +153,6 @@ impl Catalog {
                 let reason = format!("it is at revision {revision}, but this node has seen {floor}");
                 return Err(self.condemn(reason).await);
             }
-            self.guard.observe(revision);
             Ok(response)
         };
         admitted.await.inspect_err(|_| _ = self.failures.fetch_add(1, Ordering::Relaxed))

@@ -104,7 +104,9 @@ impl Catalog {
         let change = |member: Option<&Member>, _| {
             member.map(|member| Member { draining, stopping: false, ..member.clone() })
         };
-        Ok(self.change_member(name, change).await?.is_some())
+        let member = self.change_member(name, change).await?;
+        self.await_note_of_change().await;
+        Ok(member.is_some())
     }
 
     /// Marks the process `me` as about to end, and perhaps as `draining` until then, unless it is draining anyway.

@@ -15,6 +15,12 @@ impl Catalog {
     ///
     /// Even a change that is in effect already writes them once, so that an earlier one cannot land after it.
     pub async fn change_rules(&self, change: impl Fn(&mut Rules)) -> Result<Rules> {
+        let rules = self.write_rules(change).await?;
+        self.await_note_of_change().await;
+        Ok(rules)
+    }
+
+    async fn write_rules(&self, change: impl Fn(&mut Rules)) -> Result<Rules> {
         let key = self.keys.rules();
         let mut record = self.get(key.clone()).await?;
         for race in 0..RACES {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tensorkeel_core::{NodeId, ShardConfig, ShardId, Swap};
 
 use crate::etcd::kv::{Compare, Op, Txn};
+use crate::history::TOKEN_NOTE_TIMEOUT;
 use crate::keys::{decode, encode};
 use crate::{Catalog, CatalogError, Result};
 
@@ -67,9 +68,11 @@ impl Catalog {
         current: &mut BTreeMap<ShardId, ShardConfig>,
     ) -> Result<()> {
         ops.extend(shards.iter().map(|&shard| Op::get(self.keys.shard(shard))));
-        for record in self.transact(ops).await?.records {
+        let records = self.transact(ops).await?.records;
+        let newest = records.iter().map(|record| record.mod_revision).max();
+        self.await_note(newest.unwrap_or(0), TOKEN_NOTE_TIMEOUT).await;
+        for record in records {
             let config: ShardConfig = decode(&record)?;
-            self.guard.observe_shard(config.shard, record.mod_revision);
             current.insert(config.shard, config);
         }
         Ok(())

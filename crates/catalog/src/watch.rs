@@ -9,6 +9,7 @@ use tensorkeel_core::{Member, NodeKey, ShardConfig, ShardId};
 
 use crate::etcd::kv::{KeyValue, Op};
 use crate::etcd::{Changes, Watched};
+use crate::history::{Signature, TOKEN_NOTE_TIMEOUT};
 use crate::keys::{MapKey, decode, decode_member};
 use crate::{Catalog, CatalogError, Result};
 
@@ -98,7 +99,7 @@ impl Follower {
             revision = record.mod_revision;
             batch.add(&self.catalog, record, event.is_delete());
         }
-        Ok(Some(self.deliver(batch, revision)))
+        Ok(Some(self.deliver(batch, revision).await))
     }
 
     async fn list(&mut self) -> Result<Update> {
@@ -108,12 +109,18 @@ impl Follower {
         for record in &reply.records {
             batch.add(&self.catalog, record, false);
         }
-        Ok(self.deliver(batch, reply.revision))
+        Ok(self.deliver(batch, reply.revision).await)
     }
 
-    fn deliver(&mut self, batch: Batch, revision: i64) -> Update {
+    async fn deliver(&mut self, batch: Batch, revision: i64) -> Update {
         self.seen = Some(revision);
         self.catalog.guard.observe(revision);
+        if let Some(signature) = batch.signature.filter(|_| self.catalog.guard.cluster().is_some()) {
+            self.catalog.witness(signature);
+            // Other changes have been noted by those who acknowledged them.
+            let timeout = if batch.shards.is_empty() { Duration::ZERO } else { TOKEN_NOTE_TIMEOUT };
+            self.catalog.await_note(signature.revision, timeout).await;
+        }
         let mut update =
             Update { shards: batch.shards.into_values().collect(), rules: batch.rules, ..Update::default() };
         for (key, member) in batch.members {
@@ -134,6 +141,7 @@ struct Batch {
     members: BTreeMap<NodeKey, Option<Member>>,
     shards: BTreeMap<ShardId, ShardConfig>,
     rules: Option<Rules>,
+    signature: Option<Signature>,
 }
 
 impl Batch {
@@ -147,10 +155,10 @@ impl Batch {
                 self.members.insert(key, Some(member));
             }),
             Some(MapKey::Shard) if !deleted => decode(record).map(|config: ShardConfig| {
-                catalog.guard.observe_shard(config.shard, record.mod_revision);
                 self.shards.insert(config.shard, config);
             }),
             Some(MapKey::Rules) if !deleted => decode(record).map(|rules| self.rules = Some(rules)),
+            Some(MapKey::Writer) if !deleted => Signature::of(record).map(|it| self.signature = Some(it)),
             _ => Ok(()),
         };
         // One damaged record must not hide all the others.

@@ -1,32 +1,28 @@
 //! Refusing a store that has gone backwards.
 //!
 //! An etcd that was restored from a snapshot, or whose member came back with an old disk, forgets
-//! acknowledged writes and then issues their tokens a second time. A node notices when an answer carries
-//! a lower revision than one it has seen, or another cluster's id, or a model that cannot have come from the one it knows.
+//! acknowledged writes and then issues their tokens a second time. A node notices when the store lacks the latest write
+//! that it has seen: see [`crate::history`]. So it does when an answer carries a lower revision than one it has seen, or
+//! another cluster's id, or a model that cannot have come from the one it knows. Those need no writer to have signed.
 //!
-//! The store's revision soon passes the mark again, with a different history. So the node writes its refusal into the
-//! store, where every node finds it from then on. It goes with that history: a restore clears it, and the store's latest
-//! state never had it. If the write fails, the node's disk keeps the refusal until a later life can make it.
-//! That life may meet the latest state, so it writes only into a store that it finds lacking, and refuses any other alone.
-//!
-//! The revision is a tripwire and not a proof: a store may pass the mark before a node asks. Models have no such gap,
-//! because a name that was saved keeps its meaning in every true history. The shard record that was written last closes
-//! the gap for tokens, unless the other history writes that very record too.
+//! Not every node has seen the lost writes. So the node writes its refusal into the store, where every node finds it from
+//! then on. It goes with that history: a restore clears it, and the store's latest state never had it.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tensorkeel_core::weights::{Model, ModelName};
-use tensorkeel_core::{ClusterId, Digest, ShardId};
+use tensorkeel_core::{ClusterId, Digest};
 use tokio::sync::watch;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
+use crate::history::{History, Signature};
 use crate::keys::{decode, encode};
 use crate::{Catalog, CatalogError, Result};
 
@@ -48,10 +44,8 @@ pub struct Watermark {
     pub has_refused: bool,
     /// The latest record of each model that the node has read.
     models: BTreeMap<ModelName, Bytes>,
-    /// The last write of a shard's record that the node has seen, with its revision.
-    latest_shard: Option<(i64, ShardId)>,
-    /// The revision of the newest record that the node has read.
-    latest_write: i64,
+    /// The latest write that the node has seen. Earlier releases signed none.
+    signature: Option<Signature>,
 }
 
 impl Watermark {
@@ -62,7 +56,10 @@ impl Watermark {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
-        let mark = Self::parse(&text);
+        let mark = Self::parse(&text).map(|mark| {
+            let signature = mark.signature.max(Signature::load(data_dir, mark.cluster));
+            Self { revision: mark.revision.max(signature.map_or(0, |it| it.revision)), signature, ..mark }
+        });
         if mark.is_none() {
             // No worse than an empty disk, which a node must survive anyway.
             tracing::warn!(path = %path.display(), "ignored a damaged watermark");
@@ -73,7 +70,7 @@ impl Watermark {
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
-        let rest = encode(&(self.has_refused, &self.models, self.latest_shard, self.latest_write));
+        let rest = encode(&(self.has_refused, &self.models, self.signature));
         let body = [line.as_bytes(), &rest].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::create(&draft)?;
@@ -83,27 +80,24 @@ impl Watermark {
         File::open(data_dir)?.sync_all()
     }
 
+    /// Whether a store that passes every check may still be the one that was refused.
+    fn is_in_doubt(&self) -> bool {
+        self.has_refused && self.signature.is_none()
+    }
+
     /// A line, the rest of the fields and a digest of both. Earlier releases wrote only the line.
     fn parse(file: &[u8]) -> Option<Self> {
         let end = file.iter().position(|&byte| byte == b'\n')?;
         let (cluster, revision) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-        let (has_refused, models, latest_shard, latest_write) = if file.len() == end + 1 {
+        let (has_refused, models, signature) = if file.len() == end + 1 {
             Default::default()
         } else {
             let (body, _) =
                 file.split_last_chunk().filter(|(body, digest)| Digest::of(body).0 == **digest)?;
-            // The zero stands in for the last field, where a mark has none.
-            postcard::from_bytes(&[body.get(end + 1..)?, &[0]].concat()).ok()?
+            postcard::from_bytes(body.get(end + 1..)?).ok()?
         };
-        Some(Self {
-            cluster,
-            revision: revision.parse().ok()?,
-            has_refused,
-            models,
-            latest_shard,
-            latest_write,
-        })
+        Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, signature })
     }
 }
 
@@ -115,28 +109,36 @@ impl Catalog {
         if let Some(mark) = &*guard.unmet.borrow() {
             return Some(Watermark { has_refused, ..mark.clone() });
         }
-        let latest_write = guard.latest_write.load(Ordering::Relaxed);
         // The revision comes last, so that it covers the records.
-        let (models, latest_shard) = (guard.models.borrow().clone(), guard.latest_shard());
-        Some(Watermark {
-            cluster: guard.cluster.get()?.0,
-            revision: *guard.revision.borrow(),
-            has_refused,
-            models,
-            latest_shard,
-            latest_write,
-        })
+        let (models, signature) = (guard.models.borrow().clone(), guard.history.latest());
+        let revision = *guard.revision.borrow();
+        Some(Watermark { cluster: guard.cluster()?, revision, has_refused, models, signature })
     }
 
     /// Saves the watermark in `data_dir` now and soon after each rise, off this thread. Never returns.
-    pub async fn keep_watermark(self, data_dir: PathBuf) {
+    ///
+    /// From this call on, new tokens and acknowledgements wait until they are noted there.
+    pub fn keep_watermark(self, data_dir: PathBuf) -> impl Future<Output = ()> {
+        self.guard.history.expect_notes();
+        async move {
+            // A note counts only beside a watermark, so one whose watermark was deleted is replaced first.
+            let noted = self.save_note(&data_dir).await;
+            let notes = async {
+                self.flush_watermark().await;
+                self.keep_notes(&data_dir, noted).await;
+            };
+            tokio::join!(notes, self.save_rises(&data_dir));
+        }
+    }
+
+    async fn save_rises(&self, data_dir: &Path) {
         let (mut rises, mut news) = (self.guard.revision.subscribe(), self.guard.models.subscribe());
         let mut requests = self.guard.saves_wanted.subscribe();
         loop {
             let wanted = *requests.borrow_and_update();
             rises.mark_unchanged();
             news.mark_unchanged();
-            self.save_watermark(&data_dir).await;
+            self.save_watermark(data_dir).await;
             self.guard.saves_done.send_replace(wanted);
             let rise = async {
                 tokio::time::sleep(SAVE_INTERVAL).await;
@@ -177,14 +179,14 @@ impl Catalog {
         let Some(mark) = mark.filter(|_| reply.records.is_empty()) else {
             return Ok(!reply.records.is_empty());
         };
-        if let Some((revision, shard)) = mark.latest_shard
-            && self.get(self.keys.shard(shard)).await?.is_none_or(|record| record.mod_revision < revision)
+        if let Some(Signature { revision, writer }) = mark.signature
+            && self.get(self.keys.signature(writer)).await?.is_none_or(|it| it.mod_revision < revision)
         {
             return Ok(true);
         }
         let (models, none) = (self.models().await?, Model::default());
         let is_lost = |(name, known)| !models.get(name).unwrap_or(&none).follows(&read(known));
-        Ok(mark.has_refused || reply.revision < mark.revision || mark.models.iter().any(is_lost))
+        Ok(mark.is_in_doubt() || reply.revision < mark.revision || mark.models.iter().any(is_lost))
     }
 
     /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
@@ -192,10 +194,7 @@ impl Catalog {
         self.guard.unmet.send_replace(Some(mark.clone()));
         self.guard.owes_refusal.fetch_or(mark.has_refused, Ordering::Relaxed);
         self.guard.observe(mark.revision);
-        self.guard.observe_write(mark.latest_write);
-        if let Some((revision, shard)) = mark.latest_shard {
-            self.guard.observe_shard(shard, revision);
-        }
+        mark.signature.into_iter().for_each(|signature| self.witness(signature));
         self.guard.models.send_modify(|known| known.clone_from(&mark.models));
         // The revision is checked even if there is no model, and before anything is written.
         self.get(self.keys.cluster()).await?;
@@ -207,24 +206,15 @@ impl Catalog {
                 self.admit_model(name, Some(known), records.iter().find(|it| it.key == key)).await?;
             }
         }
-        if mark.has_refused {
-            return Err(self.refuse_again(mark).await?);
+        if mark.is_in_doubt() {
+            return Err(self.guard.refuse(format!(
+                "this node has refused it before, and cannot tell whether its latest state is back (if it is, \
+                 delete `{FILE_NAME}` in this node's data directory)"
+            )));
         }
+        self.guard.owes_refusal.store(false, Ordering::Relaxed);
         self.guard.unmet.send_replace(None);
         Ok(())
-    }
-
-    /// Refuses a store that has passed the usual checks. It may be the one that was refused, or the latest state.
-    async fn refuse_again(&self, mark: &Watermark) -> Result<CatalogError> {
-        let is_behind = Compare::all_modified_before(self.keys.all(), mark.latest_write);
-        let probe = Txn::when([is_behind], [Op::get(self.keys.cluster())], []);
-        if !self.transact(vec![probe.into()]).await?.records.is_empty() {
-            return Ok(self.condemn("it has lost the newest record that this node has seen".into()).await);
-        }
-        Ok(self.guard.refuse(format!(
-            "this node has refused it before, and cannot tell whether its latest state is back (if it is, \
-             delete `{FILE_NAME}` in this node's data directory)"
-        )))
     }
 
     /// Applies `ops` as [`Self::transact`] does, and returns the record of the model `name` afterwards, with
@@ -274,9 +264,12 @@ impl Catalog {
         let refusal = self.guard.refuse(reason.clone());
         let Some(founding) = self.guard.founding().filter(|_| is_first) else { return refusal };
         let ours = Compare::value(self.keys.cluster(), founding);
+        // A late or repeated request may reach the store's latest state, and must not spoil it.
+        let lacks = |it: Signature| Compare::modified_before(self.keys.signature(it.writer), it.revision);
+        let compare = self.guard.history.latest().map(lacks).into_iter().chain([ours]);
         let (this, write) =
-            (self.clone(), Txn::when([ours], [Op::put(self.keys.refusal(), reason.into())], []));
-        // In a task, because the caller may give up. Retries could reach the store's latest state, and spoil it.
+            (self.clone(), Txn::when(compare, [Op::put(self.keys.refusal(), reason.into())], []));
+        // In a task, because the caller may give up.
         let record = tokio::spawn(async move {
             let is_recorded = this.etcd.call(write).await.is_ok();
             this.guard.owes_refusal.store(!is_recorded, Ordering::Relaxed);
@@ -294,8 +287,7 @@ pub(crate) struct Guard {
     revision: watch::Sender<i64>,
     /// Its receivers are also told when `owes_refusal` has changed.
     models: watch::Sender<BTreeMap<ModelName, Bytes>>,
-    latest_shard: watch::Sender<Option<(i64, ShardId)>>,
-    latest_write: AtomicI64,
+    pub(crate) history: History,
     /// An earlier life's mark, until the store has met it. What a refused store says must not raise the mark.
     unmet: watch::Sender<Option<Watermark>>,
     /// How many flushes have been asked for, and how many of those a finished save has covered.
@@ -309,6 +301,10 @@ impl Guard {
     /// Ties all later calls to the cluster with this founding record.
     pub(crate) fn bind(&self, cluster: ClusterId, record: &[u8]) {
         self.cluster.get_or_init(|| (cluster, Bytes::copy_from_slice(record)));
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.cluster.get().map(|(id, _)| *id)
     }
 
     pub(crate) fn founding(&self) -> Option<Bytes> {
@@ -326,21 +322,6 @@ impl Guard {
             *highest = revision.max(*highest);
             rose
         });
-    }
-
-    pub(crate) fn observe_write(&self, revision: i64) {
-        self.latest_write.fetch_max(revision, Ordering::Relaxed);
-    }
-
-    /// Notes that the record of `shard` was written at `revision`. No such record is ever deleted.
-    pub(crate) fn observe_shard(&self, shard: ShardId, revision: i64) {
-        // First, so that a stale read is known by its revision and not taken for a lost record.
-        self.observe(revision);
-        self.latest_shard.send_modify(|latest| *latest = (*latest).max(Some((revision, shard))));
-    }
-
-    pub(crate) fn latest_shard(&self) -> Option<(i64, ShardId)> {
-        *self.latest_shard.borrow()
     }
 
     /// Refuses the store for the life of this process.

@@ -55,9 +55,6 @@ pub(crate) struct Compare {
     key: Bytes,
     #[prost(oneof = "Operand", tags = "6, 7")]
     operand: Option<Operand>,
-    /// Empty for a single key.
-    #[prost(bytes = "bytes", tag = "64")]
-    end: Bytes,
 }
 
 #[derive(Clone, PartialEq, Oneof)]
@@ -71,7 +68,7 @@ enum Operand {
 impl Compare {
     /// The key was last written at `revision`. Zero means that it does not exist.
     pub(crate) fn modified_at(key: Bytes, revision: i64) -> Self {
-        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)), end: Bytes::new() }
+        Self { relation: 0, target: 2, key, operand: Some(Operand::ModRevision(revision)) }
     }
 
     /// The key was last written at `revision` or later.
@@ -79,14 +76,14 @@ impl Compare {
         Self { relation: 1, ..Self::modified_at(key, revision - 1) }
     }
 
-    /// Every key that starts with `prefix` was last written before `revision`.
-    pub(crate) fn all_modified_before(prefix: Bytes, revision: i64) -> Self {
-        Self { relation: 2, end: prefix_end(&prefix), ..Self::modified_at(prefix, revision) }
+    /// The key was last written before `revision`, or never.
+    pub(crate) fn modified_before(key: Bytes, revision: i64) -> Self {
+        Self { relation: 2, ..Self::modified_at(key, revision) }
     }
 
     /// The key exists and holds `value`.
     pub(crate) fn value(key: Bytes, value: Bytes) -> Self {
-        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)), end: Bytes::new() }
+        Self { relation: 0, target: 3, key, operand: Some(Operand::Value(value)) }
     }
 }
 
@@ -145,6 +142,15 @@ impl Op {
 
     pub(crate) fn delete(key: Bytes) -> Self {
         Self { step: Some(Step::Delete(Range { key, end: Bytes::new() })) }
+    }
+
+    /// Whether it may change a key that starts with `prefix`.
+    pub(crate) fn writes_under(&self, prefix: &[u8]) -> bool {
+        match &self.step {
+            Some(Step::Put(Put { key, .. }) | Step::Delete(Range { key, .. })) => key.starts_with(prefix),
+            Some(Step::Txn(txn)) => txn.success.iter().chain(&txn.failure).any(|op| op.writes_under(prefix)),
+            Some(Step::Get(_)) | None => false,
+        }
     }
 }
 

@@ -110,12 +110,12 @@ async fn a_refusal_that_could_not_be_written_does_not_spoil_the_latest_state() -
         returning.remembered = catalog.watermark();
     };
     live(switch(&old, b"it is at revision", None).await?).await;
-    // The old state overtakes the latest, and the node can no longer tell which is which.
+    // The old state overtakes the latest.
     (0..3).try_for_each(|_| write_elsewhere(&old))?;
     persist(async || connect(&old.endpoints()).join(&applicant("b")).await).await?;
     live(old.endpoints()).await;
 
-    live(latest.endpoints()).await;
+    persist(async || connect(&latest.endpoints()).join(&returning).await).await?;
 
     persist(async || connect(&latest.endpoints()).join(&applicant("c")).await).await?;
     Ok(())
@@ -157,19 +157,63 @@ async fn a_store_that_has_forgotten_a_token_is_refused_although_its_revision_has
     Ok(())
 }
 
-/// Expected to fail: the README lists it as a known issue.
 #[tokio::test]
-#[should_panic(expected = "the store was accepted")]
-async fn a_store_is_refused_although_it_has_issued_a_forgotten_token_again() {
-    let etcd = start_etcd(1).await.unwrap();
-    let (issuer, _) = lose_a_token(&etcd).await.unwrap();
-    let (rival, again) =
-        (connect(&etcd.endpoints()), [Swap { old: Some(config(0, 1, 1)), new: vec![config(0, 2, 2)] }]);
-    persist(async || rival.swap(&again).await).await.unwrap();
+async fn a_store_is_refused_although_it_has_issued_a_forgotten_token_again() -> Result<()> {
+    for witness in ["issuer", "watcher", "restarted watcher"] {
+        let (etcd, data_dir) = (start_etcd(1).await?, tempfile::tempdir()?);
+        let (issuer, watcher) = lose_a_token(&etcd).await?;
+        watcher.watermark().unwrap().save(data_dir.path())?;
+        let returning = Applicant { remembered: Watermark::load(data_dir.path())?, ..applicant("b") };
+        let rival = connect(&etcd.endpoints());
+        let again = [Swap { old: Some(config(0, 1, 1)), new: vec![config(0, 2, 2)] }];
+        persist(async || rival.swap(&again).await).await?;
+        assert!(persist(async || rival.has_gone_backwards(returning.remembered.as_ref()).await).await?);
 
-    let outcome = persist(async || issuer.declare_intent(node(1), &[]).await).await;
+        let outcome = persist(async || match witness {
+            "issuer" => issuer.declare_intent(node(1), &[]).await.map(drop),
+            "watcher" => watcher.declare_intent(node(2), &[]).await.map(drop),
+            _ => connect(&etcd.endpoints()).join(&returning).await.map(drop),
+        });
 
-    assert!(is_refusal(outcome), "the store was accepted");
+        assert!(is_refusal(outcome.await), "the store was accepted by the {witness}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_could_not_write_its_refusal_accepts_the_latest_state_although_a_host_was_forgotten()
+-> Result<()> {
+    let (latest, old, returning) = two_states().await?;
+    let (witness, operator) = (connect(&latest.endpoints()), connect(&latest.endpoints()));
+    persist(async || witness.join(&returning).await).await?;
+    let dead = persist(async || connect(&latest.endpoints()).join(&applicant("b")).await).await?.member;
+    persist(async || witness.member(&dead.name).await).await?;
+    persist(async || operator.forget(&dead).await).await?;
+    let returning = Applicant { remembered: witness.watermark(), ..returning };
+    let refuser = connect(&switch(&old, b"it is at revision", None).await?);
+    assert!(is_refusal(persist(async || refuser.join(&returning).await).await));
+    let returning = Applicant { remembered: refuser.watermark(), ..returning };
+
+    let next_life = connect(&latest.endpoints());
+    assert!(!persist(async || next_life.has_gone_backwards(returning.remembered.as_ref()).await).await?);
+    persist(async || next_life.join(&returning).await).await?;
+
+    assert!(!next_life.watermark().unwrap().has_refused);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_revision_of_a_refused_store_is_not_held_against_the_latest_state() -> Result<()> {
+    let (latest, old, returning) = two_states().await?;
+    (0..3).try_for_each(|_| write_elsewhere(&old))?;
+    let running = connect(&switch(&latest, b"/intent/", Some(&old)).await?);
+    persist(async || running.join(&returning).await).await?;
+    persist(async || running.swap(&[create(&config(0, 1, 1))]).await).await?;
+    assert!(is_refusal(persist(async || running.declare_intent(node(1), &[]).await).await));
+
+    let returning = Applicant { remembered: running.watermark(), ..returning };
+    persist(async || connect(&latest.endpoints()).join(&returning).await).await?;
+    Ok(())
 }
 
 #[tokio::test]

@@ -43,12 +43,19 @@ async fn a_restarted_node_is_somebody_else_and_outlives_word_of_its_death() -> R
 }
 
 #[tokio::test]
-async fn no_key_is_left_by_a_nodes_lives_once_it_is_forgotten() -> Result<()> {
+async fn no_key_but_a_signature_is_left_by_a_nodes_lives_once_it_is_forgotten() -> Result<()> {
     let etcd = start_etcd(1).await?;
     let catalog = connect(&etcd.endpoints());
-    let has_keys = |count: u32| -> Result<bool> {
-        let all = r#"{"key": "AA==", "range_end": "AA==", "count_only": true}"#;
-        Ok(post(&etcd.endpoints()[0], "range", all)?.contains(&format!(r#""count":"{count}""#)))
+    let count = |from: &str, to: &str| -> Result<u32> {
+        let range = format!(r#"{{"key": "{from}", "range_end": "{to}", "count_only": true}}"#);
+        let answer = post(&etcd.endpoints()[0], "range", &range)?;
+        Ok(answer.split(r#""count":""#).nth(1).and_then(|it| it.split('"').next()).unwrap_or("0").parse()?)
+    };
+    let has_keys = |wanted: u32| -> Result<bool> {
+        // Under `/tensorkeel/history/`: the latest writer, the founder, and this process once it had joined.
+        let history = count("L3RlbnNvcmtlZWwvaGlzdG9yeS8=", "L3RlbnNvcmtlZWwvaGlzdG9yeTA=")?;
+        // One more names the latest writer of the map.
+        Ok(history <= 3 && count("AA==", "AA==")? == wanted + history + 1)
     };
     let mut lives = Vec::new();
     for _ in 0..3 {

@@ -1,5 +1,7 @@
 //! etcd members that come back with an old or an empty disk.
 
+use std::time::Instant;
+
 use tensorkeel_catalog::Watermark;
 use tensorkeel_cluster::{Disk, Members};
 use tensorkeel_core::weights::{Blob, Model, Upload, UploadId, UploadState};
@@ -159,6 +161,40 @@ async fn a_store_that_has_forgotten_a_version_is_refused_although_its_revision_h
         } else {
             assert!(is_refusal(persist(async || holder.model(&"smol".parse().unwrap()).await).await));
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_a_node_acknowledges_or_acts_on_is_noted_on_its_disk_first() -> Result<()> {
+    for write in ["drain", "rules", "token", "another's token"] {
+        let (etcd, data_dir) = (start_etcd(1).await?, tempfile::tempdir()?);
+        let [witness, other] = [(); 2].map(|()| connect(&etcd.endpoints()));
+        let me = persist(async || witness.join(&applicant("a")).await).await?.member;
+        let keeper = tokio::spawn(witness.clone().keep_watermark(data_dir.path().to_owned()));
+        let mut updates = witness.watch();
+        next(&mut updates).await;
+        witness.flush_watermark().await;
+        let seen = witness.watermark().unwrap().revision;
+
+        let (began, issue) = (Instant::now(), [create(&config(0, 1, 1))]);
+        persist(async || match write {
+            "drain" => witness.set_draining(&me.name, true).await.map(drop),
+            "rules" => {
+                witness.change_rules(|rules| _ = rules.disabled.insert(me.name.clone())).await.map(drop)
+            }
+            "token" => witness.swap(&issue).await.map(drop),
+            _ => other.swap(&issue).await.map(drop),
+        })
+        .await?;
+        if write == "another's token" {
+            next(&mut updates).await;
+        }
+        keeper.abort();
+
+        // A slow disk is not waited for, so a slow call proves nothing.
+        let is_slow = began.elapsed() >= Duration::from_millis(100);
+        assert!(is_slow || Watermark::load(data_dir.path())?.unwrap().revision > seen, "{write}");
     }
     Ok(())
 }
