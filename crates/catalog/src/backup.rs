@@ -18,6 +18,7 @@ use tensorkeel_core::{ClusterId, Digest, Member};
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::keys::{decode, decode_member, encode};
 use crate::members::{FORMAT, Founding, RESTORING};
+use crate::model_record::{decode_model, encode_model};
 use crate::{Catalog, CatalogError, Result};
 
 const MAGIC: &[u8] = b"tensorkeel catalog\n";
@@ -109,7 +110,7 @@ impl Catalog {
             uploads.binary_search_by_key(&placement_group.id.upload, |upload| upload.id).is_ok()
         });
         let model = |record| {
-            let mut model: Model = decode(record)?;
+            let mut model = decode_model(record)?;
             model.versions.retain(|_, upload| upload.state != UploadState::Open);
             Ok((keys.model_name(record)?, model))
         };
@@ -150,9 +151,9 @@ impl Catalog {
         let mut records = self.records_of(backup).peekable();
         while records.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::new(), 0);
-            while let Some((key, value)) =
-                records.next_if(|_| batch.len() < MAX_BATCH_RECORDS && bytes < MAX_BATCH_BYTES)
-            {
+            while let Some((key, value)) = records.next_if(|(_, value)| {
+                batch.is_empty() || batch.len() < MAX_BATCH_RECORDS && bytes + value.len() <= MAX_BATCH_BYTES
+            }) {
                 bytes += value.len();
                 batch.push(Op::put(key, value));
             }
@@ -184,7 +185,8 @@ impl Catalog {
 
     fn records_of(&self, backup: &Backup) -> impl Iterator<Item = (Bytes, Bytes)> {
         let rules = backup.rules.iter().map(|rules| (self.keys.rules(), rules.clone()));
-        let models = backup.models.iter().map(|(name, model)| (self.keys.model(name), encode(model)));
+        let models =
+            backup.models.iter().map(|(name, model)| (self.keys.model(name), encode_model(name, model)));
         let uploads = backup.uploads.iter().map(|upload| (self.keys.upload(upload.id), encode(upload)));
         let placement_groups = backup
             .placement_groups

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use tensorkeel_core::ShardConfig;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::weights::{Model, PlacementGroup, Upload};
+use tensorkeel_core::weights::{PlacementGroup, Upload};
 
 use crate::DEFAULT_PREFIX;
 use crate::etcd::kv::KeyValue;
 use crate::keys::{Keys, decode, decode_member};
 use crate::members::Founding;
+use crate::model_record::decode_model;
 
 /// Reads `bytes` as a key of each kind, and as a record of each kind.
 pub fn read_record(bytes: &[u8]) {
@@ -16,5 +17,5 @@ pub fn read_record(bytes: &[u8]) {
     let record = KeyValue { key: [&keys.models(), bytes].concat().into(), mod_revision: 1, value };
     let _ = (keys.parse(&[&keys.map(), bytes].concat()), keys.model_name(&record), Founding::read(&record));
     let _ = (decode_member(&record), decode::<ShardConfig>(&record), decode::<Rules>(&record));
-    let _ = (decode::<Model>(&record), decode::<Upload>(&record), decode::<PlacementGroup>(&record));
+    let _ = (decode_model(&record), decode::<Upload>(&record), decode::<PlacementGroup>(&record));
 }

@@ -13,6 +13,7 @@ pub mod fuzzing;
 mod history;
 mod keys;
 mod members;
+mod model_record;
 mod quorum;
 mod receipt;
 mod rules;

@@ -23,7 +23,8 @@ use tokio::sync::watch;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::history::{History, Signature};
-use crate::keys::{decode, encode};
+use crate::keys::encode;
+use crate::model_record::decode_model;
 use crate::{Catalog, CatalogError, Result};
 
 const FILE_NAME: &str = "watermark";
@@ -239,7 +240,7 @@ impl Catalog {
         floor: Option<&Bytes>,
         record: Option<&KeyValue>,
     ) -> Result<Model> {
-        let model = record.map_or(Ok(Model::default()), decode)?;
+        let model = record.map_or(Ok(Model::default()), decode_model)?;
         if floor == record.map(|record| &record.value) {
             return Ok(model);
         }

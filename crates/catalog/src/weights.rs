@@ -13,11 +13,14 @@ use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadI
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::keys::{decode, encode, encode_member};
+use crate::model_record::{decode_model, encode_model};
 use crate::receipt::Receipt;
 use crate::{Catalog, Result};
 
 /// How many members one transaction compares. etcd allows 128 comparisons, nested ones included.
 const MAX_COMPARED_MEMBERS: usize = 100;
+/// A larger record is compared by its revision, which takes a read. A request has no room for the largest twice.
+const MAX_COMPARED_BYTES: usize = 256 << 10;
 const WATCH_RETRY: Duration = Duration::from_secs(1);
 
 /// An upload and its placement groups, at one moment.
@@ -47,7 +50,11 @@ impl Catalog {
     /// Every model that has had a version or an upload.
     pub async fn models(&self) -> Result<BTreeMap<ModelName, Model>> {
         let reply = self.transact(vec![Op::get_prefix(self.keys.models())]).await?;
-        reply.records.iter().map(|record| Ok((self.keys.model_name(record)?, decode(record)?))).collect()
+        reply
+            .records
+            .iter()
+            .map(|record| Ok((self.keys.model_name(record)?, decode_model(record)?)))
+            .collect()
     }
 
     /// The upload `id` and its placement groups, or `None` if the store has never heard of it.
@@ -88,16 +95,21 @@ impl Catalog {
         }
 
         let key = self.keys.model(name);
-        let mut writes = vec![Op::put(key.clone(), encode(after))];
+        let mut writes = vec![Op::put(key.clone(), encode_model(name, after))];
         for upload in uploads {
             writes.push(Op::put(self.keys.upload(upload.id), encode(upload)));
             if upload.state == UploadState::Deleted {
                 writes.push(Op::delete_prefix(self.keys.placement_groups(upload.id)));
             }
         }
-        let same = match before.generation {
-            0 => Compare::modified_at(key, 0),
-            _ => Compare::value(key, encode(before)),
+        let same = match encode_model(name, before) {
+            _ if before.generation == 0 => Compare::modified_at(key, 0),
+            value if value.len() <= MAX_COMPARED_BYTES => Compare::value(key, value),
+            value => {
+                // No record is at revision -1. The request is still made, for what it reads.
+                let record = self.get(key.clone()).await?.filter(|record| record.value == value);
+                Compare::modified_at(key, record.map_or(-1, |record| record.mod_revision))
+            }
         };
         let receipt = (before.aliases != after.aliases)
             .then(|| Receipt::new(&self.keys, Some(name), after.generation, &encode(after)));

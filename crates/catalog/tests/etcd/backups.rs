@@ -69,3 +69,45 @@ async fn a_restore_that_knows_nothing_of_an_earlier_one_is_refused_until_it_is_t
     catalog(2).join(&same_disk).await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn a_model_with_4000_of_the_longest_names_can_be_edited_and_restored() -> Result<()> {
+    let etcd = start_etcd(1).await?;
+    let catalog = connect(&etcd.endpoints());
+    persist(async || catalog.join(&applicant("a")).await).await?;
+    let long = |number: u64| VersionName::new(&format!("{number:0128}")).unwrap();
+    let mut models = Vec::new();
+    for versions in [1000, 4000, 1] {
+        let name = ModelName::new(long(versions).as_str())?;
+        let upload = |number| Upload {
+            id: UploadId(u64::MAX - number),
+            model: name.clone(),
+            version: long(number),
+            manifest: Blob::of(&number.to_le_bytes()),
+            shards: 16_384,
+            bytes: 1 << 52,
+            state: UploadState::Saved,
+        };
+        let first = Model {
+            generation: 1,
+            versions: (0..versions).map(|number| (long(number), upload(number))).collect(),
+            aliases: (versions..4000).map(|number| (long(number), long(0))).collect(),
+            ..Model::default()
+        };
+        let [second, late] = [2, 3].map(|generation| Model { generation, ..first.clone() });
+        let swap = async |before, after| {
+            persist(async || catalog.swap_model(&name, before, after, &[], &[]).await).await
+        };
+        let none = Model::default();
+        assert!(swap(&none, &first).await? == first && swap(&first, &second).await? == second);
+        assert!(swap(&first, &late).await? == second);
+        models.push((name, second));
+    }
+
+    let operator = connect(&etcd.endpoints());
+    let backup = persist(async || operator.back_up().await).await?;
+    persist(async || operator.restore(&backup, 1, 0).await).await?;
+
+    assert!(persist(async || operator.models().await).await? == models.into_iter().collect());
+    Ok(())
+}
