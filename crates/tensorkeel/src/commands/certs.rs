@@ -94,7 +94,7 @@ impl fmt::Display for Report {
             "    --client-crl-file={etcd}/{REVOCATION_FILE} --peer-crl-file={etcd}/{REVOCATION_FILE}"
         )?;
         writeln!(f, "    --peer-cert-allowed-cn={ETCD_NAME}")?;
-        writeln!(f, "    {COMPACTION_FLAGS}")
+        writeln!(f, "    --pre-vote {COMPACTION_FLAGS}")
     }
 }
 
@@ -115,5 +115,18 @@ impl fmt::Display for Revocation {
             f,
             "Nodes then end the holder's connections. etcd refuses only new ones: restart its members in turn."
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flags_for_etcd_keep_a_returning_member_from_forcing_an_election() {
+        let [authority, node, operator, etcd] = Default::default();
+        let report = Report { authority, nodes: vec![node], operator, etcd };
+
+        assert!(report.to_string().split_whitespace().any(|flag| flag == "--pre-vote"));
     }
 }
