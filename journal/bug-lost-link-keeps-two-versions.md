@@ -8,6 +8,6 @@
 
 **Test.** `the_first_version_wins_again_after_the_shard_of_its_key_was_lost` and `a_host_gives_up_a_version_whose_key_was_won_again_after_its_shard_was_lost` in `cluster/versions.rs`.
 
-**Cost.** After such a loss, each holder makes a lookup and perhaps a commit for each chunk that begins in that shard. Chunks in the middle of a put get links too.
+**Cost.** After such a loss, each holder makes a lookup and perhaps a commit for each chunk that begins in that shard.
 
-**Still open.** The earlier chain still lists the chunk, since a chain only grows, and a host that copies the chain later does not know of the loss. It can read the earlier version from the drives: `known_issues/lost-link-version-stays-on-disk.py`.
+A host that copied the chain later [could still read the earlier version](bug-lost-link-version-stays-on-disk.md).

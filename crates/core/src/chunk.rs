@@ -43,6 +43,9 @@ pub struct ChunkRef {
     pub first_key: KeyHash,
     /// The drives that it was meant for when it was appended. That is a hint, and is left out of comparisons.
     pub stripe: Option<Stripe>,
+    /// If a put began with it: a generation of its first key's shard, no later than the one in which it won that key.
+    /// It is left out of comparisons too.
+    pub claimed_in: Option<NonZeroU32>,
 }
 
 /// A few hosts' drives, named by the place on the ring of members at which they begin.
@@ -58,16 +61,17 @@ impl ChunkRef {
             bytes: blocks.iter().map(|block| block.len).sum(),
             first_key: KeyHash::of(blocks[0].key.as_bytes()),
             stripe: None,
+            claimed_in: None,
         }
     }
 
     /// Refers to a chunk of which only the id and size matter, as in a model or a test.
     pub fn bare(id: ChunkId, blocks: u32, bytes: u32) -> Self {
-        Self { id, blocks, bytes, first_key: KeyHash::of(&id.0.0), stripe: None }
+        Self { id, blocks, bytes, first_key: KeyHash::of(&id.0.0), stripe: None, claimed_in: None }
     }
 }
 
-/// The id fixes the other fields, apart from the stripe. An append may be repeated from a host with another one.
+/// The id fixes the other fields, apart from the stripe and the claim. An append may be repeated from a host with others.
 impl PartialEq for ChunkRef {
     fn eq(&self, other: &Self) -> bool {
         (self.id, self.blocks) == (other.id, other.blocks)

@@ -68,10 +68,16 @@ impl Search<'_> {
         let chain = |head| SessionId::chain(&self.query.namespace, head);
         let answers = |chain: &SessionId| !self.prefixes.directory.is_down(chain.slot());
         let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));
-        let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)).filter(answers));
+        let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
         let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
-        // If the shard does not answer, an earlier copy here may still do.
-        join_all(unlisted.iter().map(|chain| self.prefixes.sessions.list(chain, deadline))).await;
+        let list = async |chain| {
+            // If the shard does not answer, an earlier copy here may still do.
+            if answers(chain) {
+                drop(self.prefixes.sessions.list(chain, deadline).await);
+            }
+            self.prefixes.relink(chain).await
+        };
+        join_all(unlisted.iter().map(list)).await;
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
@@ -168,8 +174,12 @@ impl Search<'_> {
     /// Fetches or describes the chunks of a chain that the query needs, and says which those were.
     async fn request(&mut self, head: KeyId, middles: &HashMap<usize, usize>) -> Vec<ChunkId> {
         let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
-        let mut positions = Vec::new();
+        let (mut positions, unlinked) = (Vec::new(), prefixes.sessions.unlinked(&chain));
         let is_needed = |index, chunk: &ChunkRef| {
+            // Another put may have won its key.
+            if unlinked.iter().any(|put| put.chunks.contains(&index)) {
+                return false;
+            }
             let position = self.position_of(chunk.first_key).or_else(|| middles.get(&index).copied());
             // The same chunk is asked for again, since this chain may know other holders.
             let is_open = |position: &usize| {

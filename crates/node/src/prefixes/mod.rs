@@ -47,7 +47,7 @@ pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
 use tensorkeel_core::{KeyId, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_transport::Links;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -78,6 +78,7 @@ pub(crate) struct Prefixes {
     long_matching: Mutex<()>,
     lookups: Cell<u64>,
     generations: Generations,
+    has_lost_shard: Notify,
 }
 
 impl Prefixes {
@@ -123,10 +124,12 @@ impl Prefixes {
             long_matching,
             lookups,
             generations,
+            has_lost_shard: Notify::new(),
         });
 
         spawn_local(this.clone().check_new_heirs());
         spawn_local(this.clone().check_all_heirs());
+        spawn_local(this.clone().relink_all());
         let prefixes = this.clone();
         this.peers.serve(move |from, question| prefixes.clone().answer(from, question));
         let prefixes = this.clone();
@@ -193,7 +196,7 @@ impl Prefixes {
                 self.announcer.recheck(shard);
                 self.disk_keys.recheck(shard);
                 if self.generations.has_changed(shard) {
-                    self.relink(shard);
+                    self.has_lost_shard.notify_one();
                 }
             }
             News::Members => {

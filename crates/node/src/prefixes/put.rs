@@ -3,6 +3,7 @@
 //! Keys that have a version already keep it, and the rest of the call is then a put of its own.
 
 use std::convert::identity;
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
@@ -124,6 +125,9 @@ impl Prefixes {
             self.lineage(piece, key, &new[0]);
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
+        let generation =
+            self.directory.machine().topology().shard_at(key.slot()).map(|it| it.token.generation);
+        let claimed_in = NonZeroU32::new(generation.unwrap_or(1));
         let mut displaced = Vec::new();
         // An append drops the chunks that follow a rival, unless they are here.
         let mut _recovered;
@@ -144,7 +148,7 @@ impl Prefixes {
                     if let Some(origin) = unconfirmed.take() {
                         sessions.keep_listed(&origin, &mut before, deadline).await;
                     }
-                    sessions.create_chain(&chain(head), &before, new, deadline).await?
+                    sessions.create_chain(&chain(head), &before, new, claimed_in, deadline).await?
                 }
                 PutStep::Open(head) => sessions.open_chain(&chain(head), deadline).await?,
                 PutStep::Link(op) => {
@@ -159,12 +163,22 @@ impl Prefixes {
                     sessions.read_reply(&chain(head), true, deadline).await?
                 }
                 PutStep::Append(head, epoch) => {
-                    let outcome = sessions.extend_chain(&chain(head), epoch, &putting, new, deadline).await?;
+                    let outcome = sessions
+                        .extend_chain(&chain(head), epoch, &putting, new, claimed_in, deadline)
+                        .await?;
                     step = putting.appended(outcome.is_some());
                     displaced = outcome.unwrap_or_default();
                     continue;
                 }
                 PutStep::Probe(head) | PutStep::Recover(head, _) => {
+                    if !Box::pin(self.relink(&chain(head))).await
+                        && sessions.unlinked(&chain(head)).iter().any(|it| it.first.first_key == first_key)
+                    {
+                        // Only the key's shard can say whether this chain still has it.
+                        (putting, step) =
+                            Putting::new(self.peers.me(), namespace, first_key, Predecessor::None);
+                        continue;
+                    }
                     if let PutStep::Recover(_, first) = step {
                         _recovered = Some(sessions.recover_chain(&chain(head), first, deadline).await?);
                     }

@@ -1,5 +1,6 @@
 //! Appends and truncates: one commit, whatever they cover.
 
+use std::num::NonZeroU32;
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{Append, Handle};
@@ -43,7 +44,8 @@ impl Sessions {
                 Box::pin(self.agrees(&session, self.with_all_holders(&session), at, &new, deadline)).await;
         }
         let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
-        let outcome = self.drive_append(lock, appending, &chunks, || agreement == Ok(true), deadline).await?;
+        let outcome =
+            self.drive_append(lock, appending, &chunks, &[], || agreement == Ok(true), deadline).await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
             (Verdict::Conflict, Err(unknown)) => unknown,
@@ -54,11 +56,14 @@ impl Sessions {
     }
 
     /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
+    ///
+    /// `claims` are the [`claimed_in`](tensorkeel_core::ChunkRef::claimed_in) of the first of `chunks`.
     pub(super) async fn drive_append(
         self: &Rc<Self>,
         mut lock: SessionLock,
         mut appending: Appending,
         chunks: &[Chunk],
+        claims: &[Option<NonZeroU32>],
         agrees: impl Fn() -> bool,
         deadline: Instant,
     ) -> Result<Result<u32, Verdict>> {
@@ -66,7 +71,8 @@ impl Sessions {
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let follows_disk =
             self.holdings.with_copy(&session, |copy| follows_disk(copy, appending.at(), blocks));
-        let listing = self.listing_of(chunks, follows_disk.flatten());
+        let mut listing = self.listing_of(chunks, follows_disk.flatten());
+        listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);
         let len = loop {

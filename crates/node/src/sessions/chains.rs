@@ -3,6 +3,8 @@
 //! A chain is not read by position, and may list chunks that nobody needs any more. So a chunk that cannot be had
 //! makes no other useless, and a chain has arrived on a node once its former homes have said that they lack the rest.
 
+use std::num::NonZeroU32;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -34,6 +36,15 @@ pub(crate) struct Lineage {
     pub(crate) chain: Option<SessionId>,
     /// The other node at which they are at home, if any.
     pub(crate) home: Option<NodeId>,
+}
+
+/// A put in a local copy, whose link may have been lost with the shard of its first key.
+pub(crate) struct Unlinked {
+    /// The indices of its chunks.
+    pub(crate) chunks: Range<usize>,
+    pub(crate) first: ChunkRef,
+    /// The generation that the shard has now.
+    generation: u32,
 }
 
 impl Sessions {
@@ -83,10 +94,12 @@ impl Sessions {
         chain: &SessionId,
         inherited: &[ChunkRef],
         new: &[Chunk],
+        claimed_in: Option<NonZeroU32>,
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.lock(chain, deadline).await?;
-        let listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
+        let mut listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
+        listing[0].claimed_in = claimed_in;
         let op = SessionOp::Create([inherited, &listing].concat());
         let reply = self.commit(lock, op, new.to_vec(), deadline).await?.0;
         self.holdings.store.disks().throttle(&listing, deadline).await;
@@ -195,6 +208,7 @@ impl Sessions {
         epoch: Stamp,
         putting: &Putting,
         new: &[Chunk],
+        claimed_in: Option<NonZeroU32>,
         deadline: Instant,
     ) -> Result<Option<Vec<Chunk>>> {
         let lock = self.lock(chain, deadline).await?;
@@ -204,14 +218,19 @@ impl Sessions {
                 resident(held).is_some_and(|it| it.whole().first_key == held.chunk.first_key)
             };
             let (at, kept) = putting.place(copy, epoch, is_here)?;
-            Some((copy.handle(), at, Vec::from_iter(kept.into_iter().filter_map(resident))))
+            let kept = kept.into_iter().filter_map(|held| Some((resident(held)?, held.chunk.claimed_in)));
+            Some((copy.handle(), at, Vec::from_iter(kept)))
         });
         let Some((handle, at, mut kept)) = place.flatten() else { return Ok(None) };
-        kept.retain(|kept| new.iter().all(|chunk| chunk.id() != kept.id()));
+        kept.retain(|(kept, _)| new.iter().all(|chunk| chunk.id() != kept.id()));
+        let mut claims = vec![None; new.len()];
+        claims[0] = claimed_in;
+        claims.extend(kept.iter().map(|(_, claim)| *claim));
+        let kept = Vec::from_iter(kept.into_iter().map(|(chunk, _)| chunk));
         let chunks = [new, &kept].concat();
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
-        Ok(self.drive_append(lock, appending, &chunks, || false, deadline).await?.ok().map(|_| kept))
+        Ok(self.drive_append(lock, appending, &chunks, &claims, || false, deadline).await?.ok().map(|_| kept))
     }
 
     /// A put has stored `new` in `chain`, after the chunks `before`. Returns the index of its first chunk there.
@@ -285,6 +304,41 @@ impl Sessions {
 
     fn is_given_up(&self, chain: &SessionId, index: usize, chunk: &ChunkRef) -> bool {
         self.holdings.given_up.borrow().get(chain).is_some_and(|all| all.contains(&(index, chunk.id)))
+    }
+
+    /// The puts in the copy of `chain` that have been neither given up nor [confirmed](Self::note_linked) since their loss.
+    ///
+    /// A chain whose own shard was lost has none. It has ended, and its copies go anyway.
+    pub(crate) fn unlinked(&self, chain: &SessionId) -> Vec<Unlinked> {
+        let (machine, linked) = (self.directory.machine(), self.holdings.linked.borrow());
+        let generation_at = |slot| machine.topology().shard_at(slot).map_or(0, |it| it.token.generation);
+        let puts = self.holdings.with_copy(chain, |copy| {
+            let (mut puts, mut end) = (Vec::new(), copy.chunks().len());
+            if copy.handle().epoch.generation < generation_at(chain.slot()) {
+                return puts;
+            }
+            for (index, first) in copy.chunks().iter().map(|held| held.chunk).enumerate().rev() {
+                let Some(claimed_in) = first.claimed_in else { continue };
+                let chunks = index..std::mem::replace(&mut end, index);
+                let generation = generation_at(first.first_key.within(&chain.namespace).slot());
+                if claimed_in.get() < generation
+                    && !self.is_given_up(chain, index, &first)
+                    && linked.get(chain).and_then(|all| all.get(&(index, first.id))) != Some(&generation)
+                {
+                    puts.push(Unlinked { chunks, first, generation });
+                }
+            }
+            puts
+        });
+        puts.unwrap_or_default()
+    }
+
+    /// No other version has won the first key of `put`.
+    pub(crate) fn note_linked(&self, chain: &SessionId, put: &Unlinked) {
+        if self.role(chain).is_some() {
+            let mut linked = self.holdings.linked.borrow_mut();
+            linked.entry(chain.clone()).or_default().insert((put.chunks.start, put.first.id), put.generation);
+        }
     }
 
     /// The epoch of the copy of `chain`, and its chunks.

@@ -23,6 +23,8 @@ use crate::store::{Arrival, Cached, Purpose, Store, Want};
 /// The most holders that are asked for one chunk. A popular prompt has hundreds.
 pub(super) const MAX_SOURCES: usize = 8;
 
+/// A chunk of a copy, with its index.
+type Listed = (usize, ChunkId);
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
 /// Every local copy of a session.
@@ -38,7 +40,9 @@ pub(crate) struct Holdings {
     replicas: RefCell<HashSet<SessionId>>,
     users: RefCell<HashMap<SessionId, Users>>,
     /// The chunks that chains list although their keys have been stored again, with their indices.
-    pub(super) given_up: RefCell<HashMap<SessionId, HashSet<(usize, ChunkId)>>>,
+    pub(super) given_up: RefCell<HashMap<SessionId, HashSet<Listed>>>,
+    /// The first chunks of puts that still have their keys after the loss of those keys' shards, with the new generations.
+    pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
 }
 
 /// How many use a session, and the tickets of its turns.
@@ -82,8 +86,19 @@ pub(crate) struct Gathered {
 
 impl Holdings {
     pub(super) fn new(copies: Copies<Cached>, clock: Clock, store: Rc<Store>) -> Self {
-        let (locks, watcher, change, replicas, users, given_up) = Default::default();
-        Self { copies: RefCell::new(copies), locks, clock, store, watcher, change, replicas, users, given_up }
+        let (locks, watcher, change, replicas, users, given_up, linked) = Default::default();
+        Self {
+            copies: RefCell::new(copies),
+            locks,
+            clock,
+            store,
+            watcher,
+            change,
+            replicas,
+            users,
+            given_up,
+            linked,
+        }
     }
 
     /// Looks at the copy of a session, if there is one.
@@ -150,6 +165,7 @@ impl Holdings {
         copy.into_iter().for_each(|copy| self.classify(session, copy));
         if copy.is_none() {
             self.given_up.borrow_mut().remove(session);
+            self.linked.borrow_mut().remove(session);
         }
         self.change.notify_waiters();
         if let Some(watcher) = self.watcher.get() {

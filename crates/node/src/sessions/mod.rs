@@ -29,7 +29,7 @@ use std::time::Duration;
 
 pub(crate) use admission::Fetching;
 pub(crate) use by_key::{LocalCopy, Part};
-pub(crate) use chains::Lineage;
+pub(crate) use chains::{Lineage, Unlinked};
 use foldhash::HashMap;
 pub(crate) use holdings::InUse;
 use holdings::{Holdings, resident};

@@ -121,13 +121,44 @@ struct Straddling {
     shard: ShardConfig,
     /// Their loss takes that shard.
     hosts: [usize; 2],
+    first: Range<u32>,
     second: Range<u32>,
     versions: Vec<Version>,
 }
 
 impl Straddling {
     async fn start(len: u32) -> Result<Self> {
-        let cluster = Fixture::without_spares(options(7)).await?;
+        Self::with(options(7), len).await
+    }
+
+    /// Only the drives have the conversation, and the shard is lost. Returns the hosts that have not been restarted too.
+    async fn on_disk_and_unlinked() -> Result<(Self, Vec<Cache>)> {
+        let scene = Self::with(ClusterOptions { disk_bytes: 64 << 20, ..options(7) }, 4).await?;
+        let cluster = &scene.cluster;
+        for client in &cluster.clients {
+            client.switch_policy("shards", false).await?;
+        }
+        eventually("all is written", async || Ok(cluster.status(0).await?.disk.queued_bytes == 0)).await?;
+        cluster.kill(0).await?;
+        shards_leave(cluster, 0).await?;
+        scene.lose_shard().await?;
+        let others = Vec::from_iter((1..7).filter(|host| !scene.hosts.contains(host)));
+        for &host in &others {
+            scene.await_loss(host).await?;
+        }
+        let caches = others.into_iter().map(|host| cluster.caches[host].clone()).collect();
+        Ok((scene, caches))
+    }
+
+    /// The versions of the second put, for a host that asks for the whole conversation.
+    async fn followed(&self, cache: &Cache) -> Result<Vec<Version>> {
+        let all = [keys(self.first.clone()), keys(self.second.clone())].concat();
+        eventually("all is found", async || Ok(cache.resolve(&all).await?.missed() == 0)).await?;
+        Ok(cache.resolve(&all).await?.iter().skip(1).map(|block| block.version()).collect())
+    }
+
+    async fn with(options: ClusterOptions, len: u32) -> Result<Self> {
+        let cluster = Fixture::without_spares(options).await?;
         let (cache, map) = (&cluster.caches[0], cluster.clients[0].map().await?);
         let host = |node: NodeId| (0..7).find(|host| NodeKey::of(&cluster.clients[*host].node()) == node.key);
         let has_any = |shard: &ShardConfig, hosts: &[usize]| {
@@ -147,22 +178,51 @@ impl Straddling {
         cache.put(signed(first..first + 1, 0)).await?;
         let second = start..start + len;
         let versions = cache.put_after(keys(first..first + 1).pop(), signed(second.clone(), 0)).await?;
-        Ok(Self { cluster, shard, hosts, second, versions })
+        Ok(Self { cluster, shard, hosts, first: first..first + 1, second, versions })
     }
 
     /// Returns another host that has not been restarted.
     async fn lose_shard(&self) -> Result<usize> {
-        let Self { cluster, shard, hosts, .. } = self;
+        let Self { cluster, hosts, .. } = self;
         hosts.iter().try_for_each(|host| cluster.pause(*host))?;
         tokio::try_join!(cluster.kill(hosts[0]), cluster.kill(hosts[1]))?;
         tokio::try_join!(cluster.restart(hosts[0], Disk::Same), cluster.restart(hosts[1], Disk::Same))?;
         let other = (1..7).find(|host| !hosts.contains(host)).unwrap();
-        let is_new =
-            |it: &ShardConfig| it.shard == shard.shard && it.token.generation > shard.token.generation;
-        eventually("it is lost", async || Ok(cluster.clients[other].map().await?.shards.iter().any(is_new)))
-            .await?;
+        self.await_loss(other).await?;
         Ok(other)
     }
+
+    async fn await_loss(&self, host: usize) -> Result<()> {
+        let Self { cluster, shard, .. } = self;
+        let is_new =
+            |it: &ShardConfig| it.shard == shard.shard && it.token.generation > shard.token.generation;
+        eventually("it is lost", async || Ok(cluster.clients[host].map().await?.shards.iter().any(is_new)))
+            .await
+    }
+}
+
+#[tokio::test]
+async fn the_drives_do_not_give_a_version_whose_key_was_won_again_after_its_shard_was_lost() -> Result<()> {
+    let (scene, caches) = Straddling::on_disk_and_unlinked().await?;
+    let put = async || caches[0].put(signed(scene.second.clone(), 1)).await;
+    eventually("it is stored", async || Ok(put().await.is_ok())).await?;
+    let new = put().await?;
+
+    assert_ne!(new, scene.versions);
+    assert_eq!(scene.followed(&caches[1]).await?, new);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_version_that_is_read_from_the_drives_after_its_shard_was_lost_wins_again() -> Result<()> {
+    let (scene, caches) = Straddling::on_disk_and_unlinked().await?;
+
+    assert_eq!(scene.followed(&caches[1]).await?, scene.versions);
+
+    let put = async || caches[0].put(signed(scene.second.clone(), 1)).await;
+    eventually("it is answered", async || Ok(put().await.is_ok())).await?;
+    assert_eq!(put().await?, scene.versions);
+    Ok(())
 }
 
 #[tokio::test]
