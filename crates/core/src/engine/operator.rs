@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
-use crate::{Name, Namespace, SessionId, Stamp};
+use crate::{KeyId, Name, Namespace, SessionId, Stamp};
 
 /// What an operator can ask.
 ///
@@ -50,6 +50,8 @@ pub enum OperatorResponse {
     Prepared(PinId),
     /// Sessions and chains with their incarnations, from their owner.
     Listed(Vec<(SessionInfo, Stamp)>),
+    /// The chains that have inherited, from their owner. Each has its incarnation, and a digest of the chain that it branched from.
+    Heirs(Vec<(KeyId, Stamp, u64)>),
 }
 
 /// For how long a session is kept. It is part of the session's record, so it follows it to each new home.

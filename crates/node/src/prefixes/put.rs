@@ -13,7 +13,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting};
-use tensorkeel_protocol::state::Command;
+use tensorkeel_protocol::state::{Command, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
@@ -23,6 +23,9 @@ use crate::engines::Engine;
 use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
 use crate::store::Need;
+
+/// A put that has met so many listings of its shard inherits nothing.
+const MAX_FENCES: u32 = 3;
 
 /// Consecutive blocks of one call. Those that are stored together have no key that is repeated, or that is in memory here.
 struct Piece<'a> {
@@ -121,14 +124,14 @@ impl Prefixes {
         let &Piece { namespace, deadline, .. } = piece;
         let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
         let key = first_key.within(namespace);
-        let Lineage { predecessor, chunks: mut before, chain: mut unconfirmed, home } =
+        let Lineage { predecessor, chunks: mut before, chain: origin, home } =
             self.lineage(piece, key, &new[0]);
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
         let generation =
             self.directory.machine().topology().shard_at(key.slot()).map(|it| it.token.generation);
         let claimed_in = NonZeroU32::new(generation.unwrap_or(1));
-        let mut displaced = Vec::new();
+        let (mut displaced, mut fences) = (Vec::new(), 0);
         // An append drops the chunks that follow a rival, unless they are here.
         let mut _recovered;
         loop {
@@ -145,10 +148,20 @@ impl Prefixes {
                     return Err(Error::Unavailable("other puts of these keys kept coming between".into()));
                 }
                 PutStep::Create(head) => {
-                    if let Some(origin) = unconfirmed.take() {
-                        sessions.keep_listed(&origin, &mut before, deadline).await;
+                    let (heir, mut branching) = (chain(head), None);
+                    match &origin {
+                        Some(origin) if fences < MAX_FENCES => {
+                            branching = sessions.prepare_branch(origin, &heir, &mut before, deadline).await?
+                        }
+                        _ => before.clear(),
                     }
-                    sessions.create_chain(&chain(head), &before, new, claimed_in, deadline).await?
+                    let reply =
+                        sessions.create_chain(&heir, &before, branching, new, claimed_in, deadline).await?;
+                    if reply.verdict == Verdict::Superseded {
+                        fences += 1;
+                        continue;
+                    }
+                    reply
                 }
                 PutStep::Open(head) => sessions.open_chain(&chain(head), deadline).await?,
                 PutStep::Link(op) => {

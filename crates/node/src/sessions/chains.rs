@@ -14,7 +14,7 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
-use tensorkeel_protocol::state::{Reply, SessionOp};
+use tensorkeel_protocol::state::{Branching, Command, Origin, Reply, SessionOp};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
@@ -75,17 +75,33 @@ impl Sessions {
         Some(Lineage { predecessor, chunks, chain: Some(chain.clone()), home })
     }
 
-    /// Keeps those of `chunks` that the directory lists for `chain` now, and none if it does not say.
+    /// Keeps those of `chunks` that the directory lists for `origin` now, and none if it does not say. `heir` may inherit them.
     ///
-    /// A node that has not heard of a drop would otherwise bring the dropped blocks back, in a chain that inherits them.
-    pub(crate) async fn keep_listed(&self, chain: &SessionId, chunks: &mut Vec<ChunkRef>, deadline: Instant) {
-        let until = self.wait_limit(chain, deadline).filter(|_| !self.directory.is_down(chain.slot()));
-        let record = match until.filter(|_| !chunks.is_empty()) {
-            Some(until) => self.peek_record(chain, until).await.ok(),
+    /// A node that has not heard of a drop would otherwise bring the dropped blocks back. A drop that frees `origin` after
+    /// this fences the shard of `heir` next, and so either finds that chain or has it refused.
+    pub(crate) async fn prepare_branch(
+        &self,
+        origin: &SessionId,
+        heir: &SessionId,
+        chunks: &mut Vec<ChunkRef>,
+        deadline: Instant,
+    ) -> Result<Option<Branching>> {
+        let may_answer =
+            !self.directory.is_down(origin.slot()) && self.wait_limit(origin, deadline).is_some();
+        if chunks.is_empty() || !may_answer {
+            chunks.clear();
+            return Ok(None);
+        }
+        let read = Command::Session(heir.clone(), SessionOp::Read { hold: false });
+        let since = self.directory.commit(heir.slot(), read, deadline, |reply| reply.as_of).await?;
+        let record = match self.wait_limit(origin, deadline) {
+            Some(until) => self.peek_record(origin, until).await.ok(),
             None => None,
         };
         let listed: HashSet<_> = record.iter().flat_map(|it| &it.chunks).map(|chunk| chunk.id).collect();
         chunks.retain(|chunk| listed.contains(&chunk.id));
+        let origin = origin.as_chain().zip(record).map(|(head, record)| Origin::of(head, record.incarnation));
+        Ok(origin.filter(|_| !chunks.is_empty()).map(|origin| Branching { origin, since }))
     }
 
     /// Creates `chain`, which inherits some chunks and then has `new`.
@@ -93,6 +109,7 @@ impl Sessions {
         &self,
         chain: &SessionId,
         inherited: &[ChunkRef],
+        branching: Option<Branching>,
         new: &[Chunk],
         claimed_in: Option<NonZeroU32>,
         deadline: Instant,
@@ -100,8 +117,12 @@ impl Sessions {
         let lock = self.lock(chain, deadline).await?;
         let mut listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
         listing[0].claimed_in = claimed_in;
-        let op = SessionOp::Create([inherited, &listing].concat());
-        let reply = self.commit(lock, op, new.to_vec(), deadline).await?.0;
+        let chunks = [inherited, &listing].concat();
+        let command = match branching {
+            Some(branching) => Command::Branch(chain.clone(), chunks.clone(), branching),
+            None => Command::Session(chain.clone(), SessionOp::Create(chunks.clone())),
+        };
+        let reply = self.commit_as(lock, command, SessionOp::Create(chunks), new.to_vec(), deadline).await?.0;
         self.holdings.store.disks().throttle(&listing, deadline).await;
         Ok(reply)
     }

@@ -325,8 +325,20 @@ impl Sessions {
         chunks: Vec<Chunk>,
         deadline: Instant,
     ) -> Result<(Reply, SessionLock)> {
-        let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
         let command = Command::Session(lock.session().clone(), op.clone());
+        self.commit_as(lock, command, op, chunks, deadline).await
+    }
+
+    /// The same for a `command` that has the effect of `op`.
+    async fn commit_as(
+        &self,
+        lock: SessionLock,
+        command: Command,
+        op: SessionOp,
+        chunks: Vec<Chunk>,
+        deadline: Instant,
+    ) -> Result<(Reply, SessionLock)> {
+        let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
         let apply = move |reply| {
             holdings.replied(lock.session(), &op, &reply, &chunks);
             (reply, lock)

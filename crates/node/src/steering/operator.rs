@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::Catalog;
@@ -13,7 +14,7 @@ use tensorkeel_core::{
     Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, Slot, Stamp,
 };
 use tensorkeel_memory::Arena;
-use tensorkeel_protocol::state::Command;
+use tensorkeel_protocol::state::{Command, Origin};
 use tokio::time::{Instant, sleep};
 
 use crate::directory::Directory;
@@ -47,6 +48,7 @@ pub(crate) enum Question {
     Retain(SessionId, Stamp, Retention),
     Namespaces,
     Remains,
+    Heirs(ShardConfig, Namespace),
 }
 
 impl Operator {
@@ -107,9 +109,13 @@ impl Operator {
     async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<OperatorResponse> {
         match question {
             Question::Sessions(config, namespace) => {
-                // A deposed owner cannot commit this entry, which changes nothing. If its successor does, it hears of that.
-                self.directory.commit(config.shard.0, Command::Cancel(None), deadline, drop).await?;
+                // A deposed owner cannot commit this entry. If its successor does, it hears of that.
+                self.directory.commit(config.shard.0, Command::Fence, deadline, drop).await?;
                 self.list_here(&config, namespace.as_ref())
+            }
+            Question::Heirs(config, namespace) => {
+                self.directory.commit(config.shard.0, Command::Fence, deadline, drop).await?;
+                self.heirs_here(&config, &namespace)
             }
             Question::Retain(session, incarnation, retention) => self
                 .sessions
@@ -131,26 +137,38 @@ impl Operator {
 
     /// Every session and chain that exists throughout the call, and perhaps some that come or go meanwhile.
     async fn list(&self, namespace: Option<&Namespace>, deadline: Instant) -> Result<Listed> {
+        let question = |config| Question::Sessions(config, namespace.cloned());
+        let take = |answer| if let OperatorResponse::Listed(listed) = answer { Some(listed) } else { None };
+        self.list_shards(question, take, deadline).await
+    }
+
+    /// What it can `take` from each owner's answer to `question`.
+    async fn list_shards<T>(
+        &self,
+        question: impl Fn(ShardConfig) -> Question,
+        take: fn(OperatorResponse) -> Option<Vec<T>>,
+        deadline: Instant,
+    ) -> Result<Vec<T>> {
         let shards: Vec<_> = self.directory.machine().topology().shards().cloned().collect();
-        let lists = stream::iter(&shards).map(|config| self.list_range(config, namespace, deadline));
+        let lists = stream::iter(&shards).map(|config| self.list_range(config, &question, take, deadline));
         lists.buffer_unordered(AT_ONCE).try_concat().await
     }
 
     /// Lists the slots of `range`, however they change hands or are split meanwhile.
-    async fn list_range(
+    async fn list_range<T>(
         &self,
         range: &ShardConfig,
-        namespace: Option<&Namespace>,
+        question: impl Fn(ShardConfig) -> Question,
+        take: fn(OperatorResponse) -> Option<Vec<T>>,
         deadline: Instant,
-    ) -> Result<Listed> {
+    ) -> Result<Vec<T>> {
         let (mut next, mut sessions) = (range.shard.0, Vec::new());
         while Instant::now() < deadline {
             let config = self.directory.machine().topology().shard_at(next).cloned();
             if let Some(config) = config
-                && let Some(Ok(OperatorResponse::Listed(more))) = self
-                    .calls
-                    .call(config.owner, Question::Sessions(config.clone(), namespace.cloned()), deadline)
-                    .await
+                && let Some(Ok(answer)) =
+                    self.calls.call(config.owner, question(config.clone()), deadline).await
+                && let Some(more) = take(answer)
             {
                 sessions.extend(more);
                 if config.last >= range.last {
@@ -193,6 +211,16 @@ impl Operator {
             )
         });
         Ok(OperatorResponse::Listed(infos.collect()))
+    }
+
+    fn heirs_here(&self, config: &ShardConfig, namespace: &Namespace) -> Result<OperatorResponse> {
+        let directory = self.directory.machine();
+        let is_current = directory.topology().shard_at(config.shard.0) == Some(config);
+        let state = directory.state_at(config.shard.0).filter(|_| is_current);
+        let state = state.ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
+        let chains = state.sessions().filter(|(id, _)| id.namespace == *namespace);
+        let heirs = chains.filter_map(|(id, it)| Some((id.as_chain()?, it.incarnation, it.origin?.get())));
+        Ok(OperatorResponse::Heirs(heirs.collect()))
     }
 
     async fn retain(
@@ -247,17 +275,40 @@ impl Operator {
 
     /// Frees chains too. A node that does not hear of that serves its blocks by key until it does.
     async fn drop(&self, listed: &Listed, deadline: Instant) -> Result<u64> {
-        let frees = stream::iter(listed).map(async |(SessionInfo { session, .. }, incarnation)| {
-            let partly =
-                |error| Error::Unconfirmed(format!("{} is partly dropped: {error}", session.namespace));
-            self.sessions
-                .free_incarnation(session, Some(*incarnation), deadline)
-                .await
-                .map(drop)
-                .map_err(partly)
-        });
-        frees.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        let Some((SessionInfo { session: SessionId { namespace, .. }, .. }, _)) = listed.first() else {
+            return Ok(0);
+        };
+        let partly = |error| Error::Unconfirmed(format!("{namespace} is partly dropped: {error}"));
+        let mut due =
+            Vec::from_iter(listed.iter().map(|(info, incarnation)| (info.session.clone(), *incarnation)));
+        while !due.is_empty() {
+            let frees = stream::iter(&due).map(async |(session, incarnation)| {
+                self.sessions.free_incarnation(session, Some(*incarnation), deadline).await.map(drop)
+            });
+            frees.buffer_unordered(AT_ONCE).try_collect::<()>().await.map_err(partly)?;
+            due = self.heirs(namespace, &due, deadline).await.map_err(partly)?;
+        }
         Ok(listed.iter().filter(|(info, _)| is_named(info)).count() as u64)
+    }
+
+    /// The chains that have branched from those that were `freed`, and so would keep their blocks. No other can any more.
+    async fn heirs(
+        &self,
+        namespace: &Namespace,
+        freed: &[(SessionId, Stamp)],
+        deadline: Instant,
+    ) -> Result<Vec<(SessionId, Stamp)>> {
+        let origin =
+            |(id, incarnation): &(SessionId, _)| Some(Origin::of(id.as_chain()?, *incarnation).get());
+        let origins: HashSet<_> = freed.iter().filter_map(origin).collect();
+        if origins.is_empty() {
+            return Ok(Vec::new());
+        }
+        let question = |config| Question::Heirs(config, namespace.clone());
+        let take = |answer| if let OperatorResponse::Heirs(heirs) = answer { Some(heirs) } else { None };
+        let all = self.list_shards(question, take, deadline).await?;
+        let heirs = all.into_iter().filter(|(.., origin)| origins.contains(origin));
+        Ok(heirs.map(|(head, incarnation, _)| (SessionId::chain(namespace, head), incarnation)).collect())
     }
 
     /// The answers of all the members that give one.

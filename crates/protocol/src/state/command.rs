@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stamp};
 
-use super::{Link, LinkOp, Session};
+use super::{Link, LinkOp, Origin, Session};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +35,19 @@ pub enum Command {
     /// Sent in place of a write whose caller has given up. It yields the write's verdict if that has
     /// landed, and otherwise makes sure that it never will. It lists the session that the write would have.
     Cancel(Option<SessionId>),
+    /// As [`SessionOp::Create`], for a chain that inherits. It is superseded if a fence has come in between.
+    Branch(SessionId, Vec<ChunkRef>, Branching),
+    /// Refuses every branch that was prepared before. So a listing that follows it shows all heirs of what had been freed.
+    Fence,
+}
+
+/// How a new chain has come by what it inherits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Branching {
+    /// The chain that listed it,
+    pub origin: Origin,
+    /// at some time after the new chain's shard had this stamp.
+    pub since: Stamp,
 }
 
 impl Command {
@@ -46,8 +59,8 @@ impl Command {
     /// What to send in its place once its caller has given up.
     pub fn cancellation(&self) -> Self {
         match self {
-            Self::Session(id, _) => Self::Cancel(Some(id.clone())),
-            Self::Link(..) => Self::Cancel(None),
+            Self::Session(id, _) | Self::Branch(id, ..) => Self::Cancel(Some(id.clone())),
+            Self::Link(..) | Self::Fence => Self::Cancel(None),
             Self::Cancel(_) => self.clone(),
         }
     }

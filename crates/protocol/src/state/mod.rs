@@ -15,12 +15,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
-pub use command::{Change, Command, Entry, Notice, Reply, RequestId, SessionOp, Verdict};
+pub use command::{Branching, Change, Command, Entry, Notice, Reply, RequestId, SessionOp, Verdict};
 pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
 use receipts::Receipts;
-pub use session::{Holder, Move, Session, prefix};
+pub use session::{Holder, Move, Origin, Session, prefix};
 use sessions::Sessions;
 
 use crate::Safeguard;
@@ -32,6 +32,8 @@ pub const MAX_ENTRIES: usize = 1 << 22;
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardState {
     stamp: Stamp,
+    /// That of the last [`Command::Fence`], or of the generation's beginning.
+    fence: Stamp,
     sessions: Sessions,
     links: Links,
     receipts: Receipts,
@@ -42,6 +44,7 @@ impl ShardState {
     pub fn empty(generation: u32) -> Self {
         Self {
             stamp: Stamp { generation, index: 0 },
+            fence: Stamp { generation, index: 0 },
             sessions: Sessions::default(),
             links: Links::default(),
             receipts: Receipts::default(),
@@ -105,11 +108,11 @@ impl ShardState {
         };
         let session = match &entry.command {
             Command::Session(id, op) if op.lists(verdict) => self.sessions.get(id).cloned(),
-            Command::Cancel(Some(id)) => self.sessions.get(id).cloned(),
+            Command::Cancel(Some(id)) | Command::Branch(id, ..) => self.sessions.get(id).cloned(),
             _ => None,
         };
         let link = match &entry.command {
-            Command::Session(id, SessionOp::Create(_)) => self.link_at(id),
+            Command::Session(id, SessionOp::Create(_)) | Command::Branch(id, ..) => self.link_at(id),
             Command::Link(namespace, LinkOp::Claim(key, _)) => self.links.get(namespace, *key),
             _ => None,
         };
@@ -118,7 +121,7 @@ impl ShardState {
 
     fn execute(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
         match &entry.command {
-            Command::Session(id, SessionOp::Create(_))
+            Command::Session(id, SessionOp::Create(_)) | Command::Branch(id, ..)
                 if self.link_at(id).is_some() && Safeguard::LinkExcludesChain.is_on() =>
             {
                 Verdict::Conflict
@@ -141,6 +144,19 @@ impl ShardState {
                 Verdict::Applied
             }
             Command::Cancel(_) => Verdict::Cancelled,
+            Command::Branch(.., branching) if branching.since < self.fence => Verdict::Superseded,
+            Command::Branch(id, chunks, branching) => {
+                let (op, is_new) = (SessionOp::Create(chunks.clone()), self.sessions.get(id).is_none());
+                let verdict = self.sessions.apply(self.stamp, entry.from, id, &op, self.room(), notify);
+                if is_new {
+                    self.sessions.set_origin(id, branching.origin);
+                }
+                verdict
+            }
+            Command::Fence => {
+                self.fence = self.stamp;
+                Verdict::Applied
+            }
         }
     }
 
@@ -160,6 +176,7 @@ impl ShardState {
         sessions.retain(|id| config.covers(id.slot()));
         Self {
             stamp: self.stamp,
+            fence: self.fence,
             sessions,
             links: self.links.part_for(config),
             receipts: self.receipts.clone(),

@@ -37,7 +37,8 @@ impl ShardState {
 
     /// A state that lists nothing, and the pieces that make it this one.
     pub(crate) fn into_pieces(self) -> (Self, Pieces) {
-        let bare = Self { stamp: self.stamp, receipts: self.receipts.clone(), ..Self::empty(0) };
+        let bare =
+            Self { stamp: self.stamp, fence: self.fence, receipts: self.receipts.clone(), ..Self::empty(0) };
         (bare, Pieces { state: self, next_session: Bound::Unbounded, next_chunk: 0, last_link: None })
     }
 

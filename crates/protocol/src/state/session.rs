@@ -1,8 +1,10 @@
 //! One session's record in the directory.
 
+use std::num::NonZeroU64;
+
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkRef, NodeId, Stamp};
+use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
 
 /// Which blocks a session has, who may append to it, and where copies may be.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +31,25 @@ pub struct Session {
     pub moving: Option<Move>,
     /// For how long it is kept.
     pub retention: Retention,
+    /// The chain from which it inherited, if it is one itself.
+    pub origin: Option<Origin>,
+}
+
+/// A digest of a chain's name and incarnation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin(NonZeroU64);
+
+impl Origin {
+    /// As a number.
+    pub fn get(self) -> u64 {
+        self.0.get()
+    }
+
+    /// That of the chain `head`. The name is a hash already.
+    pub fn of(head: KeyId, incarnation: Stamp) -> Self {
+        let digest = head.0 ^ incarnation.index ^ u64::from(incarnation.generation) << u32::BITS;
+        Self(NonZeroU64::new(digest).unwrap_or(NonZeroU64::MIN))
+    }
 }
 
 /// A node other than the home that took a copy of a session.
@@ -68,6 +89,7 @@ impl Session {
             holders: Vec::new(),
             moving: None,
             retention: Retention::default(),
+            origin: None,
         }
     }
 

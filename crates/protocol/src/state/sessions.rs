@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
-use super::{Change, Holder, Move, Notice, Session, SessionOp, Verdict, prefix};
+use super::{Change, Holder, Move, Notice, Origin, Session, SessionOp, Verdict, prefix};
 use crate::Safeguard;
 use crate::lists::make_room;
 
@@ -65,6 +65,12 @@ impl Sessions {
         match by_id.get_mut(&id) {
             Some(session) => Arc::make_mut(session).chunks.extend(part.chunks),
             None => _ = by_id.insert(id, Arc::new(part)),
+        }
+    }
+
+    pub(super) fn set_origin(&mut self, id: &SessionId, origin: Origin) {
+        if let Some(session) = Arc::make_mut(&mut self.by_id).get_mut(id) {
+            Arc::make_mut(session).origin = Some(origin);
         }
     }
 

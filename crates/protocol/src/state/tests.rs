@@ -36,6 +36,20 @@ impl Shard {
 }
 
 #[test]
+fn a_branch_that_was_prepared_before_a_fence_is_refused_also_after_a_handover() {
+    let (mut shard, before) = Shard::with_session(&[]);
+    let (chain, origin) = (SessionId::chain(&session().namespace, KeyId(1)), Origin::of(KeyId(2), before));
+    let branch = |since| Command::Branch(chain.clone(), vec![chunk(1, 1)], Branching { origin, since });
+
+    let after = shard.apply(B, 1, Command::Fence).as_of;
+    shard.state = shard.state.into_pieces().0;
+
+    let refused = shard.apply(A, 2, branch(before));
+    assert_eq!((refused.verdict, refused.session), (Verdict::Superseded, None));
+    assert_eq!(shard.apply(A, 3, branch(after)).session.unwrap().origin, Some(origin));
+}
+
+#[test]
 fn a_cancellation_gives_the_verdict_of_a_write_that_came_first_and_stops_one_that_comes_later() {
     let (mut shard, epoch) = Shard::with_session(&[]);
     let append = |at, chunk| SessionOp::Append { epoch, at, truncate: false, chunks: vec![chunk] };

@@ -77,6 +77,35 @@ async fn a_put_on_a_host_that_missed_a_drop_inherits_nothing_that_was_dropped() 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_put_that_overlaps_a_drop_does_not_keep_the_dropped_prompt() -> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    let mut readers = Vec::new();
+    for race in 0..60 {
+        let cache = |host: usize| cluster.clients[host].cache(&format!("race-{race}"));
+        let (writer, brancher, dropper) = (cache(0)?, cache(1)?, cache(2)?);
+        writer.put(signed(0..8, 0)).await?;
+        writer.put_after(keys(7..8).pop(), signed(8..16, 0)).await?;
+        eventually("the prompt is found", async || Ok(served(&brancher, 0..8).await?.len() == 8)).await?;
+
+        let branch = async {
+            sleep(Duration::from_millis(race % 4)).await;
+            brancher.put_after(keys(7..8).pop(), signed(100..108, 1)).await
+        };
+        let drop = async {
+            sleep(Duration::from_millis(race / 4 % 3)).await;
+            dropper.drop_all().await
+        };
+        tokio::try_join!(branch, drop)?;
+        readers.push(cache(3)?);
+    }
+
+    for reader in readers {
+        eventually("the prompt is gone", async || Ok(served(&reader, 0..8).await?.is_empty())).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_put_leaves_alone_the_resident_keys_in_its_middle() -> Result<()> {
     let cluster = Fixture::without_spares(options(3)).await?;
