@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{Error, NodeId, SessionId};
-use tensorkeel_protocol::state::Session;
+use tensorkeel_core::{ChunkRef, Error, NodeId, SessionId};
+use tensorkeel_protocol::chains::first_own;
+use tensorkeel_protocol::state::{Session, prefix};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -113,7 +114,16 @@ impl Orphans {
         }
         // A holder that has nothing may just have passed it on to one that was not asked.
         let is_unchanged = |now: Arc<Session>| now.holders == session.holders;
-        self.store.disks().may_have_any(&session.chunks).await
+        self.store.disks().may_have_any(own_chunks(id, session)).await
             || !self.sessions.peek_record(id, Instant::now() + TIMEOUT).await.is_ok_and(is_unchanged)
     }
+}
+
+/// Those that it did not inherit, or all if there are no others. A prompt that is in use would keep all its heirs.
+fn own_chunks<'a>(id: &SessionId, session: &'a Session) -> &'a [ChunkRef] {
+    let first = match id.as_chain() {
+        Some(head) => first_own(&id.namespace, head, session.chunks.iter()),
+        None => prefix(session.chunks.iter().copied(), session.inherited).count(),
+    };
+    &session.chunks[if first < session.chunks.len() { first } else { 0 }..]
 }

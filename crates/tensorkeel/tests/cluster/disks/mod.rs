@@ -1,5 +1,6 @@
 //! The disk tier: what memory has lost comes back from the drives, and what was freed leaves them.
 
+mod by_keys;
 mod drains;
 mod faults;
 mod only_copies;
