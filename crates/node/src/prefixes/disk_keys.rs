@@ -2,20 +2,23 @@
 //!
 //! No node has those keys in memory, and their chain may have no home. So the owner of each chain's shard reads them from
 //! the manifests on the drives. That takes a page for each chunk, and is done slowly and only after a real loss.
+//!
+//! That duty follows a shard to its next owner. A chunk that cannot be read is tried again, since its holders may come back.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tensorkeel_core::{ChunkRef, KeyId, NodeId, SessionId, ShardConfig, ShardId};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyId, NodeId, SessionId, ShardConfig, ShardId};
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::state::Session;
+use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::forwarding::Forwarding;
 use super::key_index::KeyIndex;
@@ -33,8 +36,11 @@ const CHUNKS_AT_ONCE: usize = 128;
 /// After each batch it rests this long, or this many times as long as the batch took.
 const MIN_REST: Duration = Duration::from_millis(50);
 const REST_PER_READ: u32 = 4;
-/// What cannot be read is tried once more after this long, since hosts that have restarted may come back one by one.
-const RETRY_PAUSE: Duration = Duration::from_secs(3);
+/// A batch may have waited for hosts that start late, and that is no work.
+const MAX_REST: Duration = Duration::from_secs(2);
+/// What cannot be read is tried again after each of these. They begin anew whenever the members change.
+const RETRY_PAUSES: [Duration; 4] =
+    [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30), Duration::from_secs(120)];
 
 /// This node's part as the owner of shards.
 pub(super) struct DiskKeys {
@@ -49,6 +55,9 @@ pub(super) struct DiskKeys {
     untold: RefCell<Vec<RangeInclusive<KeyId>>>,
     due: RefCell<Round>,
     is_reading: Cell<bool>,
+    /// The chunks that could not be read, by chain.
+    unread: RefCell<BTreeMap<KeyId, BTreeSet<ChunkId>>>,
+    should_retry: Notify,
 }
 
 /// What one pass over the chains says again.
@@ -71,8 +80,22 @@ impl DiskKeys {
         peers: Rc<Peers>,
         forwarding: Rc<Forwarding>,
     ) -> Rc<Self> {
-        let (owners, untold, due, is_reading) = Default::default();
-        Rc::new(Self { directory, store, index, peers, forwarding, owners, untold, due, is_reading })
+        let (owners, untold, due, is_reading, unread, should_retry) = Default::default();
+        let this = Rc::new(Self {
+            directory,
+            store,
+            index,
+            peers,
+            forwarding,
+            owners,
+            untold,
+            due,
+            is_reading,
+            unread,
+            should_retry,
+        });
+        spawn_local(this.clone().retry_unread());
+        this
     }
 
     /// `shard` may have a new owner.
@@ -81,6 +104,13 @@ impl DiskKeys {
         // The upper half of a split has a new id.
         let former = owners.range(..=shard.shard).next_back().map(|(_, owner)| *owner);
         owners.insert(shard.shard, shard.owner);
+        if shard.owner != me && former == Some(me) {
+            let keys = KeyId::all_in(shard);
+            let unread = self.unread.borrow_mut().extract_if(keys.clone(), |_, _| true).count();
+            if unread > 0 || self.is_reading.get() {
+                self.pass_on(shard.owner, keys);
+            }
+        }
         if shard.owner == me && former != Some(me) && shard.token.epoch > 1 && !self.index.has_copied(shard) {
             self.due.borrow_mut().taken_over.add(KeyId::all_in(shard));
             self.untold.borrow_mut().push(KeyId::all_in(shard));
@@ -93,6 +123,35 @@ impl DiskKeys {
     /// The new owner of `keys` has none of their hints.
     pub(super) fn lost(self: &Rc<Self>, keys: Vec<RangeInclusive<KeyId>>) {
         keys.into_iter().for_each(|keys| self.due.borrow_mut().lost.add(keys));
+        self.begin_reading();
+    }
+
+    /// The last owner of these chains had not said all of their hints again.
+    pub(super) fn take_over(self: &Rc<Self>, chains: RangeInclusive<KeyId>) {
+        let (me, machine) = (self.peers.me(), self.directory.machine());
+        for shard in machine.topology().shards() {
+            let all = KeyId::all_in(shard);
+            let part = *all.start().max(chains.start())..=*all.end().min(chains.end());
+            match part.is_empty() {
+                true => {}
+                false if shard.owner == me => self.due.borrow_mut().taken_over.add(part),
+                false => self.pass_on(shard.owner, part),
+            }
+        }
+        self.begin_reading();
+    }
+
+    /// Holders may have come back.
+    pub(super) fn members_changed(&self) {
+        self.should_retry.notify_one();
+    }
+
+    fn pass_on(&self, owner: NodeId, chains: RangeInclusive<KeyId>) {
+        let peers = self.peers.clone();
+        spawn_local(async move { peers.ask(owner, Question::ChainsUnread(chains), NOTICE_TIMEOUT).await });
+    }
+
+    fn begin_reading(self: &Rc<Self>) {
         if !self.is_reading.replace(true) {
             spawn_local(self.clone().read_rounds());
         }
@@ -107,16 +166,50 @@ impl DiskKeys {
     }
 
     async fn read_rounds(self: Rc<Self>) {
-        while !self.due.borrow().lost.is_empty() {
+        while !self.due.borrow().is_empty() {
             sleep(DELAY).await;
-            let (round, chains) = (self.due.take(), self.chains());
-            let unread = self.read(&round, chains.iter().flat_map(on_disk)).await;
-            if !unread.is_empty() {
-                sleep(RETRY_PAUSE).await;
-                self.read(&round, unread.into_iter()).await;
-            }
+            let (round, mut chains) = (self.due.take(), self.chains());
+            let is_taken_over =
+                |id: &SessionId| id.as_chain().is_some_and(|it| round.taken_over.contains(it));
+            chains.retain(|(id, _)| !round.lost.is_empty() || is_taken_over(id));
+            let wanted = |key, chain| round.lost.contains(key) || round.taken_over.contains(chain);
+            self.read(wanted, chains.iter().flat_map(on_disk)).await;
+            self.should_retry.notify_one();
         }
         self.is_reading.set(false);
+    }
+
+    async fn retry_unread(self: Rc<Self>) {
+        loop {
+            self.should_retry.notified().await;
+            for (attempt, pause) in RETRY_PAUSES.into_iter().enumerate() {
+                if attempt == 0 {
+                    sleep(pause).await;
+                } else if timeout(pause, self.should_retry.notified()).await.is_ok() {
+                    self.should_retry.notify_one();
+                    break;
+                }
+                if self.unread.borrow().is_empty() {
+                    break;
+                }
+                let chunks = self.still_unread();
+                self.read(|_, _| true, chunks.into_iter()).await;
+            }
+        }
+    }
+
+    /// The chunks that could not be read. It forgets those that its shards no longer list.
+    fn still_unread(&self) -> Vec<Listed> {
+        let (before, mut chunks) = (self.unread.take(), Vec::new());
+        for chain in self.chains() {
+            if let Some(unread) = chain.0.as_chain().and_then(|head| before.get(&head)) {
+                chunks.extend(on_disk(&chain).filter(|(.., chunk)| unread.contains(&chunk.id)));
+            }
+        }
+        for (chain, index, chunk) in &chunks {
+            self.unread.borrow_mut().entry(Place::of(chain, *index).chain).or_default().insert(chunk.id);
+        }
+        chunks
     }
 
     /// The chains of the shards that this node owns.
@@ -128,29 +221,36 @@ impl DiskKeys {
         chains.map(|(id, chain)| (id.clone(), chain.clone())).collect()
     }
 
-    /// Announces what `round` wants of `chunks`, and returns those that could not be read.
-    async fn read(&self, round: &Round, mut chunks: impl Iterator<Item = Listed>) -> Vec<Listed> {
-        let mut unread = Vec::new();
+    /// Announces the keys of `chunks` that are `wanted`, by key and chain, and notes the chunks that could not be read.
+    async fn read(&self, wanted: impl Fn(KeyId, KeyId) -> bool, mut chunks: impl Iterator<Item = Listed>) {
         while let batch = Vec::from_iter(chunks.by_ref().take(CHUNKS_AT_ONCE))
             && !batch.is_empty()
         {
-            let (began, wanted) = (Instant::now(), Vec::from_iter(batch.iter().map(|(.., chunk)| *chunk)));
+            let (began, listed) = (Instant::now(), Vec::from_iter(batch.iter().map(|(.., chunk)| *chunk)));
             for ((chain, index, chunk), blocks) in
-                batch.into_iter().zip(self.store.disks().describe(&wanted).await)
+                batch.into_iter().zip(self.store.disks().describe(&listed).await)
             {
+                let (place, mut unread) = (Place::of(&chain, index), self.unread.borrow_mut());
                 let Some(blocks) = blocks else {
-                    unread.push((chain, index, chunk));
+                    unread.entry(place.chain).or_default().insert(chunk.id);
                     continue;
                 };
-                let place = Place::of(&chain, index);
+                let was_unread = unread.get_mut(&place.chain).is_some_and(|all| all.remove(&chunk.id));
+                if was_unread && unread[&place.chain].is_empty() {
+                    unread.remove(&place.chain);
+                }
                 let keys = blocks.iter().map(|block| KeyId::of(&chain.namespace, block.key.as_bytes()));
-                let keys =
-                    keys.filter(|key| round.lost.contains(*key) || round.taken_over.contains(place.chain));
+                let keys = keys.filter(|key| was_unread || wanted(*key, place.chain));
                 self.forwarding.enqueue(&chain.namespace, keys.map(|key| (key, place)));
             }
-            sleep(MIN_REST.max(REST_PER_READ * began.elapsed())).await;
+            sleep((REST_PER_READ * began.elapsed()).clamp(MIN_REST, MAX_REST)).await;
         }
-        unread
+    }
+}
+
+impl Round {
+    fn is_empty(&self) -> bool {
+        self.lost.is_empty() && self.taken_over.is_empty()
     }
 }
 

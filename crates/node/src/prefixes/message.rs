@@ -32,6 +32,8 @@ pub(super) enum Question {
     Match(Query),
     /// Its answer shows that all that was sent before it has arrived.
     Ping,
+    /// To the new owner of these chains, from the last: say the hints of their keys on disk again.
+    ChainsUnread(RangeInclusive<KeyId>),
 }
 
 /// The answer to a [`Question`].

@@ -201,6 +201,7 @@ impl Prefixes {
             }
             News::Members => {
                 self.forwarding.flush_if_draining();
+                self.disk_keys.members_changed();
                 let directory = self.directory.machine();
                 self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
             }
@@ -245,6 +246,7 @@ impl Prefixes {
                 }
             }
             Question::Ping => {}
+            Question::ChainsUnread(chains) => self.disk_keys.take_over(chains),
         }
         Answer::Noted
     }

@@ -1,6 +1,13 @@
 //! Chains and sessions that are only on the drives, and the keys that lead to them.
 
+use std::time::Duration;
+
+use tensorkeel_client::Name;
+use tensorkeel_client::policy::{Action, Proposal};
+use tensorkeel_core::NodeKey;
+
 use super::*;
+use crate::holders::shards_leave;
 use crate::sharing::total;
 
 /// Each host writes to its own drive alone.
@@ -32,4 +39,30 @@ async fn a_prompt_on_disk_does_not_keep_a_dead_host_s_chains_and_forks_listed() 
     .await?;
     assert_eq!(read(&cluster, 2, "parent").await?, [10]);
     Ok(())
+}
+
+#[tokio::test]
+async fn keys_are_found_alone_once_their_drive_is_back_although_their_chains_have_changed_hands() -> Result<()>
+{
+    let cluster = Fixture::without_spares(unstriped(4)).await?;
+    for first in (0..100).step_by(10) {
+        cluster.caches[0].put(blocks(first..first + 10, 64)).await?;
+    }
+    written(&cluster, 0).await?;
+    each_is_found_alone(&cluster.caches[1], 0..100).await?;
+
+    cluster.kill(0).await?;
+    shards_leave(&cluster, 0).await?;
+    // The owners try in vain to read the keys whose hints that has lost.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let names = (1..4).map(|host| Name::new(&cluster.name(host))).collect::<Result<Vec<_>, _>>()?;
+    let proposals = cluster.clients[1].map().await?.shards.into_iter().filter_map(|config| {
+        let owner = names.iter().position(|name| NodeKey::of(name) == config.owner.key)?;
+        let to = names[(owner + 1) % names.len()].clone();
+        Some(Proposal { action: Action::MoveShard { shard: config.shard, to }, reason: "test".into() })
+    });
+    cluster.clients[1].propose("test", proposals.collect()).await?;
+    cluster.restart(0, false).await?;
+
+    each_is_found_alone(&cluster.caches[2], 0..100).await
 }
