@@ -161,7 +161,13 @@ impl Inner {
             let keys = parts.flat_map(|(chunk, blocks)| {
                 blocks.map(move |block| KeyId::of(&id.namespace, chunk.key(block as usize)))
             });
-            keys.take(most).collect()
+            let mut keys = Vec::from_iter(keys.take(most));
+            if keys.is_empty()
+                && let Some((chunk, 0)) = copy.and_then(|copy| copy.on_disk_at(position as u32))
+            {
+                keys.push(chunk.first_key.within(&id.namespace));
+            }
+            keys
         };
         let head = keys_from(copy, 0, 1).pop();
         self.set_head(id, indexed, head);
@@ -174,9 +180,16 @@ impl Inner {
             indexed.announced_head.into_iter().for_each(|key| self.release(key));
             indexed.announced_head = announced_head;
         }
-        // A key stands for all that precedes it, so only the last needs checking.
+        // A key stands for all that precedes it, so only the last needs checking. On disk, only a chunk's first shows.
+        let stands = |own: &[KeyId]| {
+            let position = base + own.len() as u32 - 1;
+            let hidden =
+                copy.and_then(|copy| copy.on_disk_at(position)).map_or(0, |(_, block)| block as usize);
+            let shown = (own.len() - 1).saturating_sub(hidden);
+            keys_from(copy, base as usize + shown, 1) == [own[shown]]
+        };
         while let Some(&last) = indexed.own.last()
-            && (base != indexed.base || keys_from(copy, base as usize + indexed.own.len() - 1, 1) != [last])
+            && (base != indexed.base || !stands(&indexed.own))
         {
             self.release(last);
             indexed.own.pop();

@@ -2,15 +2,20 @@
 //!
 //! Hints and matches may be out of date. A session counts only once its own shard has confirmed it, so one
 //! whose free was acknowledged before the search began is never found.
+//!
+//! Of a chunk on disk, a node knows only the first key. It proposes such sessions apart from those in memory, which they
+//! so never displace, and the searcher compares the other keys.
 
 use std::cmp::Reverse;
+use std::iter::once;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkRef, Error, KeyId, Name, NodeId, SessionId};
+use tensorkeel_core::{ChunkRef, Error, KeyHash, KeyId, Name, NodeId, SessionId};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::state::{Session, prefix};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +23,7 @@ use super::Prefixes;
 use super::message::{Answer, Match, Question};
 use super::search::{SLICE, Search, accepted};
 use crate::sessions::LocalCopy;
+use crate::store::Want;
 
 /// The most sessions that a node proposes. The best may have been freed a moment ago.
 const MAX_MATCHES: usize = 3;
@@ -75,11 +81,44 @@ impl Prefixes {
                 accepted(query, position, &chunk, blocks.start..blocks.start + 1) > 0
             })
         };
-        let (mut ranking, mut began) = (Ranking::default(), Instant::now());
+        let may_begin_at = |chunk: ChunkRef, position: u32| {
+            let key = query.keys.get(position as usize).filter(|_| chunk.stripe.is_some());
+            key.is_some_and(|key| KeyHash::of(key.as_bytes()) == chunk.first_key)
+        };
+        let may_agree_at = |copy: LocalCopy, position| match copy.on_disk_at(position) {
+            Some((chunk, block)) => {
+                (position as usize) < query.keys.len() && may_begin_at(chunk, position - block)
+            }
+            None => agrees_at(copy, position),
+        };
+        let possible_blocks = |copy: LocalCopy| {
+            let mut position = 0;
+            for (chunk, bytes) in copy.chunks() {
+                let common = match bytes {
+                    Some(bytes) => accepted(query, position, &bytes, 0..chunk.blocks),
+                    None if may_begin_at(chunk, position) => chunk.blocks,
+                    None => 0,
+                };
+                position += common;
+                if common < chunk.blocks {
+                    break;
+                }
+            }
+            position.min(query.keys.len() as u32)
+        };
+        let (mut ranking, mut on_disk, mut began) = (Ranking::default(), Ranking::default(), Instant::now());
         for id in self.index_entries.sessions_from(head) {
             self.sessions.look_at(&id, |copy| {
                 if let Some(copy) = copy {
                     ranking.offer(&id.name, copy.len(), |at| agrees_at(copy, at), || common_blocks(copy));
+                    if copy.needs_drives() {
+                        on_disk.offer(
+                            &id.name,
+                            copy.len(),
+                            |at| may_agree_at(copy, at),
+                            || possible_blocks(copy),
+                        );
+                    }
                 }
             });
             if began.elapsed() >= SLICE {
@@ -87,7 +126,9 @@ impl Prefixes {
                 began = Instant::now();
             }
         }
-        ranking.0.into_iter().map(|(Reverse(blocks), _, session)| Match { session, blocks }).collect()
+        let in_memory = ranking.0.first().map_or(0, |(Reverse(blocks), ..)| *blocks);
+        on_disk.0.retain(|(Reverse(blocks), ..)| *blocks > in_memory);
+        ranking.into_matches(false).chain(on_disk.into_matches(true)).collect()
     }
 
     /// The same for another node, which does not wait for long.
@@ -101,6 +142,10 @@ impl Prefixes {
 struct Ranking(Vec<(Reverse<u32>, u32, Name)>);
 
 impl Ranking {
+    fn into_matches(self, is_on_disk: bool) -> impl Iterator<Item = Match> {
+        self.0.into_iter().map(move |(Reverse(blocks), _, session)| Match { session, blocks, is_on_disk })
+    }
+
     /// Compares a session in full only if it agrees at the last position that it needs to get in.
     fn offer(
         &mut self,
@@ -123,13 +168,72 @@ impl Ranking {
 
 impl Search<'_> {
     /// Takes the longest of `matches` that goes further and still exists. Returns whether there was one.
-    pub(super) async fn follow_best(&mut self, mut matches: Vec<Match>) -> bool {
+    pub(super) async fn follow_best(&mut self, matches: Vec<Match>) -> bool {
+        let from = self.len;
+        let (on_disk, in_memory): (Vec<_>, _) = matches.into_iter().partition(|found| found.is_on_disk);
+        self.follow_in_memory(in_memory).await;
+        if !on_disk.is_empty() {
+            Box::pin(self.follow_on_disk(on_disk)).await;
+        }
+        self.len > from
+    }
+
+    /// Tries each of the best that may still go further, since none is sure to.
+    async fn follow_on_disk(&mut self, mut matches: Vec<Match>) {
+        matches.sort_by_key(|found| Reverse(found.blocks));
+        matches.dedup_by(|one, other| one.session == other.session);
+        let sessions = &self.prefixes.sessions;
+        for Match { session, blocks, .. } in matches.into_iter().take(MAX_MATCHES) {
+            let session = SessionId { name: session, namespace: self.query.namespace.clone() };
+            let may_help = blocks as usize > self.len && !self.is_shed && !self.is_full;
+            if !may_help || self.prefixes.directory.is_down(session.slot()) {
+                continue;
+            }
+            let deadline = Instant::now() + CONFIRM_TIMEOUT;
+            if !self.will_fetch {
+                if let Ok(record) = sessions.look_up(&session, deadline).await {
+                    self.count(&record, blocks).await;
+                }
+            } else if let Ok(record) = sessions.list(&session, deadline).await
+                && record.len as usize > self.len
+            {
+                self.take(&session, record.len.min(blocks)).await;
+            }
+        }
+    }
+
+    /// Counts the blocks of `record` up to `end` that can be had, for as long as they are what was asked for.
+    async fn count(&mut self, record: &Session, end: u32) {
+        let holders = once(record.home).chain(record.holders.iter().rev().map(|holder| holder.node));
+        let sources = holders.filter(|node| node.key != self.prefixes.peers.me().key).take(MAX_ASKED);
+        let (mut position, mut starts, mut wants) = (0, Vec::new(), Vec::new());
+        for chunk in prefix(record.chunks.iter().copied(), end) {
+            let start = position;
+            position += chunk.blocks as usize;
+            if position > self.len {
+                starts.push(start);
+                wants.push(Want { chunk, sources: sources.clone().collect() });
+            }
+        }
+        let manifests = self.prefixes.store.describe(&wants).await;
+        for ((start, want), manifest) in starts.into_iter().zip(wants).zip(manifests) {
+            let blocks = manifest.iter().flat_map(|it| it.iter()).take(want.chunk.blocks as usize);
+            for (position, block) in (start..).zip(blocks) {
+                let has_version = |all: &Vec<_>| all.get(position) == Some(&block.version);
+                let is_wanted = self.query.keys.get(position) == Some(&block.key)
+                    && self.query.versions.as_ref().is_none_or(has_version);
+                self.len += usize::from(position == self.len && is_wanted);
+            }
+        }
+    }
+
+    async fn follow_in_memory(&mut self, mut matches: Vec<Match>) {
         let from = self.len as u32;
         matches.retain(|found| found.blocks > from);
         matches.sort_by_key(|found| Reverse(found.blocks));
         matches.dedup_by(|one, other| one.session == other.session);
         let deadline = Instant::now() + CONFIRM_TIMEOUT;
-        for Match { session, blocks } in matches.into_iter().take(MAX_CONFIRMATIONS) {
+        for Match { session, blocks, .. } in matches.into_iter().take(MAX_CONFIRMATIONS) {
             let session = SessionId { name: session, namespace: self.query.namespace.clone() };
             if self.prefixes.directory.is_down(session.slot()) {
                 continue;
@@ -145,10 +249,9 @@ impl Search<'_> {
                     true => self.take(&session, len.min(blocks)).await,
                     false => self.len = len.min(blocks) as usize,
                 }
-                return self.len > from as usize;
+                return;
             }
         }
-        false
     }
 
     /// Asks the nodes that the hints lead to.
@@ -167,8 +270,9 @@ impl Search<'_> {
             is_crowded = listing.is_crowded;
             let nodes = listing.nodes.clone();
             matches.extend(self.ask(nodes, &mut asked).await);
-            let furthest = matches.iter().map(|found| found.blocks as usize).max();
-            match furthest.filter(|furthest| *furthest > position) {
+            // A match on disk may reach beyond the position at which a fork begins.
+            let further = matches.iter().filter(|found| found.blocks as usize > position);
+            match further.map(|found| (!found.is_on_disk, found.blocks as usize)).max().map(|(_, end)| end) {
                 Some(furthest) => position = furthest,
                 None => break,
             }

@@ -86,4 +86,6 @@ impl Place {
 pub(super) struct Match {
     pub(super) session: Name,
     pub(super) blocks: u32,
+    /// Some of them are on disk, where only the first key of each chunk was compared. So there may be fewer.
+    pub(super) is_on_disk: bool,
 }

@@ -66,3 +66,26 @@ async fn keys_are_found_alone_once_their_drive_is_back_although_their_chains_hav
 
     each_is_found_alone(&cluster.caches[2], 0..100).await
 }
+
+#[tokio::test]
+async fn a_session_that_is_only_on_disk_is_found_by_its_keys() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let session = cluster.caches[0].open("agent").await?;
+    session.append(blocks(0..150, 4096)).await?;
+    written(&cluster, 0).await?;
+    push_out(&cluster, 0).await?;
+    let parting = [keys(0..100), keys(1000..1050)].concat();
+
+    for cache in &cluster.caches[..2] {
+        eventually("it is counted", async || Ok(cache.prefix_len(&keys(0..160)).await? == 150)).await?;
+        eventually("a part is counted", async || Ok(cache.prefix_len(&parting).await? == 100)).await?;
+    }
+    for (host, wanted, found) in [(1, parting, 100), (2, keys(0..160), 150), (0, keys(0..160), 150)] {
+        let resolved = async || anyhow::Ok(numbers(&cluster.caches[host].resolve(&wanted).await?));
+        eventually("it is found", async || Ok(resolved().await? == Vec::from_iter(0..found))).await?;
+    }
+
+    cluster.caches[0].free("agent").await?;
+    assert_eq!(cluster.caches[3].prefix_len(&keys(0..160)).await?, 0);
+    Ok(())
+}
