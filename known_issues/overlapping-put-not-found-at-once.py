@@ -1,8 +1,8 @@
 """A key "is found from any host as soon as `put` returns, if it is asked for after the earlier keys of that
 put" (docs/semantics.md).
 
-Steps, without any fault: host 0 puts a and b. Host 1 puts b and c, after a. Host 2 at once resolves a, b, c.
-In the control host 1 puts only c, after b. Each is done ten times.
+Steps, without any fault: host 0 puts a and b. Host 1 puts b and c, and does not say what they follow. Host 2
+at once resolves a, b, c. In the control host 1 says that they follow a. Each is done ten times.
 
 Exits 1 if c is ever missed, 0 if it never is, and 2 if the control misses it.
 """
@@ -25,7 +25,7 @@ with tk.LocalCluster(hosts=3, memory="16MiB", metadata_members=1) as cluster:
             count += reader.resolve([b"a", b"b", b"c"]).missed
         return count
 
-    control, test = misses("control", [b"c"], b"b"), misses("test", [b"b", b"c"], b"a")
+    control, test = misses("control", [b"b", b"c"], b"a"), misses("test", [b"b", b"c"], None)
 
 print(f"c was missed {test} times in 10, and {control} times in the control")
 sys.exit(2 if control else 1 if test else 0)

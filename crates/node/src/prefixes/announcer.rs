@@ -11,11 +11,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::future::join_all;
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, ShardId, Slot, Token};
 use tensorkeel_memory::Chunk;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::forwarding::Forwarding;
 use super::key_index::{KeyIndex, MAX_BATCH};
@@ -33,6 +34,8 @@ const SCAN_PAUSE: Duration = Duration::from_millis(20);
 const REST_PER_SCAN: u32 = 4;
 /// Inherited chunks arrive, and lose their chains, many at a time.
 const INHERITED_DELAY: Duration = Duration::from_millis(100);
+/// How long a put waits for its hints. An owner that is silent for longer loses its shards.
+const AT_ONCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// This node's part as a holder of chains.
 pub(super) struct Announcer {
@@ -71,6 +74,26 @@ impl Announcer {
         for (owner, hints) in urgent {
             self.peers.tell(owner, Question::Index(chain.namespace.clone(), hints));
         }
+    }
+
+    /// Returns once the owners have all the hints of `chunks`, or that takes too long. It costs a message for each owner.
+    pub(super) async fn announce_at_once(
+        &self,
+        chain: &SessionId,
+        first_index: usize,
+        chunks: &[Chunk],
+        deadline: Instant,
+    ) {
+        let mut by_owner = BTreeMap::new();
+        let hints = (first_index..).zip(chunks).flat_map(|(index, chunk)| hints_of(chain, index, chunk));
+        self.index.address(hints, &mut by_owner);
+        let limit = AT_ONCE_TIMEOUT.min(deadline.saturating_duration_since(Instant::now()) / 2);
+        let batches =
+            by_owner.iter().flat_map(|(owner, all)| all.chunks(MAX_BATCH).map(move |it| (*owner, it)));
+        let deliver = |(owner, hints): (_, &[_])| {
+            self.peers.ask(owner, Question::Index(chain.namespace.clone(), hints.to_vec()), limit)
+        };
+        join_all(batches.map(deliver)).await;
     }
 
     /// Announces inherited chunks for as long as the node runs.

@@ -137,10 +137,14 @@ impl Prefixes {
         loop {
             let reply = match step {
                 PutStep::Stored(head) => {
-                    self.note_stored(&chain(head), &before, new, &displaced);
+                    let index = self.note_stored(&chain(head), &before, new, &displaced);
                     if let Some(home) = home.filter(|_| head == key) {
                         self.peers
                             .tell(home, Question::Inherited(before.iter().map(|chunk| chunk.id).collect()));
+                    }
+                    // What it follows is not here, and may reach into it. A search then passes its link without a lookup.
+                    if let Some(index) = index.filter(|_| piece.after.is_some() && origin.is_none()) {
+                        Box::pin(self.announcer.announce_at_once(&chain(head), index, new, deadline)).await;
                     }
                     return Ok(None);
                 }
@@ -244,11 +248,20 @@ impl Prefixes {
         blocks.iter().map_while(|block| winners.get(&block.key).copied()).collect()
     }
 
-    fn note_stored(&self, chain: &SessionId, before: &[ChunkRef], new: &[Chunk], displaced: &[Chunk]) {
-        if let Some(index) = self.sessions.note_put(chain, before, new) {
+    /// Returns the index of the first of `new` in `chain`.
+    fn note_stored(
+        &self,
+        chain: &SessionId,
+        before: &[ChunkRef],
+        new: &[Chunk],
+        displaced: &[Chunk],
+    ) -> Option<usize> {
+        let index = self.sessions.note_put(chain, before, new);
+        if let Some(index) = index {
             self.announcer.announce(chain, index, &[new, displaced].concat());
         }
         self.spares.appended(chain, new.iter().map(|chunk| u64::from(chunk.bytes())).sum());
+        index
     }
 
     /// The blocks of `chunks` in `range`. A chunk that lies there only in part is copied.
