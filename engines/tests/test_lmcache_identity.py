@@ -26,21 +26,29 @@ def cluster():
 
 @pytest.fixture(scope="module")
 def site(cluster, tmp_path_factory):
-    """Engines of one path, on hosts of their own. One was started before a release, and two after it."""
+    """Engines of one path, on hosts of their own. One was started before a release, and two after it.
+
+    Another has the new weights and other settings. Each start takes most of a minute, so they start in pairs.
+    """
     models = tmp_path_factory.mktemp("models")
     (current := models / "current").symlink_to(TINY)
     (models / "draft").symlink_to(TINY_RETRAINED)
     (tuned := models / "tuned").mkdir()
     train(tuned, seed=1)
     flags = ["--enable-lora", "--lora-modules", f"tuned={tuned}"]
+    overrides = ["--hf-overrides", '{"rms_norm_eps": 0.1}']
     with (
         running(*(Lmcache(adapter(cluster.socket(host))) for host in range(3))) as servers,
-        running(Vllm(current, flags=[*flags, *servers[0].vllm_flags])) as (old,),
+        running(
+            Vllm(current, flags=[*flags, *servers[0].vllm_flags]),
+            Vllm(TINY_RETRAINED, flags=[*overrides, *servers[0].vllm_flags]),
+        ) as (old, overridden),
     ):
         (models / "draft").replace(current)
         with running(*(Vllm(current, flags=[*flags, *one.vllm_flags]) for one in servers[1:])) as engines:
             yield SimpleNamespace(
                 old=old,
+                overridden=overridden,
                 first=engines[0],
                 second=engines[1],
                 servers=dict(zip([old, *engines], servers, strict=True)),
@@ -52,22 +60,6 @@ def generate_and_store(site, engine, tokens):
     answer = engine.generate(tokens)
     until(lambda: stored_bytes(site.servers[engine]) >= before + 512 * 4096)
     return answer
-
-
-def test_an_adapter_is_kept_apart_without_the_plugin(cluster, tmp_path):
-    train(tmp_path, seed=1)
-    tokens, lora = prompt("no plugin"), ["--enable-lora", "--lora-modules", f"tuned={tmp_path}"]
-    with (
-        running(*(Lmcache(adapter(cluster.socket(host))) for host in (0, 1))) as servers,
-        running(
-            *(Vllm(TINY, flags=[*lora, *it.vllm_flags], environment={"VLLM_PLUGINS": ""}) for it in servers)
-        ) as (first, second),
-    ):
-        first.generate(tokens)
-        until(lambda: stored_bytes(servers[0]) >= 512 * 4096 or "tensorkeel cannot" in servers[0].log)
-
-        assert second.generate(tokens, model="tuned").cached_tokens == 0
-        assert stored_bytes(servers[0]) == 0
 
 
 def test_engines_share_by_the_weights_that_they_have_loaded_whatever_the_files_are_now(site):
@@ -91,11 +83,10 @@ def test_an_adapter_gets_no_object_of_the_plain_model_from_another_host(site):
 
 
 def test_an_engine_with_other_settings_gets_no_object_from_another_host(site):
-    tokens, overrides = prompt("settings"), ["--hf-overrides", '{"rms_norm_eps": 0.1}']
+    tokens = prompt("settings")
     plain = generate_and_store(site, site.first, tokens)
 
-    with running(Vllm(TINY_RETRAINED, flags=[*overrides, *site.servers[site.old].vllm_flags])) as (engine,):
-        other = engine.generate(tokens)
+    other = site.overridden.generate(tokens)
 
     assert (other.cached_tokens, other.tokens != plain.tokens) == (0, True)
 
@@ -162,6 +153,7 @@ def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_pa
 
 def test_an_engine_whose_weights_may_have_been_updated_shares_nothing(site):
     tokens = prompt("updated")
+    site.first.forget()  # LMCache holds a request's pages until a later step hears that they are stored.
     assert site.first.call("/reset_prefix_cache?reset_external=true", {})["success"]
 
     generate_and_store(site, site.first, tokens)

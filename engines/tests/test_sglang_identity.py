@@ -49,18 +49,22 @@ def send(engine, method, path, body=None):
         return answer.read()
 
 
-def attach_again(engine):
-    options = json.loads(send(engine, "GET", STORAGE))["hicache_storage_backend_extra_config"]
-    backend = {"hicache_storage_backend": "dynamic", "hicache_storage_backend_extra_config_json": options}
+def send_when_idle(engine, method, path):
+    """SGLang refuses it until the transfers of its last request have ended."""
 
-    def has_detached():
-        """It is refused until the engine is idle."""
+    def is_accepted():
         try:
-            return send(engine, "DELETE", STORAGE)
+            return send(engine, method, path)
         except OSError:
             return False
 
-    until(has_detached)
+    until(is_accepted)
+
+
+def attach_again(engine):
+    options = json.loads(send(engine, "GET", STORAGE))["hicache_storage_backend_extra_config"]
+    backend = {"hicache_storage_backend": "dynamic", "hicache_storage_backend_extra_config_json": options}
+    send_when_idle(engine, "DELETE", STORAGE)
     send(engine, "PUT", STORAGE, backend)
 
 
@@ -92,6 +96,7 @@ def test_attaching_again_keeps_an_engine_in_the_cache_only_with_its_first_weight
         item for item in load_file(TINY_RETRAINED / "model.safetensors").items() if ".layers." in item[0]
     ]
     update = {"serialized_named_tensors": [base64.b64encode(pickle.dumps(tensors)).decode()]}
+    send_when_idle(engine, "POST", "/flush_cache")  # An update fails if its own flush is refused.
     send(engine, "POST", "/begin_weight_update", {})
     send(engine, "POST", "/update_weights_from_tensor", update | version)
     send(engine, "POST", "/end_weight_update", {})
