@@ -47,10 +47,11 @@ def test_in_whatever_order_blocks_come_and_go_none_is_announced_before_its_paren
             assert hash_of(key) in told or (parent and hash_of(parent) not in told)
 
 
-def request_of(blocks):
+def request_of(blocks, session=None):
     return SimpleNamespace(
         **dict.fromkeys(["prompt_embeds", "mm_features", "cache_salt", "resumable", "lora_request"]),
         request_id="request",
+        session_id=session,
         block_hashes=[b"key %d" % at for at in range(blocks)],
         all_token_ids=list(range(2 * blocks)),
     )
@@ -71,3 +72,24 @@ def test_another_host_finds_the_tokens_of_keys_that_came_before_their_turn_had_e
 
         until(lambda: found.update(there.find()) or len(found) == 3000)
     assert found[b"key 2999"] == (2999, b"key 2998", array("I", [5998, 5999]).tobytes(), None)
+
+
+def test_a_free_removes_the_tokens_of_its_session():
+    with cluster_of(2) as cluster:
+        tokens, client = Tokens(Layer(cluster.socket(0)), "model", 2), cluster.connect(1)
+        client.cache("model").open("chat")
+
+        def is_stored(request):
+            """A save may run into its short timeout, and the next turn then makes up for it."""
+            tokens.begin(request)
+            tokens.end(request)
+            tokens.find()
+            return client.cache("tokens/model").prefix_len(request.block_hashes) == len(request.block_hashes)
+
+        until(lambda: is_stored(request_of(10, "chat")))
+
+        def has_gone():
+            client.cache("model").free("chat")
+            return client.cache("tokens/model").prefix_len([b"key 0"]) == 0
+
+        until(has_gone)

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 from harness.models import LINEAR, MAMBA, MLA, TINY, TINY_RETRAINED, WINDOWED
-from harness.process import TIMEOUT_S
+from harness.process import TIMEOUT_S, until
 from launches import Launches
 from support import altered, cluster_of, prompt
 from tensorkeel.engines.layer import Layer
@@ -114,6 +114,18 @@ def test_a_move_takes_the_latest_checkpoint_along(cluster, hybrids):
 
     assert take_turn(hybrids[1], history) == (generate(hybrids[0].model, history), 256, True)
     assert node.status()["fetched_bytes"] == before
+
+
+def test_a_free_removes_the_checkpoints_of_its_session(cluster, hybrids):
+    tokens, cache = prompt("freed", 100), cluster.connect(2).cache(hybrids[0].namespace)
+    turn = hybrids[0].restore("chat", tokens)
+    assert turn.save(generate(hybrids[0].model, tokens, turn.cache))
+    keys = turn._checkpoint_keys(3)
+    assert cache.prefix_len(keys) == len(keys)
+
+    cache.free("chat")
+
+    until(lambda: cache.prefix_len(keys) == 0)
 
 
 def test_control_an_altered_checkpoint_gives_other_tokens(cluster, hybrids):

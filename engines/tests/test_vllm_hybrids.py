@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness.models import LINEAR, MAMBA, WINDOWED
-from harness.process import running
+from harness.process import running, until
 from harness.vllm_server import MAMBA_FLAGS, Vllm, connector
 from recording import calls
 from support import altered, cluster_of, prompt
@@ -50,10 +50,10 @@ def take_turn(engine, tokens, session=None, **options):
     return answer.tokens, answer.cached_tokens
 
 
-def put_by_first_engine(site, tokens):
+def put_by_first_engine(site, tokens, session=None):
     """The keys of each call."""
     earlier = len(calls(site.first, "put"))
-    take_turn(site.first, tokens)
+    take_turn(site.first, tokens, session)
     return [put.keys for put in calls(site.first, "put")[earlier:]]
 
 
@@ -101,6 +101,15 @@ def test_a_move_takes_the_latest_checkpoint_along(site):
 
     assert cached == site.last_boundary
     assert site.node.status()["fetched_bytes"] == before
+
+
+def test_a_free_removes_the_checkpoints_of_its_session(site):
+    puts = put_by_first_engine(site, prompt("freed", 600), "freed")
+    assert [site.cache.prefix_len(keys) for keys in puts] == list(map(len, puts)) != []
+
+    site.cache.free("freed")
+
+    until(lambda: not any(map(site.cache.prefix_len, puts)))
 
 
 def test_a_hit_goes_on_from_what_the_engine_still_has_itself(site):

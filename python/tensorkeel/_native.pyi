@@ -77,7 +77,12 @@ class Cache:
         timeout: float | None,
     ) -> Call[Session]: ...
     def put(
-        self, keys: Iterable[bytes], buffers: Iterable[Buffer], after: bytes | None, timeout: float | None
+        self,
+        keys: Iterable[bytes],
+        buffers: Iterable[Buffer],
+        after: bytes | None,
+        freed_with: tuple[str, str] | None,
+        timeout: float | None,
     ) -> Call[list[bytes]]: ...
     def resolve(
         self, keys: Iterable[bytes], versions: Iterable[bytes] | None, verify: bool, timeout: float | None

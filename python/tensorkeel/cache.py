@@ -71,6 +71,7 @@ class Cache(CacheHandle):
         buffers: Iterable[Buffer],
         *,
         after: bytes | None = None,
+        freed_with: tuple[str, str] | None = None,
         timeout: float | None = None,
     ) -> list[bytes]:
         """Stores each block unless its key has one, and returns the version that each key then has.
@@ -80,8 +81,12 @@ class Cache(CacheHandle):
 
         ``after`` is the key that the first of them follows in its prefix, which lets the node keep a
         conversation's blocks together. A wrong, unknown or evicted key costs only time or a miss.
+
+        ``freed_with`` is the namespace and the name of a session that has been opened. Its `free` removes
+        what this stores, unless a put for another session or for none has named any of the same keys.
+        ``after`` is then ignored.
         """
-        return self._native.put(keys, buffers, after, timeout).wait()
+        return self._native.put(keys, buffers, after, freed_with, timeout).wait()
 
     def resolve(
         self,

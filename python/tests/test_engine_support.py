@@ -177,9 +177,9 @@ def test_a_context_without_a_session_names_the_key_that_each_put_follows(
     keys, buffers = fresh(5)
     followed, put = [], tk.Cache.put
 
-    def recorded(*arguments: Any, after: bytes | None = None, timeout: float) -> list[bytes]:
+    def recorded(*arguments: Any, after: bytes | None = None, **options: Any) -> list[bytes]:
         followed.append(after)
-        return put(*arguments, after=after, timeout=timeout)
+        return put(*arguments, after=after, **options)
 
     monkeypatch.setattr(tk.Cache, "put", recorded)
     with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:

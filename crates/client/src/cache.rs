@@ -70,6 +70,8 @@ impl Cache {
     }
 
     /// Frees the session, if it exists. Views of it stay valid.
+    ///
+    /// It also removes what was put for it alone. After `Unconfirmed`, call it again.
     pub async fn free(&self, name: &str) -> Result<()> {
         let (session, deadline, mut incarnation) = (self.session_id(name)?, self.client.deadline(), None);
         let connection = self.client.connection(deadline).await?;

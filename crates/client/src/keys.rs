@@ -1,8 +1,8 @@
 //! Blocks by their keys alone, for engines that know no sessions.
 
 use bytes::Bytes;
-use tensorkeel_core::engine::{KeyRequest, MAX_CALL_BLOCKS, Put, Query, Request, Response};
-use tensorkeel_core::{Error, Key, Result, Version};
+use tensorkeel_core::engine::{Attachment, KeyRequest, MAX_CALL_BLOCKS, Put, Query, Request, Response};
+use tensorkeel_core::{Error, Key, Name, Namespace, Result, SessionId, Version};
 
 use crate::connection::{Effect, answered};
 use crate::payload::Unsent;
@@ -22,9 +22,31 @@ impl Cache {
     /// That lets the node keep a conversation's blocks together. A wrong, unknown or evicted key costs
     /// only time or a miss.
     pub async fn put_after(&self, after: Option<Key>, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+        self.put_with(after, blocks, None).await
+    }
+
+    /// As [`Self::put`], for blocks that belong to the session `name` in `namespace`, which has been opened.
+    ///
+    /// Its free removes those that this stores, unless a put for another session or for none has named any of their keys.
+    pub async fn put_for(
+        &self,
+        namespace: &str,
+        name: &str,
+        blocks: Vec<(Key, Bytes)>,
+    ) -> Result<Vec<Version>> {
+        let session = SessionId { namespace: Namespace::new(namespace)?, name: Name::new(name)? };
+        self.put_with(None, blocks, Some(Attachment { session, was_opened: true })).await
+    }
+
+    pub(crate) async fn put_with(
+        &self,
+        after: Option<Key>,
+        blocks: Vec<(Key, Bytes)>,
+        attachment: Option<Attachment>,
+    ) -> Result<Vec<Version>> {
         let (deadline, namespace) = (self.client.deadline(), self.namespace().clone());
         let unsent = Unsent::new(namespace.clone(), blocks)?;
-        let request = |new| Request::Keys(KeyRequest::Put(Put { namespace, after, new }));
+        let request = |new| Request::Keys(KeyRequest::Put(Put { namespace, after, new, attachment }));
         let (_, response) =
             unsent.send(self.client.connection(deadline).await?, deadline, None, request).await?;
         answered!(response, Response::Versions(versions) => versions)

@@ -39,10 +39,14 @@ impl KeyId {
         KeyHash::of(key).within(namespace)
     }
 
+    /// One of the ids in `slot`.
+    pub fn in_slot(slot: Slot, number: u32) -> Self {
+        Self(u64::from(slot.0) << u32::BITS | u64::from(number))
+    }
+
     /// The ids that a shard covers.
     pub fn all_in(config: &ShardConfig) -> RangeInclusive<Self> {
-        let first = |slot: Slot| u64::from(slot.0) << u32::BITS;
-        Self(first(config.shard.0))..=Self(first(config.last) | u64::from(u32::MAX))
+        Self::in_slot(config.shard.0, 0)..=Self::in_slot(config.last, u32::MAX)
     }
 
     /// Where it falls among the shards.

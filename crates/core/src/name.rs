@@ -133,6 +133,12 @@ impl SessionId {
         u64::from_str_radix(digits, 16).ok().map(KeyId)
     }
 
+    /// A hash of its name and namespace, which falls in the same slot as a named session does.
+    pub fn hash_key(&self) -> KeyId {
+        let seed = XxHash3_64::oneshot(self.namespace.0.as_str().as_bytes());
+        KeyId(XxHash3_64::oneshot_with_seed(seed, self.name.as_str().as_bytes()))
+    }
+
     /// Where the session falls among the shards.
     pub fn slot(&self) -> Slot {
         self.as_chain().map_or_else(|| Slot::of(&self.namespace, self.name.as_str().as_bytes()), KeyId::slot)

@@ -71,11 +71,7 @@ fn shard(input: &[u8]) {
 }
 
 fn replied(copies: &mut Copies<()>, now: Time, op: &SessionOp, reply: &Reply) {
-    let chunks = match op {
-        SessionOp::Create(chunks) | SessionOp::Append { chunks, .. } => chunks.len(),
-        _ => 0,
-    };
-    copies.replied(now, &session(), op, reply, vec![(); chunks]);
+    copies.replied(now, &session(), op, reply, vec![(); op.chunks().len()]);
 }
 
 /// A tracker that hears reports, and a replica that hears plans.

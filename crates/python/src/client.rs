@@ -114,12 +114,19 @@ impl Cache {
         keys: &Bound<'_, PyAny>,
         buffers: &Bound<'_, PyAny>,
         after: Option<&Bound<'_, PyAny>>,
+        freed_with: Option<(String, String)>,
         timeout: Timeout,
     ) -> PyResult<Call> {
         let after = after.map(arguments::key).transpose()?;
         let (cache, (blocks, borrowed)) = (self.within(timeout)?, arguments::new_blocks(keys, buffers)?);
-        Ok(Call::new(async move { cache.put_after(after, blocks).await.map(version_bytes) })
-            .borrowing(borrowed))
+        let put = async move {
+            match freed_with {
+                Some((namespace, name)) => cache.put_for(&namespace, &name, blocks).await,
+                None => cache.put_after(after, blocks).await,
+            }
+            .map(version_bytes)
+        };
+        Ok(Call::new(put).borrowing(borrowed))
     }
 
     fn resolve(

@@ -62,10 +62,11 @@ class Cache(CacheHandle):
         buffers: Iterable[Buffer],
         *,
         after: bytes | None = None,
+        freed_with: tuple[str, str] | None = None,
         timeout: float | None = None,
     ) -> list[bytes]:
         """See `tensorkeel.Cache.put`."""
-        return await complete(self._native.put(keys, buffers, after, timeout))
+        return await complete(self._native.put(keys, buffers, after, freed_with, timeout))
 
     async def resolve(
         self,

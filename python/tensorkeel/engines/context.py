@@ -23,18 +23,31 @@ class Context:
     Each key must cover all tokens up to the end of its block, so that equal keys mean an equal prefix.
     It goes on by those keys where the session ends, and while the session's shard has no quorum.
     Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
+    What it saves without a session may be ``freed_with`` one, as in `tensorkeel.Cache.put`.
     """
 
     def __init__(
-        self, layer: Layer, namespace: str, block_bytes: int, session: str | None, *, writes: bool = True
+        self,
+        layer: Layer,
+        namespace: str,
+        block_bytes: int,
+        session: str | None,
+        *,
+        writes: bool = True,
+        freed_with: tuple[str, str] | None = None,
     ) -> None:
         self.stored = 0
         """How many blocks from the start need not be saved."""
         self._layer, self._namespace, self._block_bytes = layer, namespace, block_bytes
-        self._name, self._writes = session, writes
+        self._name, self._writes, self._freed_with = session, writes, freed_with
         self._turn: tk.Turn | None = None
         self._keys: list[bytes] = []
         self._carried = 0
+
+    @property
+    def session(self) -> tuple[str, str] | None:
+        """Its session's namespace and name, for whatever is put beside that."""
+        return None if self._name is None else (self._namespace, self._name)
 
     def find(self, keys: Sequence[bytes]) -> list[tk.Block]:
         """The longest prefix of ``keys``, all at once."""
@@ -83,7 +96,7 @@ class Context:
         def store(cache: tk.Cache) -> list[bytes]:
             if turn is None:
                 after = self._keys[position - 1] if position else None
-                return cache.put(keys, buffers, after=after, timeout=timeout)
+                return cache.put(keys, buffers, after=after, freed_with=self._freed_with, timeout=timeout)
             return turn.append(keys, buffers, at=position, timeout=timeout)
 
         if not self.accepts(position):

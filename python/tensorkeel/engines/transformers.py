@@ -219,7 +219,10 @@ class Turn:
             return True
         layer, keys = self._sessions.layer, self._checkpoint_keys(len(self._keys))
         stored = layer.write(
-            self._sessions.namespace, lambda cache: cache.put(keys, self._checkpoint, timeout=layer.timeout)
+            self._sessions.namespace,
+            lambda cache: cache.put(
+                keys, self._checkpoint, freed_with=self._context.session, timeout=layer.timeout
+            ),
         )
         self._context.carry(keys, self._checkpoint)
         return stored is not None

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{MAX_CALL_BLOCKS, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{Attachment, MAX_CALL_BLOCKS, Request, Response, SessionRequest};
 use tensorkeel_core::{Error, Key, KeyId, Name, Result, SessionId, Slot, Version};
 use tokio::time::{sleep, timeout_at};
 
@@ -200,7 +200,7 @@ impl Turn {
             None => {
                 let has_given_up = self.state.lock().session.take().is_some();
                 // The append that was given up may still land, so no error can say that nothing was written.
-                Box::pin(call.put(at, blocks)).await.map_err(|error| match error {
+                Box::pin(call.put(blocks)).await.map_err(|error| match error {
                     error if has_given_up && error.is_retryable() => Error::Unconfirmed(error.to_string()),
                     error => error,
                 })?
@@ -283,11 +283,13 @@ impl Turn {
     }
 
     /// Only the shard of the first key knows whether that key has a version, so nothing can be stored while it is down.
-    async fn put(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
+    async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         let Some((first, _)) = blocks.first() else { return Ok(Vec::new()) };
         let slot = KeyId::of(&self.id.namespace, first.as_bytes()).slot();
-        let after = self.state.lock().end.clone().filter(|(end, _)| *end == at).map(|(_, key)| key);
-        let versions = self.cache.unless_down(slot, self.cache.put_after(after, blocks)).await?;
+        // The session may be lost with its shard, or may never have had a record. Its next turn wants these all the same.
+        let attachment = Attachment { session: self.id.clone(), was_opened: false };
+        let versions =
+            self.cache.unless_down(slot, self.cache.put_with(None, blocks, Some(attachment))).await?;
         versions.ok_or_else(|| {
             Error::Unconfirmed(format!("the shards of {} and of its first new key are down", self.id))
         })

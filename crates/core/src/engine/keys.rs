@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{FetchLimit, NewBlocks, PinId};
-use crate::{Key, Namespace, Version};
+use crate::{Key, Namespace, SessionId, Version};
 
 /// What an engine that knows no sessions can ask.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,17 @@ pub struct Put {
     pub after: Option<Key>,
     /// The blocks.
     pub new: NewBlocks,
+    /// The session whose free removes what this stores, unless another put has wanted that too.
+    pub attachment: Option<Attachment>,
+}
+
+/// The session for which blocks are put.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// It may be in another namespace than the blocks.
+    pub session: SessionId,
+    /// It has been opened, so the blocks go at once if it is no longer there.
+    pub was_opened: bool,
 }
 
 /// Consecutive blocks that are looked for.

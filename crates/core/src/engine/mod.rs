@@ -25,7 +25,7 @@ pub use admin::{AdminRequest, ClusterMap, DiskStatus, NodeStatus, Partition, Rdm
 pub use clock::clock_offset_us;
 pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
-pub use keys::{KeyRequest, Put, Query};
+pub use keys::{Attachment, KeyRequest, Put, Query};
 pub use models::ModelsRequest;
 pub use operator::{NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo};
 pub use policy::{PolicyRequest, PolicyResponse};

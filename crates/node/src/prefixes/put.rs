@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::engine::Put;
+use tensorkeel_core::engine::{Attachment, Put};
 use tensorkeel_core::{
     BlockInfo, ChunkRef, Error, Key, KeyHash, KeyId, Namespace, Result, SessionId, Version,
 };
@@ -32,12 +32,16 @@ struct Piece<'a> {
     namespace: &'a Namespace,
     after: Option<&'a Key>,
     blocks: &'a [BlockInfo],
+    attachment: Option<&'a Attachment>,
     deadline: Instant,
 }
 
 impl Prefixes {
     pub(super) async fn put(&self, engine: &Engine, put: Put, deadline: Instant) -> Result<Vec<Version>> {
-        let Put { namespace, after, new } = put;
+        let Put { namespace, after, new, attachment } = put;
+        if attachment.as_ref().is_some_and(|it| it.session.as_chain().is_some()) {
+            return Err(Error::Invalid("that session's name is reserved for blocks that were put".into()));
+        }
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, deadline).await?;
         let repeats = earlier_places(&blocks);
@@ -45,14 +49,20 @@ impl Prefixes {
         while let start = versions.len()
             && start < blocks.len()
         {
-            if self.find_winners_here(&namespace, &blocks[start..], &mut versions) {
-                continue;
-            }
             let after = start.checked_sub(1).map_or(after.as_ref(), |last| Some(&blocks[last].key));
-            let rest = Piece { namespace: &namespace, after, blocks: &blocks[start..], deadline };
+            let rest = Piece {
+                namespace: &namespace,
+                after,
+                blocks: &blocks[start..],
+                attachment: attachment.as_ref(),
+                deadline,
+            };
             let outcome = async {
-                let (_lock, mut winners) = (self.lock_first_key(&rest).await, Vec::new());
-                if self.find_winners_here(&namespace, rest.blocks, &mut winners) {
+                if let Some(winners) = self.winners_here(&rest).await? {
+                    return Ok((winners, false));
+                }
+                let _lock = self.lock_first_key(&rest).await;
+                if let Some(winners) = self.winners_here(&rest).await? {
                     return Ok((winners, false));
                 }
                 let ends_piece = |&at: &usize| {
@@ -95,22 +105,31 @@ impl Prefixes {
         timeout(left / 2, self.first_keys.queue(&name)).await.ok()?.ok()
     }
 
-    /// Adds the versions that the first of `blocks` have in one resident chunk. Returns whether there were any.
-    fn find_winners_here(
-        &self,
-        namespace: &Namespace,
-        blocks: &[BlockInfo],
-        versions: &mut Vec<Version>,
-    ) -> bool {
+    /// The versions that the first blocks of `piece` have in one resident chunk. They are none if that has just been freed.
+    async fn winners_here(&self, piece: &Piece<'_>) -> Result<Option<Vec<Version>>> {
+        let &Piece { namespace, blocks, .. } = piece;
         let common = |chunk: &Chunk, first: u32| {
             let pairs = (first as usize..chunk.len()).zip(blocks);
             pairs.take_while(|(at, block)| chunk.key(*at) == block.key.as_bytes()).count() as u32
         };
         let found = self.store.memory().find_key(namespace, blocks[0].key.as_bytes(), common);
-        let add = |(chunk, first, count): (Chunk, u32, u32)| {
-            versions.extend((first..first + count).map(|block| chunk.version(block as usize)));
-        };
-        found.map(add).is_some()
+        let Some((chunk, first, count)) = found else { return Ok(None) };
+        for chain in self.sessions.attached_chains(chunk.id()) {
+            if !self.rely_on(&chain, piece).await? {
+                return Ok(Some(Vec::new()));
+            }
+        }
+        Ok(Some((first..first + count).map(|block| chunk.version(block as usize)).collect()))
+    }
+
+    /// `chain` has won keys of `piece`. Returns false if it turns out to have been freed.
+    async fn rely_on(&self, chain: &SessionId, piece: &Piece<'_>) -> Result<bool> {
+        let exists = Box::pin(self.sessions.share(chain, piece.session(), piece.deadline)).await?;
+        // The put that made it may have been unconfirmed, and so have made no link.
+        if let Some(to) = piece.attachment {
+            Box::pin(self.sessions.attach(chain, to, piece.deadline)).await;
+        }
+        Ok(exists)
     }
 
     fn is_here(&self, namespace: &Namespace, block: &BlockInfo) -> bool {
@@ -142,6 +161,9 @@ impl Prefixes {
                         self.peers
                             .tell(home, Question::Inherited(before.iter().map(|chunk| chunk.id).collect()));
                     }
+                    if let Some(to) = piece.attachment {
+                        Box::pin(sessions.attach(&chain(head), to, deadline)).await;
+                    }
                     // What it follows is not here, and may reach into it. A search then passes its link without a lookup.
                     if let Some(index) = index.filter(|_| piece.after.is_some() && origin.is_none()) {
                         Box::pin(self.announcer.announce_at_once(&chain(head), index, new, deadline)).await;
@@ -159,8 +181,9 @@ impl Prefixes {
                         }
                         _ => before.clear(),
                     }
-                    let reply =
-                        sessions.create_chain(&heir, &before, branching, new, claimed_in, deadline).await?;
+                    let reply = sessions
+                        .create_chain(&heir, &before, branching, new, claimed_in, piece.session(), deadline)
+                        .await?;
                     if reply.verdict == Verdict::Superseded {
                         fences += 1;
                         continue;
@@ -180,6 +203,7 @@ impl Prefixes {
                     sessions.read_reply(&chain(head), true, deadline).await?
                 }
                 PutStep::Append(head, epoch) => {
+                    sessions.share(&chain(head), piece.session(), deadline).await?;
                     let outcome = sessions
                         .extend_chain(&chain(head), epoch, &putting, new, claimed_in, deadline)
                         .await?;
@@ -208,6 +232,9 @@ impl Prefixes {
                         step = putting.unavailable();
                         continue;
                     }
+                    if !self.rely_on(&chain(head), piece).await? {
+                        return Ok(Some(Vec::new()));
+                    }
                     // A put of the same bytes has brought the chunk back, and it must not be the next to go.
                     sessions.note_put(&chain(head), &before, new);
                     return Ok(Some(winners));
@@ -224,7 +251,7 @@ impl Prefixes {
             let (chunk, block, _) = memory.find_key(piece.namespace, piece.after?.as_bytes(), |_, _| 1)?;
             Some(Found { chunks: vec![chunk.id()], last_block: block })
         };
-        let found = self.recent.borrow_mut().take(key).or_else(told);
+        let found = self.recent.borrow_mut().take(key).or_else(told).filter(|_| piece.attachment.is_none());
         let lineage = found.and_then(|Found { chunks, last_block }| {
             let last = *chunks.last()?;
             self.sessions.lineage(&*memory.last_user(last)?, (last, last_block), &chunks, first)
@@ -286,6 +313,13 @@ impl Prefixes {
             }
         }
         Ok(slice)
+    }
+}
+
+impl Piece<'_> {
+    /// The hash of the session for which it is put.
+    fn session(&self) -> Option<KeyId> {
+        self.attachment.map(|it| it.session.hash_key())
     }
 }
 

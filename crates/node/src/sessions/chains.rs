@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use tensorkeel_core::{ChunkId, ChunkRef, Error, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyId, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
@@ -59,7 +59,8 @@ impl Sessions {
         next: &Chunk,
     ) -> Option<Lineage> {
         let (copies, head) = (self.holdings.copies.borrow(), chain.as_chain()?);
-        let copy = copies.get(chain)?;
+        // Whatever extended or inherited a session's own chain would keep it beyond that session's free.
+        let copy = copies.get(chain).filter(|copy| copy.attached_to().is_none())?;
         let listed = || copy.chunks().iter().map(|held| held.chunk);
         let end = listed().rposition(|listed| listed.id == chunk)? + 1;
         let read: HashSet<_> = read.iter().collect();
@@ -105,6 +106,7 @@ impl Sessions {
     }
 
     /// Creates `chain`, which inherits some chunks and then has `new`.
+    #[expect(clippy::too_many_arguments, reason = "each is a part of the record that it makes")]
     pub(crate) async fn create_chain(
         &self,
         chain: &SessionId,
@@ -112,17 +114,22 @@ impl Sessions {
         branching: Option<Branching>,
         new: &[Chunk],
         claimed_in: Option<NonZeroU32>,
+        attached_to: Option<KeyId>,
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.lock(chain, deadline).await?;
         let mut listing = self.listing_of(new, inherited.last().map(|it| it.stripe.is_some()));
         listing[0].claimed_in = claimed_in;
         let chunks = [inherited, &listing].concat();
-        let command = match branching {
-            Some(branching) => Command::Branch(chain.clone(), chunks.clone(), branching),
-            None => Command::Session(chain.clone(), SessionOp::Create(chunks.clone())),
+        let op = match attached_to {
+            Some(session) => SessionOp::CreateAttached(chunks.clone(), session),
+            None => SessionOp::Create(chunks.clone()),
         };
-        let reply = self.commit_as(lock, command, SessionOp::Create(chunks), new.to_vec(), deadline).await?.0;
+        let command = match branching {
+            Some(branching) => Command::Branch(chain.clone(), chunks, branching),
+            None => Command::Session(chain.clone(), op.clone()),
+        };
+        let reply = self.commit_as(lock, command, op, new.to_vec(), deadline).await?.0;
         self.holdings.store.disks().throttle(&listing, deadline).await;
         Ok(reply)
     }

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::LocalCopy;
 use super::admission::SharedTicket;
+use super::attachments::AttachedChunks;
 use crate::clock::Clock;
 use crate::session_lock::SessionLocks;
 use crate::store::{Arrival, Cached, Purpose, Store, Want};
@@ -43,6 +44,7 @@ pub(crate) struct Holdings {
     pub(super) given_up: RefCell<HashMap<SessionId, HashSet<Listed>>>,
     /// The first chunks of puts that still have their keys after the loss of those keys' shards, with the new generations.
     pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
+    pub(super) attached: RefCell<AttachedChunks>,
 }
 
 /// How many use a session, and the tickets of its turns.
@@ -86,7 +88,7 @@ pub(crate) struct Gathered {
 
 impl Holdings {
     pub(super) fn new(copies: Copies<Cached>, clock: Clock, store: Rc<Store>) -> Self {
-        let (locks, watcher, change, replicas, users, given_up, linked) = Default::default();
+        let (locks, watcher, change, replicas, users, given_up, linked, attached) = Default::default();
         Self {
             copies: RefCell::new(copies),
             locks,
@@ -98,6 +100,7 @@ impl Holdings {
             users,
             given_up,
             linked,
+            attached,
         }
     }
 
@@ -135,14 +138,14 @@ impl Holdings {
         let disks = self.store.disks();
         match op {
             SessionOp::Append { at, chunks: listed, .. } => disks.appended(session, stamp, *at, listed),
-            SessionOp::Create(listed) => {
+            SessionOp::Create(listed) | SessionOp::CreateAttached(listed, _) => {
                 // A chain is created with its first put. All that a fork brings is inherited.
                 let own = if session.as_chain().is_some() { brought } else { 0 };
                 let (inherited, own) = listed.split_at(listed.len() - own);
                 disks.inherited(session, stamp, 0, inherited);
                 disks.appended(session, stamp, inherited.iter().map(|chunk| chunk.blocks).sum(), own);
             }
-            SessionOp::Free(_) | SessionOp::Expire(_) => disks.cut(session, stamp, 0),
+            _ if op.frees() => disks.cut(session, stamp, 0),
             _ => {}
         }
     }
@@ -167,6 +170,7 @@ impl Holdings {
             self.given_up.borrow_mut().remove(session);
             self.linked.borrow_mut().remove(session);
         }
+        self.attached.borrow_mut().update(session, copy);
         self.change.notify_waiters();
         if let Some(watcher) = self.watcher.get() {
             watcher(session, copy.map(LocalCopy));

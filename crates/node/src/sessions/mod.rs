@@ -5,6 +5,7 @@
 
 mod admission;
 mod append;
+mod attachments;
 mod by_key;
 mod census;
 mod chains;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admission::Fetching;
+use attachments::OwedLinks;
 pub(crate) use by_key::{LocalCopy, Part};
 pub(crate) use chains::{Lineage, Unlinked};
 use foldhash::HashMap;
@@ -62,6 +64,7 @@ pub(crate) struct Sessions {
     directory: Rc<Directory>,
     holdings: Rc<Holdings>,
     doubts: Doubts,
+    owed_links: OwedLinks,
     /// For sessions that are at home here, the last move that held an append off, and since when.
     freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
@@ -80,13 +83,14 @@ pub(crate) struct Counts {
 impl Sessions {
     pub(crate) fn start(me: NodeId, clock: Clock, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
-        let this =
-            Rc::new(Self { me, directory, holdings, doubts: Doubts::default(), freezes: RefCell::default() });
+        let (doubts, owed_links, freezes) = Default::default();
+        let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, freezes });
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().recheck());
         spawn_local(this.clone().sweep());
         spawn_local(this.clone().clear_away());
+        spawn_local(this.clone().link_later());
         this
     }
 
@@ -244,8 +248,12 @@ impl Sessions {
             return Ok(Some(local));
         }
         let lock = self.lock(session, deadline).await?;
-        let (reply, _lock) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
-        Ok(free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home)))
+        let (reply, _) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
+        let standing = free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home));
+        if reply.session.is_none() {
+            self.free_attached(session, reply.attached, deadline).await?;
+        }
+        Ok(standing)
     }
 
     /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.

@@ -271,9 +271,13 @@ impl Sessions {
             let finding = inquiry.replied(now, &id, &reply, &mut holdings.copies.borrow_mut(), is_busy);
             holdings.changed(&id);
             drop(lock);
-            finding
+            (finding, reply.attached)
         };
-        self.directory.commit(session.slot(), command, deadline, apply).await
+        let (finding, attached) = self.directory.commit(session.slot(), command, deadline, apply).await?;
+        if !attached.is_empty() {
+            self.free_attached(session, attached, deadline).await?;
+        }
+        Ok(finding)
     }
 }
 

@@ -1,7 +1,7 @@
 //! One node's copy of one session.
 
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkRef, NodeId, Stamp};
+use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
 
 use crate::lists::make_room;
 use crate::state::{Holder, Session, prefix};
@@ -17,6 +17,7 @@ pub struct SessionCopy<B> {
     pub(super) as_of: Stamp,
     role: Role,
     retention: Retention,
+    attached_to: Option<KeyId>,
     len: u32,
     inherited: u32,
     chunks: Vec<Held<B>>,
@@ -59,6 +60,7 @@ impl<B> SessionCopy<B> {
             as_of: Stamp::default(),
             role: Role::Spare,
             retention: Retention::default(),
+            attached_to: None,
             len: 0,
             inherited: 0,
             chunks: Vec::new(),
@@ -78,6 +80,11 @@ impl<B> SessionCopy<B> {
     /// For how long the session is kept. Only its home is sure to be up to date.
     pub fn retention(&self) -> Retention {
         self.retention
+    }
+
+    /// The hash of the session that it is attached to. It may have been detached since.
+    pub fn attached_to(&self) -> Option<KeyId> {
+        self.attached_to
     }
 
     /// Its incarnation, the epoch in which it was listed, and its length. It gives a right to append only at home.
@@ -255,6 +262,7 @@ impl<B> SessionCopy<B> {
             (false, false) => Role::Spare,
         };
         self.retention = session.retention;
+        self.attached_to = session.attached_to;
         self.others_needed = session.holders.iter().any(|holder| holder.needed);
         self.as_of = as_of;
         (self.confirmed, self.last_reply) = (now, as_of);

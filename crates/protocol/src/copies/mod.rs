@@ -67,10 +67,9 @@ impl<B> Copies<B> {
             (SessionOp::Settle(epoch), Verdict::Applied, _) => {
                 self.edit(id, |copy| copy.others_needed &= copy.handle().epoch != *epoch);
             }
-            (SessionOp::Free(_) | SessionOp::Expire(_), Verdict::Applied, _) | (_, Verdict::Missing, _) => {
-                self.remove(id)
-            }
-            (SessionOp::Read { hold: false } | SessionOp::Free(_), _, Some(session)) => {
+            (_, Verdict::Applied, _) if op.frees() => self.remove(id),
+            (_, Verdict::Missing, _) => self.remove(id),
+            (SessionOp::Read { hold: false } | SessionOp::Free(_) | SessionOp::Detach, _, Some(session)) => {
                 if self.get(id).is_some_and(|copy| copy.handle().incarnation != session.incarnation) {
                     self.remove(id);
                 }
@@ -80,8 +79,8 @@ impl<B> Copies<B> {
                 self.copies.entry(id.clone()).or_insert_with(SessionCopy::empty);
                 self.edit(id, |copy| {
                     copy.adopt(now, me, reply.as_of, session);
-                    if let SessionOp::Create(chunks) = op {
-                        copy.attach(chunks, bytes);
+                    if op.creates() {
+                        copy.attach(op.chunks(), bytes);
                     }
                 });
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
 use super::{Link, LinkOp, Origin, Session};
 
@@ -109,22 +109,38 @@ pub enum SessionOp {
     StandIn,
     /// Opens it if it has exactly these chunks. It never creates it.
     Reopen(Vec<ChunkRef>),
+    /// As `Create`, for a chain that is attached to the session with this hash.
+    CreateAttached(Vec<ChunkRef>, KeyId),
+    /// Somebody else wants the chain too, so it is attached to no session any more.
+    Detach,
+    /// Frees the chain if it is attached to the session with this hash, and is no younger than this.
+    FreeAttached(KeyId, Stamp),
 }
 
 impl SessionOp {
     /// The chunks that it brings.
     pub fn chunks(&self) -> &[ChunkRef] {
         match self {
-            Self::Create(chunks) | Self::Append { chunks, .. } => chunks,
+            Self::Create(chunks) | Self::CreateAttached(chunks, _) | Self::Append { chunks, .. } => chunks,
             _ => &[],
         }
+    }
+
+    /// Whether it creates a session with the chunks that it brings.
+    pub fn creates(&self) -> bool {
+        matches!(self, Self::Create(_) | Self::CreateAttached(..))
+    }
+
+    /// Whether the session is gone once it has been applied.
+    pub fn frees(&self) -> bool {
+        matches!(self, Self::Free(_) | Self::Expire(_) | Self::FreeAttached(..))
     }
 
     /// Whether the reply carries the session. The common turn's does not, so it is small however long the session.
     pub(super) fn lists(&self, verdict: Verdict) -> bool {
         match self {
             Self::Append { .. } => verdict == Verdict::Frozen,
-            Self::Expire(_) | Self::Settle(_) | Self::AbortMove(_) => false,
+            Self::Expire(_) | Self::Settle(_) | Self::AbortMove(_) | Self::FreeAttached(..) => false,
             _ => true,
         }
     }
@@ -141,6 +157,8 @@ pub struct Reply {
     pub session: Option<Arc<Session>>,
     /// The link of the key that it claims, or after which it names a new chain, at that time.
     pub link: Option<Link>,
+    /// After a free, the chains that may be attached to the session.
+    pub attached: Vec<(Namespace, Link)>,
 }
 
 impl Reply {

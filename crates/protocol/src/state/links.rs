@@ -3,13 +3,16 @@
 //! A put that begins a chain needs no link, since the chain is named after its first key. So each key has a link, a
 //! chain, or neither, and whichever put gets one first has won the key. A link names no node, and so stays as it is
 //! when its chain moves. [`crate::chains`] is the writer's side.
+//!
+//! A chain that is attached to a session has one more link, at a made-up key in that session's slot. By those a free
+//! finds its chains, whether or not the session has a record.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{KeyId, Namespace, ShardConfig, Stamp};
+use tensorkeel_core::{KeyId, Namespace, ShardConfig, Slot, Stamp};
 
 use crate::Safeguard;
 
@@ -58,6 +61,15 @@ impl Links {
             let from = last.filter(|(it, _)| it == namespace).map_or(Unbounded, |(_, key)| Excluded(*key));
             links.range((from, Unbounded)).map(move |(key, link)| (namespace, *key, *link))
         })
+    }
+
+    /// Those whose keys fall in `slot`.
+    pub(super) fn in_slot(&self, slot: Slot) -> Vec<(Namespace, Link)> {
+        let keys = KeyId::in_slot(slot, 0)..=KeyId::in_slot(slot, u32::MAX);
+        let links = self.0.iter().flat_map(|(namespace, links)| {
+            links.range(keys.clone()).map(move |(_, link)| (namespace.clone(), *link))
+        });
+        links.collect()
     }
 
     pub(super) fn len(&self) -> usize {

@@ -112,16 +112,28 @@ impl ShardState {
             _ => None,
         };
         let link = match &entry.command {
-            Command::Session(id, SessionOp::Create(_)) | Command::Branch(id, ..) => self.link_at(id),
+            Command::Session(id, op) if op.creates() => self.link_at(id),
+            Command::Branch(id, ..) => self.link_at(id),
             Command::Link(namespace, LinkOp::Claim(key, _)) => self.links.get(namespace, *key),
             _ => None,
         };
-        Reply { verdict, as_of: self.stamp, session, link }
+        // A session that was lost or never opened may have chains too, and a free is repeated until they have gone.
+        let attached = match (&entry.command, verdict) {
+            (Command::Session(id, SessionOp::Free(_)), Verdict::Applied | Verdict::Missing)
+            | (Command::Session(id, SessionOp::Expire(_)), Verdict::Applied)
+                if id.as_chain().is_none() && self.sessions.get(id).is_none() =>
+            {
+                self.links.in_slot(id.slot())
+            }
+            _ => Vec::new(),
+        };
+        Reply { verdict, as_of: self.stamp, session, link, attached }
     }
 
     fn execute(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Verdict {
         match &entry.command {
-            Command::Session(id, SessionOp::Create(_)) | Command::Branch(id, ..)
+            Command::Session(id, SessionOp::Create(_) | SessionOp::CreateAttached(..))
+            | Command::Branch(id, ..)
                 if self.link_at(id).is_some() && Safeguard::LinkExcludesChain.is_on() =>
             {
                 Verdict::Conflict

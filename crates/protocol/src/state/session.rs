@@ -31,6 +31,8 @@ pub struct Session {
     pub moving: Option<Move>,
     /// For how long it is kept.
     pub retention: Retention,
+    /// For a chain that only one session has wanted, the [hash](tensorkeel_core::SessionId::hash_key) of that session.
+    pub attached_to: Option<KeyId>,
     /// The chain from which it inherited, if it is one itself.
     pub origin: Option<Origin>,
 }
@@ -90,6 +92,7 @@ impl Session {
             moving: None,
             retention: Retention::default(),
             origin: None,
+            attached_to: None,
         }
     }
 

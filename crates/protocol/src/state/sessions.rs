@@ -84,21 +84,22 @@ impl Sessions {
         notify: &mut dyn FnMut(NodeId, Notice),
     ) -> Verdict {
         let Some(session) = Arc::make_mut(&mut self.by_id).get_mut(id) else {
-            let chunks = match op {
-                SessionOp::Open if id.as_chain().is_none() => Vec::new(),
-                SessionOp::Create(chunks) => chunks.clone(),
+            let (chunks, attached_to) = match op {
+                SessionOp::Open if id.as_chain().is_none() => (Vec::new(), None),
+                SessionOp::Create(chunks) => (chunks.clone(), None),
+                SessionOp::CreateAttached(chunks, to) => (chunks.clone(), Some(*to)),
                 _ => return Verdict::Missing,
             };
             if chunks.len() >= room {
                 return Verdict::Full;
             }
-            self.extend(id.clone(), Session::new(now, from, chunks));
+            self.extend(id.clone(), Session { attached_to, ..Session::new(now, from, chunks) });
             return Verdict::Applied;
         };
         let notify = &mut |node, change| notify(node, Notice { session: id.clone(), as_of: now, change });
         self.chunks = self.chunks.saturating_sub(session.chunks.len());
         let verdict = Edit { session: Arc::make_mut(session), now, from, room, notify }.apply(op);
-        if verdict == Verdict::Applied && matches!(op, SessionOp::Free(_) | SessionOp::Expire(_)) {
+        if verdict == Verdict::Applied && op.frees() {
             Arc::make_mut(&mut self.by_id).remove(id);
         } else {
             self.chunks = self.chunks.saturating_add(session.chunks.len());
@@ -115,9 +116,22 @@ impl Edit<'_> {
         match op {
             SessionOp::Open => self.rehome(),
             SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => {
+                session.attached_to = None;
                 self.rehome()
             }
-            SessionOp::Create(_) | SessionOp::Reopen(_) => return Verdict::Conflict,
+            SessionOp::CreateAttached(chunks, to) if session.chunks == *chunks => {
+                session.attached_to.take_if(|other| other != to);
+                self.rehome()
+            }
+            SessionOp::Create(_) | SessionOp::CreateAttached(..) | SessionOp::Reopen(_) => {
+                return Verdict::Conflict;
+            }
+            SessionOp::Detach => session.attached_to = None,
+            SessionOp::FreeAttached(to, epoch)
+                if session.attached_to == Some(*to) && session.incarnation <= *epoch =>
+            {
+                self.announce_free()
+            }
             SessionOp::Append { epoch, at, truncate, chunks } => {
                 let is_home = is_home_in(epoch);
                 return self.append(is_home, *at, *truncate, chunks);
@@ -138,6 +152,7 @@ impl Edit<'_> {
             SessionOp::AbortMove(id) if moving(id).is_some() => session.moving = None,
             SessionOp::Free(_)
             | SessionOp::Expire(_)
+            | SessionOp::FreeAttached(..)
             | SessionOp::Retain(..)
             | SessionOp::Settle(_)
             | SessionOp::Freeze(_)

@@ -194,7 +194,7 @@ mod tests {
             |op, asked, answer, fenced| Request { from, op, asked, answer, last_token: None, fenced };
         let probe = |asked: u32, verdict| {
             let as_of = Stamp { generation: 1, index: asked.into() };
-            let reply = Reply { verdict, as_of, session: None, link: None };
+            let reply = Reply { verdict, as_of, session: None, link: None, attached: Vec::new() };
             request(SessionOp::BeginMove, asked, Some((asked + 1, reply)), None)
         };
         // The session is missing at 2 and there at 4, so the unanswered open must have come between them.

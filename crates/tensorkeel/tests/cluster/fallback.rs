@@ -68,6 +68,41 @@ async fn turns_go_on_from_host_to_host_without_their_shard_and_then_rejoin_their
 }
 
 #[tokio::test]
+async fn a_free_removes_what_turns_stored_while_they_had_fallen_back() -> Result<()> {
+    let story = Story::begin().await?;
+    let (cluster, &[home, second, third, ..]) = (&story.cluster, &story.others[..]) else { unreachable!() };
+    story.victims.iter().try_for_each(|&host| cluster.pause(host))?;
+    let (mut prompt, mut stored) = (Vec::from_iter(0..4), Vec::new());
+    for host in [home, second] {
+        let (turn, new) =
+            (cluster.caches[host].turn(&story.name).await?, story.numbers_after(&prompt, false)?);
+        turn.append(prompt.len() as u32, blocks(new.clone(), BLOCK_BYTES)).await?;
+        assert!(turn.fell_back());
+        prompt.extend(new.clone());
+        stored.push(keys(&Vec::from_iter(new)));
+    }
+    for host in story.victims {
+        cluster.resume(host).await?;
+    }
+    for keys in &stored {
+        eventually("they are found", async || Ok(cluster.caches[third].resolve(keys).await?.len() == 2))
+            .await?;
+    }
+
+    // A host tells the shard of its blocks only a moment after that is back.
+    eventually("they have gone", async || {
+        let mut has_gone = cluster.caches[third].free(&story.name).await.is_ok();
+        for (host, keys) in
+            [home, second, third].iter().flat_map(|host| stored.iter().map(move |it| (host, it)))
+        {
+            has_gone &= cluster.caches[*host].resolve(keys).await?.is_empty();
+        }
+        Ok(has_gone)
+    })
+    .await
+}
+
+#[tokio::test]
 async fn a_turn_that_fell_back_gets_only_its_own_keys_and_shows_them_to_no_other_call() -> Result<()> {
     let story = Story::begin().await?;
     story.kill_victims().await?;

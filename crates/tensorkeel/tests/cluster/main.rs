@@ -2,6 +2,7 @@
 
 mod admission;
 mod agents;
+mod attachments;
 mod bench;
 mod check;
 mod command;

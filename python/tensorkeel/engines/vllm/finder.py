@@ -35,9 +35,22 @@ class Finder:
     def __init__(self, layer: Layer, namespace: str, groups: Groups, block_bytes: list[int]) -> None:
         self._layer, self._namespace, self._groups, self._block_bytes = layer, namespace, groups, block_bytes
 
-    def context(self, group: int, session: str | None = None, writes: bool = True) -> Context:
+    def context(
+        self,
+        group: int,
+        session: str | None = None,
+        writes: bool = True,
+        freed_with: tuple[str, str] | None = None,
+    ) -> Context:
         """For the blocks of one group."""
-        return Context(self._layer, self._namespace, self._block_bytes[group], session, writes=writes)
+        return Context(
+            self._layer,
+            self._namespace,
+            self._block_bytes[group],
+            session,
+            writes=writes,
+            freed_with=freed_with,
+        )
 
     def find(self, context: Context, order: Find, prefix: Prefix, ended: Event) -> Iterator[Offer]:
         """Fills ``prefix``, and makes one offer meanwhile. ``context`` is left ready to save what follows."""

@@ -42,6 +42,7 @@ class Tokens:
 
     def __init__(self, layer: Layer, namespace: str, block_tokens: int) -> None:
         self._layer, self._namespace, self._block_tokens = layer, f"tokens/{namespace}", block_tokens
+        self._namespace_of_blocks = namespace
         self._records: OrderedDict[bytes, Record] = OrderedDict()
         self._running: dict[str, Any] = {}
         self._learned: dict[str, int] = {}
@@ -118,13 +119,15 @@ class Tokens:
 
     def _save(self, request: Any) -> bool:
         keys = list(request.block_hashes)
+        session = (self._namespace_of_blocks, request.session_id) if request.session_id else None
 
         def save(cache: tk.Cache) -> bool:
             first = cache.prefix_len(keys, timeout=_TIMEOUT_S)
             if records := [
                 msgspec.msgpack.encode(self._record(request, at)) for at in range(first, len(keys))
             ]:
-                cache.put(keys[first:], records, after=keys[first - 1] if first else None, timeout=_TIMEOUT_S)
+                after = keys[first - 1] if first else None
+                cache.put(keys[first:], records, after=after, freed_with=session, timeout=_TIMEOUT_S)
             return True
 
         return not keys or bool(self._layer.attempt(self._namespace, save))

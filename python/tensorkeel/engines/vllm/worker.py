@@ -89,7 +89,7 @@ class Worker:
                 continue
             context = stay.context
             if save.group != self._full and not save.is_carried:
-                context = self._finder.context(save.group)
+                context = self._finder.context(save.group, freed_with=context.session)
             # A request runs before its fetch is over if vLLM had those blocks itself.
             if not stay.fetched.is_set():
                 lane.submit(stay.fetched.wait)

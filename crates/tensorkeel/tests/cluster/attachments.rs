@@ -1,0 +1,74 @@
+//! Blocks that are put for a session go with it, and no others do.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use tensorkeel_client::{Cache, Key};
+
+use crate::fixture::{Fixture, NAMESPACE, blocks, eventually};
+
+#[tokio::test]
+async fn a_free_removes_what_was_put_for_the_session_from_every_host_and_namespace() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let beside = Vec::from_iter(cluster.clients.iter().map(|client| client.cache("beside").unwrap()));
+    cluster.caches[0].open("agent").await?;
+    for caches in [&cluster.caches, &beside] {
+        caches[0].put_for(NAMESPACE, "agent", blocks(0..100, 64)).await?;
+        caches[1].put_for(NAMESPACE, "agent", blocks(0..110, 64)).await?;
+        caches[0].put_after(keys(99..100).pop(), blocks(200..202, 64)).await?;
+        assert_eq!(found(&caches[1], 0..110).await?, 110);
+    }
+
+    cluster.caches[2].free("agent").await?;
+
+    for caches in [&cluster.caches, &beside] {
+        assert_eq!(found(&caches[2], 0..110).await?, 0);
+        for (cache, gone) in caches.iter().flat_map(|cache| [(cache, 0..100), (cache, 100..110)]) {
+            eventually("its holders have heard", async || Ok(found(cache, gone.clone()).await? == 0)).await?;
+        }
+        assert_eq!(found(&caches[2], 200..202).await?, 2);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_free_leaves_what_another_put_has_too() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let [here, there, third] = &cluster.caches[..] else { unreachable!() };
+    here.open("agent").await?;
+    there.open("other").await?;
+    there.put(blocks(0..2, 64)).await?;
+    for first in [0, 10, 20, 30, 40, 50] {
+        here.put_for(NAMESPACE, "agent", blocks(first..first + 2, 64)).await?;
+    }
+    here.put(blocks(11..12, 64)).await?;
+    there.put(blocks(20..22, 64)).await?;
+    there.put(blocks(30..32, 128)).await?;
+    there.put_for(NAMESPACE, "other", blocks(40..42, 64)).await?;
+
+    third.free("agent").await?;
+
+    for (first, left) in [(0, 2), (10, 2), (20, 2), (30, 2), (40, 2), (50, 0)] {
+        assert_eq!(found(third, first..first + 2).await?, left, "from {first}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_put_that_comes_after_the_free_of_its_session_leaves_nothing() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    cluster.caches[0].open("agent").await?;
+    cluster.caches[1].free("agent").await?;
+
+    cluster.caches[0].put_for(NAMESPACE, "agent", blocks(0..2, 64)).await?;
+
+    eventually("they have gone", async || Ok(found(&cluster.caches[0], 0..2).await? == 0)).await
+}
+
+fn keys(numbers: Range<u32>) -> Vec<Key> {
+    blocks(numbers, 64).into_iter().map(|(key, _)| key).collect()
+}
+
+async fn found(cache: &Cache, numbers: Range<u32>) -> Result<u32> {
+    Ok(cache.resolve(&keys(numbers)).await?.len())
+}
