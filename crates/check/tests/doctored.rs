@@ -387,6 +387,55 @@ fn only_a_run_of_a_few_seconds_may_have_too_few_calls_to_judge() {
 }
 
 #[test]
+fn only_a_starved_process_excuses_a_call_from_the_share_that_must_succeed() {
+    let blames = |successes, fault, answer: Answer| {
+        let open = Op::Open { session: S };
+        let story = (1..=successes).fold(Story::default(), |story, epoch| story.open(0, epoch, 0));
+        let fail = |story: Story, _| story.fault(fault, &[3]).call(0, open.clone(), answer.clone());
+        (0..20).fold(story, fail).says("calls of open")
+    };
+    let refused = |why: &str| Answer::Refused(why.into());
+
+    for stall in [FaultKind::Stall, FaultKind::CallerStall] {
+        assert!(!blames(1, stall, unconfirmed()));
+        assert!(!blames(1, stall, refused("unavailable: timed out")));
+        assert!(blames(0, stall, unconfirmed()));
+        assert!(blames(1, stall, refused("full: no room")));
+        assert!(blames(1, stall, miss()));
+    }
+    for fault in [FaultKind::Hang, FaultKind::EtcdStall, FaultKind::Pause] {
+        assert!(blames(1, fault, unconfirmed()));
+    }
+}
+
+#[test]
+fn stalls_must_cover_most_of_a_call_and_count_once_where_they_overlap() {
+    let fail = |story: Story, _| {
+        let stalled = (0..5)
+            .fold(Story { now: story.now + 100, ..story }, |it, host| it.fault(FaultKind::Stall, &[host]));
+        stalled.call(0, Op::Open { session: S }, unconfirmed()).overlapping(2)
+    };
+
+    assert!((0..20).fold(Story::begun(), fail).says("1 of 21 calls of open"));
+}
+
+#[test]
+fn only_stored_keys_count_among_those_of_which_a_fifth_must_be_found() {
+    let ask =
+        |positions: std::ops::Range<u32>| Op::StreamKeys { keys: positions.map(|at| S.key(at)).collect() };
+    let story = |hits, missed: std::ops::Range<u32>| {
+        let story = (0..hits).fold(Story::begun(), |it, _| it.call(0, ask(0..1), view(&[1], 0)));
+        (0..20).fold(story, |it, _| it.call(0, ask(missed.clone()), view(&[], missed.len() as u32)))
+    };
+
+    assert!(!story(1, 2..8).says("stream_keys"));
+    assert!(story(0, 2..8).says("stream_keys gave only 0"));
+    assert!(story(5, 1..2).says("stream_keys gave only 5 of 25 blocks"));
+    assert!(story(5, 1..8).says("stream_keys gave only 5 of 25 blocks"));
+    assert!(!story(6, 1..8).says("stream_keys"));
+}
+
+#[test]
 fn a_saved_record_is_explained_again_by_its_timeline() {
     let story = Story::begun().fault(FaultKind::Pause, &[0]).token(0, 2, [1, 2, 3]).read(view(&[1], 0));
     let file = tempfile::NamedTempFile::new().unwrap();

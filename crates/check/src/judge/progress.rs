@@ -1,8 +1,10 @@
 //! Missing or refusing everything breaks no other check, so it breaks these.
 
+use std::collections::{BTreeMap, HashMap};
+
 use super::Verdict;
 use crate::Promise;
-use crate::record::{Call, FaultKind, Micros, Record};
+use crate::record::{Answer, Call, FaultKind, Micros, Op, Record, SessionNo};
 
 /// What a busy machine may add to a call's timeout, in delays that are each too short to be recorded.
 const LATE: Micros = 1_000_000;
@@ -30,7 +32,15 @@ const KINDS: [&str; 19] = [
     "stream",
     "stream_keys",
 ];
-const GIVE_BLOCKS: [&str; 6] = ["resolve", "read", "resolve_keys", "turn_resolve", "stream", "stream_keys"];
+/// Each with the share of the stored blocks that it must exceed: one in so many.
+const GIVE_BLOCKS: [(&str, u64); 6] = [
+    ("resolve", 10),
+    ("read", 10),
+    ("stream", 10),
+    ("resolve_keys", 5),
+    ("turn_resolve", 5),
+    ("stream_keys", 5),
+];
 
 pub(super) fn check(verdict: &mut Verdict<'_>) {
     let record = verdict.record;
@@ -43,22 +53,79 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
         verdict.blame(Promise::Progress, call, "a call went on long after its timeout");
     }
 
-    // Clients that race for a session refuse each other, and many keys were never stored. Hence the low bar.
+    // Clients that race for a session refuse each other, and a cache may evict. Hence the low bar.
+    let (starved, unstored) = (starved_calls(record), unstored_keys(record));
     for kind in KINDS {
         let tally = verdict.report.calls.get(kind).copied().unwrap_or_default();
-        let listed = tally.blocks + tally.missed_blocks;
+        let calls = tally.calls - starved.get(kind).unwrap_or(&0);
+        let listed = tally.blocks + tally.missed_blocks - unstored.get(kind).unwrap_or(&0);
         if tally.calls < ENOUGH_CALLS && verdict.report.seconds < THOROUGH_SECONDS {
             continue;
         }
-        let summary = if tally.done * 10 <= tally.calls {
+        let summary = if tally.done * 10 <= calls {
             format!("only {} of {} calls of {kind} succeeded", tally.done, tally.calls)
-        } else if GIVE_BLOCKS.contains(&kind) && tally.blocks * 10 <= listed {
+        } else if GIVE_BLOCKS.iter().any(|&(it, share)| it == kind && tally.blocks * share <= listed) {
             format!("{kind} gave only {} of {listed} blocks", tally.blocks)
         } else {
             continue;
         };
         verdict.add(Promise::Progress, 0, None, summary);
     }
+}
+
+/// By kind, the calls that got no answer while a process was seen to be starved for over half of their time.
+fn starved_calls(record: &Record) -> BTreeMap<&'static str, u64> {
+    use FaultKind::{CallerStall, Stall};
+    let stalls = record.faults.iter().filter(|fault| matches!(fault.kind, Stall | CallerStall));
+    let mut stalls = Vec::from_iter(stalls.map(|fault| (fault.start, fault.end)));
+    stalls.sort_unstable();
+    let is_starved = |call: &&Call| {
+        let (mut counted_to, mut stalled) = (call.start, 0);
+        for &(start, end) in &stalls {
+            stalled += end.min(call.end).saturating_sub(start.max(counted_to));
+            counted_to = counted_to.max(end);
+        }
+        stalled * 2 > call.end - call.start
+    };
+    let is_unanswered = |call: &&Call| match &call.answer {
+        Answer::Refused(why) => why.starts_with("unavailable"),
+        answer => answer.is_in_doubt(),
+    };
+    let mut counts = BTreeMap::new();
+    for call in record.calls.iter().filter(is_unanswered).filter(is_starved) {
+        *counts.entry(call.op.kind()).or_default() += 1;
+    }
+    counts
+}
+
+/// By kind, the missed keys of which no write had been acknowledged. The clients ask for many such, on purpose.
+fn unstored_keys(record: &Record) -> BTreeMap<&'static str, u64> {
+    // An append's record does not say on which branch its keys are, so it counts for all.
+    let plain = |key| SessionNo::of_key(key).map_or(key, |(session, position)| session.key(position));
+    let mut stored = HashMap::new();
+    for call in record.calls.iter().filter(|call| call.answer.is_success()) {
+        let keys = match &call.op {
+            Op::Put { keys, .. } => keys.clone(),
+            Op::Append { session, at, blocks, .. } => {
+                (*at..).take(blocks.len()).map(|at| session.key(at)).collect()
+            }
+            _ => continue,
+        };
+        for key in keys {
+            stored.entry(plain(key)).and_modify(|at| *at = call.end.min(*at)).or_insert(call.end);
+        }
+    }
+    let mut counts = BTreeMap::new();
+    for call in &record.calls {
+        if let Op::Find { keys } | Op::StreamKeys { keys } | Op::Context { keys, .. } = &call.op
+            && let Answer::View { blocks, missed, .. } = &call.answer
+        {
+            let missed = keys.iter().skip(blocks.len()).take(*missed as usize);
+            let unstored = missed.filter(|&&key| stored.get(&plain(key)).is_none_or(|&at| at > call.start));
+            *counts.entry(call.op.kind()).or_default() += unstored.count() as u64;
+        }
+    }
+    counts
 }
 
 /// A call ends by its timeout whatever its node does, so only a stall of the caller itself excuses it.

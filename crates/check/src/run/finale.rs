@@ -28,6 +28,7 @@ pub(super) async fn finish(stage: &Stage) {
     join_all((0..HOSTS).map(async |host| {
         let works = async || {
             probes::life_of_a_session(stage, host).await?;
+            probes::life_of_a_turn(stage, host).await?;
             probes::life_of_a_key(stage, host).await
         };
         stage.eventually(Promise::Progress, format!("host-{host} to serve without a miss"), works).await

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tensorkeel_client::Weights;
 
-use super::caller::{Handle, View};
+use super::caller::{Change, Handle, View};
 use super::stage::{HOSTS, Stage};
+use super::streams::Pace;
 use super::{arena, contents, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
@@ -90,6 +91,27 @@ pub(super) async fn life_of_a_session(stage: &Stage, host: Host) -> Result<()> {
     Ok(far.free(child).await?)
 }
 
+/// The same for turns and streams, and for the calls that [`life_of_a_session`] leaves out.
+pub(super) async fn life_of_a_turn(stage: &Stage, host: Host) -> Result<()> {
+    let (here, near, session) = (stage.on(host), stage.on((host + 1) % HOSTS), stage.new_session());
+    let (keys, blocks) = (Vec::from_iter((0..5).map(|position| session.key(position))), stage.new_blocks(5));
+    let mut first = here.turn(session).await?;
+    here.context(&mut first, &keys, Pace::Eager).await?;
+    here.extend(&mut first, 0, &keys, &blocks).await?;
+    here.home(session).await?;
+    let mut second = near.turn(session).await?;
+    let context = near.context(&mut second, &keys, Pace::Eager).await?;
+    ensure!(!first.fell_back() && !second.fell_back(), "a turn fell back");
+    ensure!(context.blocks == blocks, "the next turn misses its context");
+    let handle = here.open(session).await?;
+    here.change(&handle, &Change { at: 4, truncate: true, blocks: Vec::new() }).await?;
+    ensure!(
+        here.stream(&handle, u32::MAX, Pace::Eager).await?.blocks == blocks[..4],
+        "a stream misses blocks"
+    );
+    Ok(near.free(session).await?)
+}
+
 /// The first put wins while its blocks are held, and every host then finds those.
 pub(super) async fn life_of_a_key(stage: &Stage, host: Host) -> Result<()> {
     let chain = stage.new_chain();
@@ -100,6 +122,8 @@ pub(super) async fn life_of_a_key(stage: &Stage, host: Host) -> Result<()> {
     ensure!(held.blocks.len() == keys.len(), "what was just put is missed");
     ensure!(there.put(None, &keys, stage.new_blocks(4)).await? == versions, "the second put won");
     ensure!(there.find(&keys, None).await?.blocks == held.blocks, "another host misses it");
+    let third = stage.on((host + 2) % HOSTS);
+    ensure!(third.stream_keys(&keys, Pace::Eager).await?.blocks == held.blocks, "a stream misses it");
     Ok(())
 }
 
