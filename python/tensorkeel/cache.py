@@ -76,8 +76,8 @@ class Cache(CacheHandle):
     ) -> list[bytes]:
         """Stores each block unless its key has one, and returns the version that each key then has.
 
-        The first version that is committed wins, key by key. The blocks may be evicted at any time, the last
-        first. After `Unconfirmed`, any of them may have been stored.
+        Among puts that begin at the same key, the first version wins. The blocks may be evicted at any time,
+        the last first. After `Unconfirmed`, any of them may have been stored.
 
         ``after`` is the key that the first of them follows in its prefix, which lets the node keep a
         conversation's blocks together. A wrong, unknown or evicted key costs only time or a miss.

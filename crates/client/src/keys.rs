@@ -11,7 +11,7 @@ use crate::{Blocks, Cache, Stream};
 impl Cache {
     /// Stores each block unless its key has one, and returns the version that each key then has.
     ///
-    /// The first version that is committed wins, key by key. The blocks may be evicted at any time, the
+    /// Among puts that begin at the same key, the first version wins. The blocks may be evicted at any time, the
     /// last first. After `Unconfirmed`, any of them may have been stored.
     pub async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         self.put_after(None, blocks).await
