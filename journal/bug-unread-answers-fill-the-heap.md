@@ -15,4 +15,4 @@ A connection now makes 256 reads at a time, in the same way, and further ones wa
 
 **Still open.** Resolves that wait for one long session also end at once: see `resolve-flood-freezes-the-node` among the known issues. The same limit would have them hold up local hits.
 
-**Still open.** A read keeps its place while its shard is down, so 256 of those hold up the connection's reads of other shards: `known_issues/reads-wait-behind-a-dead-shard.py`.
+**A bug of that limit.** [Reads waited behind a dead shard](bug-reads-wait-behind-a-dead-shard.md).

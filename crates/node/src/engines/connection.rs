@@ -13,7 +13,7 @@ use tensorkeel_core::engine::{
     clock_offset_us,
 };
 use tensorkeel_core::frame::{self, FrameError};
-use tensorkeel_core::{Error, Protocol, Result};
+use tensorkeel_core::{Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, timeout_at};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Service;
 use super::engine::{Engine, Grants};
 use super::outbox::{KEPT_BUFFER_BYTES, Outbox};
+use super::places::Places;
 use super::socket::Socket;
 
 /// The least that one read asks for.
@@ -34,16 +35,14 @@ const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 const BURST_BYTES: usize = 256 * CALL_OVERHEAD_BYTES;
 /// How many of an engine's [listings](is_listing) are made at once.
 const MAX_LISTINGS: usize = 4;
-/// And of its reads. One confirmation ends all that wait for it, and each answer lists a whole session.
-const MAX_READS: usize = 256;
 
 struct Connection<S> {
     engine: Engine,
     service: Rc<S>,
-    outbox: Outbox,
+    outbox: Rc<Outbox>,
     in_flight_bytes: Cell<usize>,
     listings: Semaphore,
-    reads: Semaphore,
+    reads: Rc<Places>,
 }
 
 /// Serves `engine` until `socket` ends, and gives what it may still be using.
@@ -54,17 +53,17 @@ struct Connection<S> {
 /// still seal the chunks that they were fetching, and would write their manifests over those that had become free.
 pub(super) async fn serve(
     socket: Socket,
-    protocol: Protocol,
+    outbox: Rc<Outbox>,
     engine: Engine,
     service: Rc<impl Service>,
 ) -> ManuallyDrop<Grants> {
     let connection = Rc::new(Connection {
         engine,
         service,
-        outbox: Outbox::new(protocol),
         in_flight_bytes: Cell::new(0),
         listings: Semaphore::new(MAX_LISTINGS),
-        reads: Semaphore::new(MAX_READS),
+        reads: Places::new(outbox.clone()),
+        outbox,
     });
     let connection = ManuallyDrop::new(connection);
     // Reading goes on when writing has failed, because an engine's last words are its releases.
@@ -145,23 +144,24 @@ impl<S: Service> Connection<S> {
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => {
                 let _place = match &request {
-                    Request::Session(SessionRequest::Read(..)) => {
-                        Some(Box::pin(self.admit(&self.reads, deadline)).await?)
-                    }
-                    request if is_listing(request) => {
-                        Some(Box::pin(self.admit(&self.listings, deadline)).await?)
+                    Request::Session(SessionRequest::Read(session, _)) => {
+                        Some(self.reads.take(session, deadline).await?)
                     }
                     _ => None,
+                };
+                let _listing = match is_listing(&request) {
+                    true => Some(Box::pin(self.admit_listing(deadline)).await?),
+                    false => None,
                 };
                 self.service.clone().serve(&self.engine, request, deadline).await
             }
         }
     }
 
-    /// Waits for one of `places`, and until the engine has read the earlier answers.
-    async fn admit<'a>(&self, places: &'a Semaphore, deadline: Instant) -> Result<SemaphorePermit<'a>> {
+    /// Waits for a place, and until the engine has read the earlier answers.
+    async fn admit_listing(&self, deadline: Instant) -> Result<SemaphorePermit<'_>> {
         let place = async {
-            let place = places.acquire().await.ok();
+            let place = self.listings.acquire().await.ok();
             self.outbox.ready().await;
             place.filter(|_| !self.outbox.is_closed())
         };

@@ -112,6 +112,16 @@ fn few_of_an_engine_s_reads_wait_at_once() {
 }
 
 #[test]
+fn reads_that_wait_hold_up_no_other_session() {
+    let node = Node::start();
+    let mut engine = RawEngine::connect(&node.socket);
+    let slow = SessionId { name: Name::new("slow").unwrap(), ..session() };
+    engine.write(&call(1, NEVER, Request::Session(SessionRequest::Read(slow, None))).repeat(2000));
+
+    assert!(matches!(engine.call(read()), Ok(Response::View(_))));
+}
+
+#[test]
 fn without_a_quota_one_engine_may_pin_the_whole_arena_many_times() {
     let node = Node::start();
     let mut engine = RawEngine::connect(&node.socket);
