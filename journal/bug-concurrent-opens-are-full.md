@@ -8,4 +8,4 @@
 
 **Tests:** `engines_that_open_a_version_together_make_room_for_it_once`.
 
-**Cost:** callers that are each refused only after a wait now wait one after another. Sixteen took 6.4 s: `known_issues/refused-opens-wait-in-turn.py`.
+**Cost:** callers that are each refused only after a wait then [waited one after another](bug-refused-opens-wait-in-turn.md), which is fixed too.

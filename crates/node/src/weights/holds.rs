@@ -50,7 +50,9 @@ impl Holds {
         blobs: &[Blob],
         deadline: Instant,
     ) -> Result<Hold> {
+        let mut since = None;
         while blobs.iter().any(|blob| self.reserving.borrow().contains(blob)) {
+            since.get_or_insert_with(Instant::now);
             let reserved = timeout_at(deadline, self.reserved.notified()).await;
             reserved.map_err(|_| Error::Unavailable("no memory came free in time".into()))?;
         }
@@ -64,7 +66,8 @@ impl Holds {
         self.check_capacity(lens.iter().sum())?;
         self.reserving.borrow_mut().extend(&absent);
         let _reserving = Reserving { holds: self, blobs: &absent };
-        let extents = self.memory.reserve_extents(lens, CHUNK_BYTES, Need::of_call(None, deadline)).await?;
+        let need = Need { since, ..Need::of_call(None, deadline) };
+        let extents = self.memory.reserve_extents(lens, CHUNK_BYTES, need).await?;
         let _placed = self.cache.insert(absent.iter().copied().zip(extents));
         let residents = blobs.iter().map(|blob| self.cache.get(blob).expect("held or just placed"));
         Ok(self.hold_residents(topic, residents.collect()))
@@ -107,5 +110,33 @@ impl Drop for Hold {
             memory.held_weight_bytes.update(|bytes| bytes - blob.len);
             idle.borrow_mut().insert(blob, memory.keep_weights(resident, blob.len));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tensorkeel_core::Digest;
+    use tensorkeel_memory::Arena;
+    use tokio::task::LocalSet;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_that_are_refused_together_wait_no_longer_than_one_alone() {
+        let memory = Memory::new(Arena::unbacked(4096).unwrap(), Memory::RELEASE_WAIT);
+        let _taken = memory.arena().reserve(&[4096 - 64]).unwrap();
+        let holds = Holds::new(Arc::default(), memory);
+        let refusal = async |own: u8| {
+            let (began, blobs) = (Instant::now(), [Blob::of(&[0; 1024]), Blob::of(&[own; 1024])]);
+            let hold = holds.hold(Topic(Digest::of(&[])), &blobs, began + 60 * Memory::RELEASE_WAIT).await;
+            assert!(matches!(hold, Err(Error::Full(_))));
+            began.elapsed()
+        };
+
+        let story = async { (refusal(0).await, join_all((0..16).map(refusal)).await) };
+        let (alone, together) = LocalSet::new().run_until(story).await;
+
+        assert!(!alone.is_zero() && together.iter().all(|wait| *wait < 2 * alone), "{alone:?}, {together:?}");
     }
 }

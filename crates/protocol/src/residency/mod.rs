@@ -187,8 +187,13 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// Asks for memory. The outcome follows, at once or after a later [`Self::poll`].
     pub fn reserve(&mut self, now: Time, request: A::Request, claim: Claim) {
+        self.reserve_since(now, now, request, claim);
+    }
+
+    /// The same for a caller who has been waiting `since` earlier. The limits on its waits count from then.
+    pub fn reserve_since(&mut self, now: Time, since: Time, request: A::Request, claim: Claim) {
         let evicted_bytes = self.evicted_bytes;
-        self.serve(now, Waiter { request, claim, since: now, wait: (Wait::Release, now), compacts: false });
+        self.serve(now, Waiter { request, claim, since, wait: (Wait::Release, now), compacts: false });
         if self.evicted_bytes > evicted_bytes {
             self.serve_waiters(now);
         }

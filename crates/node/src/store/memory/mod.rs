@@ -71,6 +71,8 @@ pub struct Need<'a> {
     pub session: Option<&'a SessionId>,
     /// When the caller stops waiting.
     pub deadline: Option<Instant>,
+    /// When the caller began to wait for memory, if that was behind another.
+    pub since: Option<Instant>,
 }
 
 struct ArenaAllocator(Arena);
@@ -222,7 +224,8 @@ impl Memory {
         let (reply, mut outcome) = oneshot::channel();
         let claim = self.claim(bytes, &need);
         let request = Request { shape, while_held: need.while_held, obstacle: Cell::new(Full::Index), reply };
-        self.drive(|residency, now| residency.reserve(now, request, claim));
+        let since = need.since.map(|since| self.clock.time(since));
+        self.drive(|residency, now| residency.reserve_since(now, since.unwrap_or(now), request, claim));
         let outcome = match (outcome.try_recv(), need.deadline) {
             (Ok(outcome), _) => Some(outcome),
             (Err(_), Some(deadline)) => timeout_at(deadline, outcome).await.ok().and_then(Result::ok),
@@ -277,7 +280,7 @@ impl Memory {
 impl<'a> Need<'a> {
     /// That of an engine's call.
     pub fn of_call(session: Option<&'a SessionId>, deadline: Instant) -> Self {
-        Self { is_urgent: true, while_held: None, session, deadline: Some(deadline) }
+        Self { is_urgent: true, while_held: None, session, deadline: Some(deadline), since: None }
     }
 }
 
