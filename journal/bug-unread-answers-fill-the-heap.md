@@ -13,6 +13,6 @@
 **A sibling.** 20,000 unread calls of `read` on a session of 2,000 chunks held 600 MB, and ended all at once, which cost the node its shards.
 A connection now makes 256 reads at a time, in the same way, and further ones wait. The test is `limits::few_of_an_engine_s_reads_wait_at_once`.
 
-**Still open.** Resolves that wait for one long session also end at once: see `resolve-flood-freezes-the-node` among the known issues. The same limit would have them hold up local hits.
+**Another.** [Resolves that waited for one long session](bug-resolve-flood-freezes-the-node.md) also ended at once.
 
 **A bug of that limit.** [Reads waited behind a dead shard](bug-reads-wait-behind-a-dead-shard.md).

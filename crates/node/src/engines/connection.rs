@@ -15,12 +15,13 @@ use tensorkeel_core::engine::{
 use tensorkeel_core::frame::{self, FrameError};
 use tensorkeel_core::{Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::{spawn_local, yield_now};
+use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
 use super::Service;
 use super::engine::{Engine, Grants};
 use super::outbox::{KEPT_BUFFER_BYTES, Outbox};
+use super::pace::SLICE;
 use super::places::Places;
 use super::socket::Socket;
 
@@ -83,7 +84,7 @@ pub(super) async fn serve(
 
 impl<S: Service> Connection<S> {
     async fn receive(self: &Rc<Self>, socket: &Socket) -> Result<(), FrameError> {
-        let (mut buffer, mut burst_bytes) = (Vec::new(), 0);
+        let (mut buffer, mut burst_bytes, mut burst_time) = (Vec::new(), 0, Duration::ZERO);
         loop {
             buffer.reserve(READ_BYTES);
             if let Ok(0) | Err(_) = socket.read(&mut buffer).await {
@@ -92,11 +93,13 @@ impl<S: Service> Connection<S> {
             let mut consumed = 0;
             while let Some(body) = frame::peek(&buffer[consumed..], MAX_FRAME_BYTES)? {
                 self.outbox.ready().await;
+                let began = Instant::now();
                 self.dispatch(self.outbox.protocol.decode(body)?, body.len() + CALL_OVERHEAD_BYTES);
+                burst_time += began.elapsed();
                 consumed += frame::HEADER_BYTES + body.len();
                 burst_bytes += body.len() + CALL_OVERHEAD_BYTES;
-                if burst_bytes >= BURST_BYTES {
-                    burst_bytes = 0;
+                if burst_bytes >= BURST_BYTES || burst_time >= SLICE {
+                    (burst_bytes, burst_time) = (0, Duration::ZERO);
                     yield_now().await;
                 }
             }
@@ -129,7 +132,7 @@ impl<S: Service> Connection<S> {
                 });
                 // A call that has nothing to wait for, as most resolves, needs no task.
                 if call.as_mut().now_or_never().is_none() {
-                    spawn_local(call);
+                    self.engine.pace.spawn(call);
                 }
             }
         }

@@ -12,11 +12,13 @@ use tensorkeel_core::engine::{
 };
 use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
-use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::account::{Charge, Permit};
 use super::feed::{Backlog, Batch, Feed};
+use super::outbox::Outbox;
+use super::pace::Pace;
+use super::places::Places;
 use crate::store::{Memory, Need, Ticket};
 
 /// The most views that one engine may hold.
@@ -33,6 +35,9 @@ pub struct Engine {
     last_id: Cell<u64>,
     /// The count for the whole node.
     pins: Rc<Cell<u64>>,
+    pub(super) pace: Rc<Pace>,
+    /// For its resolves and streams that wait for chunks.
+    pub(crate) waits: Rc<Places>,
 }
 
 /// Memory that an engine may be using. Dropping it frees that memory.
@@ -54,8 +59,14 @@ struct Pin {
 }
 
 impl Engine {
-    pub(super) fn new(memory: Rc<Memory>, permit: Rc<Permit>, pins: Rc<Cell<u64>>) -> Self {
-        Self { memory, permit, grants: RefCell::default(), last_id: Cell::new(0), pins }
+    pub(super) fn new(
+        memory: Rc<Memory>,
+        permit: Rc<Permit>,
+        pins: Rc<Cell<u64>>,
+        outbox: Rc<Outbox>,
+    ) -> Self {
+        let (pace, waits) = (Pace::new(), Places::new(outbox));
+        Self { memory, permit, grants: RefCell::default(), last_id: Cell::new(0), pins, pace, waits }
     }
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.
@@ -109,7 +120,7 @@ impl Engine {
         let (backlog, feed) = Backlog::new(self.permit.clone(), wanted);
         let mut fetch = Box::pin(async move { fetch(feed).await });
         if fetch.as_mut().now_or_never().is_none() {
-            spawn_local(fetch);
+            self.pace.spawn(fetch);
         }
         self.view_from(backlog).await
     }

@@ -17,6 +17,7 @@ mod feed;
 mod handshake;
 mod listener;
 mod outbox;
+mod pace;
 mod places;
 mod process;
 mod socket;
@@ -40,6 +41,7 @@ pub use self::engine::Engine;
 pub(crate) use self::feed::{Feed, Missed};
 pub(crate) use self::listener::Listener;
 use self::outbox::Outbox;
+pub(crate) use self::places::{Place, Places};
 use self::socket::Socket;
 use crate::store::Memory;
 
@@ -125,7 +127,7 @@ impl Engines {
         // The permit is kept for as long as any descriptor or memory is.
         let permit = Rc::new(permit);
         let outbox = Rc::new(Outbox::new(protocol));
-        let engine = Engine::new(self.memory.clone(), permit.clone(), self.pins.clone());
+        let engine = Engine::new(self.memory.clone(), permit.clone(), self.pins.clone(), outbox.clone());
         let grants = connection::serve(socket, outbox, engine, service).await;
         if !grants.is_empty() {
             tracing::debug!("an engine left without releasing its memory, which is kept until it dies");

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::{Holdings, InUse, is_resident};
+use crate::engines::{Place, Places};
 use crate::store::{Purpose, Ticket};
 
 /// The longest wait for others' fetches,
@@ -70,6 +71,35 @@ impl Holdings {
         let shared = in_use.ticket(demand);
         shared.fetching_calls.update(|calls| calls + 1);
         Fetching { shared, at_stake, _in_use: in_use }
+    }
+
+    /// Has that call take one of `places` if it will wait for any of the first `blocks` blocks, since it then holds a
+    /// reference for each chunk all the while. One with a limit goes on without a place when that is up.
+    pub(super) async fn take_place<'a>(
+        &self,
+        places: &'a Places,
+        call: &Fetching,
+        (session, blocks): (&SessionId, u32),
+        purpose: &mut Purpose,
+        deadline: Instant,
+    ) -> Result<Option<Place<'a>>> {
+        let lacks_any = || {
+            self.with_copy(session, |copy| {
+                copy.prefix(blocks).zip(copy.chunks()).any(|(_, it)| !is_resident(it))
+            })
+        };
+        if call.at_stake == 0 || lacks_any() != Some(true) {
+            return Ok(None);
+        }
+        match (places.try_take(session), purpose) {
+            (Some(place), _) => Ok(Some(place)),
+            (None, Purpose::LimitedTurn(limit, latest)) => {
+                let now = Instant::now();
+                *latest = now + limit.worth(call.at_stake).min(latest.saturating_duration_since(now));
+                Ok(Box::pin(places.take(session, *latest)).await.ok())
+            }
+            (None, _) => Box::pin(places.take(session, deadline)).await.map(Some),
+        }
     }
 
     /// Waits until that call may go on. Its purpose then leaves only the time that its fetch is still worth.

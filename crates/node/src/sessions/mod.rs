@@ -51,7 +51,7 @@ use upkeep::Doubts;
 
 use crate::clock::Clock;
 use crate::directory::Directory;
-use crate::engines::Engine;
+use crate::engines::{Engine, Places};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Store};
 
@@ -154,8 +154,9 @@ impl Sessions {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let (prefix, wanted) =
-            self.prefix_for(session, handle, blocks, purpose, deadline, |_, _, _| ()).await?;
+        let (prefix, wanted) = self
+            .prefix_for(&engine.waits, (session, handle), blocks, purpose, deadline, |_, _, _| ())
+            .await?;
         self.pin(engine, session, prefix, wanted)
     }
 
@@ -167,10 +168,10 @@ impl Sessions {
     /// The handle's blocks as far as they can be had, and how many were wanted. `arrived` sees those of each attempt.
     async fn prefix_for(
         self: &Rc<Self>,
-        session: &SessionId,
-        handle: Handle,
+        waits: &Places,
+        (session, handle): (&SessionId, Handle),
         blocks: RangeInclusive<u32>,
-        purpose: Purpose,
+        mut purpose: Purpose,
         deadline: Instant,
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
     ) -> Result<(Prefix, u32)> {
@@ -179,6 +180,8 @@ impl Sessions {
             Box::pin(self.list_again(session, deadline)).await;
         }
         let call = self.holdings.enter(session, limit);
+        let _place =
+            self.holdings.take_place(waits, &call, (session, at_least), &mut purpose, deadline).await?;
         let purpose = self.holdings.admit(&call, purpose, deadline).await?;
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {

@@ -33,11 +33,12 @@ impl Sessions {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let this = self.clone();
+        let (this, waits) = (self.clone(), engine.waits.clone());
         let fetch = async move |feed| {
             let mut pushed = Pushed { feed, chunks: Vec::new(), blocks: 0, has_diverged: false };
             let arrived = |position, part, chunk: &_| pushed.offer(position, part, chunk);
-            let outcome = this.prefix_for(&session, handle, limit..=limit, purpose, deadline, arrived).await;
+            let outcome =
+                this.prefix_for(&waits, (&session, handle), limit..=limit, purpose, deadline, arrived).await;
             pushed.feed.end(outcome.map(|(prefix, wanted)| {
                 let missed = wanted.saturating_sub(pushed.blocks);
                 this.note_miss(&session, pushed.blocks, missed);

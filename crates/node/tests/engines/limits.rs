@@ -122,6 +122,22 @@ fn reads_that_wait_hold_up_no_other_session() {
 }
 
 #[test]
+fn calls_that_can_end_together_let_others_run_in_between_and_keep_their_order() {
+    const CALLS: u64 = 1000;
+    let node = Node::start();
+    let (mut engine, mut other) = (RawEngine::connect(&node.socket), RawEngine::connect(&node.socket));
+    let long = SessionId { name: Name::new("long").unwrap(), ..session() };
+    let home = |id| call(id, NEVER, Request::Session(SessionRequest::Home(long.clone())));
+    engine.write(&Vec::from_iter((1..=CALLS).flat_map(home)));
+    engine.call(status()).unwrap();
+
+    let ended = other.call(Request::Session(SessionRequest::Free(long, None)));
+
+    assert!(matches!(ended, Ok(Response::Count(..500))), "{ended:?}");
+    assert!((1..=CALLS).all(|id| engine.answer().unwrap().id == id));
+}
+
+#[test]
 fn without_a_quota_one_engine_may_pin_the_whole_arena_many_times() {
     let node = Node::start();
     let mut engine = RawEngine::connect(&node.socket);

@@ -111,6 +111,18 @@ impl Service for List {
                 self.freed.notified().await
             }
             Request::Session(SessionRequest::Read(..)) => return view().map(Response::View),
+            // Calls that end together, with the next free, and each take a while to do so.
+            Request::Session(SessionRequest::Home(session)) if session.name.as_str() == "long" => {
+                self.freed.notified().await;
+                thread::sleep(Duration::from_millis(1));
+                self.listings.update(|count| count + 1);
+            }
+            // It answers how many of those have ended when it next gets a turn.
+            Request::Session(SessionRequest::Free(session, _)) if session.name.as_str() == "long" => {
+                self.freed.notify_waiters();
+                yield_now().await;
+                return Ok(Response::Count(self.listings.get() as u32));
+            }
             Request::Session(SessionRequest::Free(..)) => {
                 self.chunks.take();
                 self.freed.notify_waiters();

@@ -15,6 +15,7 @@ mod failover;
 mod fallback;
 mod false_versions;
 mod fixture;
+mod floods;
 mod forwarding;
 mod hints;
 mod holders;
