@@ -4,22 +4,29 @@
 //! connection, and with it the mapping, alive after the client has gone on to a new one.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tensorkeel_core::engine::{Handle, Request, Response, Welcome, clock_offset_us};
 use tensorkeel_core::{ClusterId, Error, Result, Stamp};
-use tensorkeel_memory::{Filler, Mapping};
-use tokio::time::timeout_at;
+use tensorkeel_memory::{Filler, Mapping, Tenancy};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout_at};
 
 use crate::deadline::Deadline;
 use crate::handshake::{self, Paging};
 use crate::wire::{Lost, Wire};
+
+/// How soon, at first and later, a connection that has ended looks again for memory to free.
+const FIRST_RECLAIM_PAUSE: Duration = Duration::from_millis(20);
+const RECLAIM_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Connection {
     pub(crate) wire: Arc<Wire>,
     pub(crate) welcome: Welcome,
     pub(crate) mapping: Mapping,
     pub(crate) filler: Filler,
+    tenancy: Option<Tenancy>,
     /// Read for each connection, since a process that was restored has another.
     clock_offset_us: i64,
 }
@@ -35,10 +42,31 @@ pub(crate) enum Effect {
 
 impl Connection {
     pub(crate) async fn open(path: &Path, paging: Paging) -> Result<Arc<Self>> {
-        let (socket, welcome, (mapping, filler)) = handshake::greet(path, paging).await?;
-        let wire =
+        let (socket, welcome, (mapping, filler, tenancy)) = handshake::greet(path, paging).await?;
+        let (wire, task) =
             Wire::start(socket, welcome.protocol).map_err(|error| Error::Unavailable(error.to_string()))?;
-        Ok(Arc::new(Self { wire, welcome, mapping, filler, clock_offset_us: clock_offset_us() }))
+        let this =
+            Arc::new(Self { wire, welcome, mapping, filler, tenancy, clock_offset_us: clock_offset_us() });
+        tokio::spawn(Self::reclaim_after(Arc::downgrade(&this), task));
+        Ok(this)
+    }
+
+    /// Frees what nobody views once the wire's `task` has ended, since the node's next life needs that memory.
+    ///
+    /// Nothing says when the node's process is gone, or when another engine has died with its views.
+    async fn reclaim_after(this: Weak<Self>, task: JoinHandle<()>) {
+        drop(task.await);
+        let mut pause = FIRST_RECLAIM_PAUSE;
+        while let Some(this) = this.upgrade() {
+            let reclaim = move || {
+                let tenancy = this.tenancy.as_ref()?;
+                this.wire.pins.trim(&this.mapping, tenancy);
+                Some(tenancy.reclaim())
+            };
+            let Ok(Some(_)) = spawn_blocking(reclaim).await else { return };
+            sleep(pause).await;
+            pause = RECLAIM_PAUSE.min(2 * pause);
+        }
     }
 
     /// Sends one request and waits for its answer.

@@ -2,18 +2,21 @@
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tensorkeel_core::engine::{Hello, Welcome, own_directory_name};
 use tensorkeel_core::{Error, PROTOCOL_VERSION, Protocols, Result, frame};
-use tensorkeel_memory::{Filler, Mapping};
+use tensorkeel_memory::{Filler, Mapping, Tenancy};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 
 const MAX_WELCOME_BYTES: usize = 4096;
+
+/// The node's memory in this process. Without a tenancy, all of the arena stays for as long as it is mapped.
+pub(crate) type Memory = (Mapping, Filler, Option<Tenancy>);
 
 /// When the pages of the node's arena are mapped.
 #[derive(Debug, Clone, Copy)]
@@ -26,7 +29,7 @@ pub(crate) enum Paging {
 pub(crate) async fn greet(
     path: &Path,
     paging: Paging,
-) -> Result<(std::os::unix::net::UnixStream, Welcome, (Mapping, Filler))> {
+) -> Result<(std::os::unix::net::UnixStream, Welcome, Memory)> {
     let failed = |error| Error::Unavailable(format!("no node answers at {}: {error}", path.display()));
     if let Some(stranger) = squatter(path).map_err(failed)? {
         return Err(Error::Denied(format!("the directory of {} belongs to user {stranger}", path.display())));
@@ -90,11 +93,13 @@ fn receive(socket: &UnixStream, received: &mut Vec<u8>, descriptors: &mut Vec<Ow
     Ok(())
 }
 
-fn map(descriptors: Vec<OwnedFd>, paging: Paging) -> io::Result<(Mapping, Filler)> {
+fn map(descriptors: Vec<OwnedFd>, paging: Paging) -> io::Result<Memory> {
     let missing = |_| io::Error::other("its descriptors did not arrive (too many open files?)");
     let [arena, index] = descriptors.try_into().map_err(missing)?;
+    let tenancy = Tenancy::new(&arena).ok();
+    let arena = tenancy.as_ref().map_or(arena.as_fd(), Tenancy::as_fd);
     Ok(match paging {
-        Paging::Upfront => (Mapping::new(&arena, index)?, Filler::new(&arena)?),
-        Paging::OnDemand => (Mapping::on_demand(&arena, index)?, Filler::on_demand(&arena)?),
+        Paging::Upfront => (Mapping::new(arena, index)?, Filler::new(arena)?, tenancy),
+        Paging::OnDemand => (Mapping::on_demand(arena, index)?, Filler::on_demand(arena)?, tenancy),
     })
 }

@@ -29,6 +29,7 @@ mod keys;
 mod models;
 mod operator;
 mod payload;
+mod pins;
 mod policies;
 mod publish;
 mod session;

@@ -15,6 +15,7 @@ use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Versi
 use crate::Blocks;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
+use crate::pins::Unlisted;
 
 /// Up to this much is copied by the calling task, in less time than waking a thread and being woken.
 const MAX_CALLER_BYTES: usize = 256 << 10;
@@ -104,6 +105,7 @@ struct Draft {
     versions: Vec<OnceLock<Version>>,
     /// A call has carried it to the node.
     used: AtomicBool,
+    _unlisted: Unlisted,
 }
 
 impl Draft {
@@ -114,12 +116,22 @@ impl Draft {
         deadline: Deadline,
     ) -> Result<Arc<Self>> {
         let lens = source.blocks.iter().map(|(_, data)| data.len() as u32).collect();
+        let _unlisted = Unlisted::new(&connection.wire.pins);
         let request = Request::Reserve(lens, session, Some(source.namespace.clone()));
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let (id, offsets) = answered!(response, Response::Reserved { draft, offsets } => (draft, offsets))?;
         assert_eq!(offsets.len(), source.blocks.len(), "the node reserves an offset for each block");
         let versions = vec![OnceLock::new(); offsets.len()];
-        Ok(Arc::new(Self { connection, id, offsets, source, next: 0.into(), versions, used: false.into() }))
+        Ok(Arc::new(Self {
+            connection,
+            id,
+            offsets,
+            source,
+            next: 0.into(),
+            versions,
+            used: false.into(),
+            _unlisted,
+        }))
     }
 
     async fn fill(self: &Arc<Self>) -> NewBlocks {

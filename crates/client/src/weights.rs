@@ -16,6 +16,7 @@ use tensorkeel_memory::Joined;
 use crate::Client;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
+use crate::pins::Unlisted;
 use crate::tensors::TensorIndex;
 
 /// Some or all shards of one version. They stay in memory until this, its clones, and every
@@ -148,11 +149,13 @@ impl Weights {
         if awaited.is_empty() {
             return Ok(());
         }
+        let _unlisted = Unlisted::new(&connection.wire.pins);
         let request = WeightsRequest::Await(awaited.iter().map(|&at| opened.shards[at].blob).collect());
         let response = connection.call(Request::Weights(request), Effect::Reads, deadline).await?;
         let found = answered!(response, Response::Weights(WeightsResponse::Places(found)) => found)?;
         assert_eq!(found.len(), awaited.len(), "the node answers for every shard");
         for (at, pieces) in awaited.into_iter().zip(found) {
+            connection.wire.pins.add_weights(opened.pin, &pieces);
             let joined = connection.mapping.join(&pieces)?;
             places[at].get_or_init(|| joined);
         }
@@ -168,6 +171,7 @@ impl fmt::Debug for Weights {
 
 impl Drop for Pinned {
     fn drop(&mut self) {
+        self.connection.wire.pins.remove(self.opened.pin);
         self.connection.wire.post(Request::Release(self.opened.pin));
     }
 }

@@ -25,7 +25,10 @@ use tensorkeel_core::{Protocol, Result, frame};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
+
+use crate::pins::Pins;
 
 /// Calls are refused while this much waits for a node that is not reading.
 const MAX_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -47,6 +50,7 @@ pub(crate) struct Wire {
     state: Mutex<State>,
     /// Tells the task that there is something to write, or that it may be time to stop.
     attention: Notify,
+    pub(crate) pins: Arc<Pins>,
 }
 
 #[derive(Default)]
@@ -98,15 +102,14 @@ pub(crate) struct Lost {
 }
 
 impl Wire {
-    /// Takes over a socket that does not block, and spawns its task on the current runtime.
-    pub(crate) fn start(socket: UnixStream, protocol: Protocol) -> io::Result<Arc<Self>> {
+    /// Takes over a socket that does not block, and spawns its task on the current runtime. No answer follows the end of that.
+    pub(crate) fn start(socket: UnixStream, protocol: Protocol) -> io::Result<(Arc<Self>, JoinHandle<()>)> {
         let state = Mutex::new(State { protocol, ..State::default() });
-        let wire = Arc::new(Self { socket, state, attention: Notify::new() });
+        let wire = Arc::new(Self { socket, state, attention: Notify::new(), pins: Arc::default() });
         // SAFETY: a wire owns its socket for as long as it lives.
         let socket = unsafe { AsyncFd::register_with_interest(wire.clone(), Interest::READABLE) }?;
         let driver = Driver { socket, protocol, inbox: vec![0; BUFFER_BYTES], filled: 0 };
-        tokio::spawn(driver.run());
-        Ok(wire)
+        Ok((wire, tokio::spawn(driver.run())))
     }
 
     pub(crate) fn is_broken(&self) -> bool {
@@ -144,6 +147,7 @@ impl Wire {
 
     /// Ends the pin of `view`: with the next call, or else the sooner the more memory is at stake.
     pub(crate) fn release(&self, view: &View) {
+        self.pins.remove(view.pin);
         let mut state = self.state.lock();
         state.released_bytes += view.bytes;
         let linger = if state.released_bytes <= LONG_LINGER_BYTES { LONG_LINGER } else { LINGER };
@@ -216,6 +220,9 @@ impl Wire {
     }
 
     fn deliver(&self, answer: Answer) {
+        if let Ok(Response::View(view)) = &answer.result {
+            self.pins.add_view(view);
+        }
         let waiter = {
             let mut state = self.state.lock();
             state.unanswered = state.unanswered.saturating_sub(1);

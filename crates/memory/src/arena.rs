@@ -16,6 +16,7 @@ use crate::extents::Extents;
 use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
 use crate::space::{GRANULE_BYTES, Space};
+use crate::tenancy::lock_all;
 use crate::{Chunk, Draft, Extent, Full};
 
 /// A node's memory. Clones share it. It keeps nothing alive: a chunk lives while somebody holds it.
@@ -71,6 +72,8 @@ impl Arena {
         }
         let index_bytes = index_bytes(capacity_bytes);
         let (arena_file, arena) = Region::create("tensorkeel-arena", capacity_bytes, Access::Write)?;
+        // Without it no engine gets a tenancy, and so none punches anything.
+        drop(lock_all(arena_file.as_fd(), capacity_bytes));
         let (index_file, index) = Region::create("tensorkeel-index", index_bytes, Access::Read)?;
         let space = Space { arena: Extents::new(capacity_bytes), index: Extents::new(index_bytes) };
         let state = Mutex::new(State { space, chunks: BTreeMap::new(), census: Census::default() });

@@ -2,7 +2,8 @@
 //!
 //! A [`Arena`] owns two memory files. The *arena* holds payloads and has a fixed size. The *index* holds
 //! each chunk's manifest, so that engines find keys, versions and bytes without asking the node. Neither
-//! can shrink and neither is ever punched, so a mapping stays readable even after its node has died.
+//! can shrink, so a mapping stays readable even after its node has died. Only then is the arena punched, and only
+//! where no engine's [`Tenancy`] keeps it.
 //!
 //! Memory is guards: a [`Draft`] is reserved and writable, a [`Chunk`] is sealed and shared, and dropping
 //! the last reference frees it. Engines read through a [`Mapping`] and write through a [`Filler`].
@@ -23,6 +24,7 @@ mod prefault;
 mod region;
 mod space;
 mod streaming;
+mod tenancy;
 
 pub use arena::{Arena, Usage};
 pub use chunk::{Chunk, WeakChunk};
@@ -31,3 +33,4 @@ pub use extent::{ChunkDraft, Extent};
 pub use mapping::{BlockView, Filler, Joined, Mapping, SpanView};
 pub use space::{Full, footprint};
 pub use streaming::copy_and_hash;
+pub use tenancy::Tenancy;

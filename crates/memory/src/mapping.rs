@@ -113,6 +113,14 @@ pub struct SpanView<'a> {
 }
 
 impl<'a> SpanView<'a> {
+    /// Where its blocks lie in the arena.
+    pub fn pieces(self) -> impl Iterator<Item = Piece> + use<'a> {
+        self.entries
+            .iter()
+            .map(Entry::place)
+            .map(|place| Piece { offset: place.offset, len: place.len.into() })
+    }
+
     /// The block at `position`, unless there is none or it would lie outside the files.
     #[inline]
     pub fn get(&self, position: u32) -> Option<BlockView<'a>> {
