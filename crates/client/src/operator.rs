@@ -32,9 +32,14 @@ impl Client {
     }
 
     async fn sessions_in(&self, namespace: Option<Namespace>) -> Result<Vec<SessionInfo>> {
-        let response =
-            self.call(Request::Operator(OperatorRequest::Sessions(namespace)), Effect::Reads).await?;
-        let mut sessions = answered!(response, Response::Operator(OperatorResponse::Sessions(all)) => all)?;
+        let client = self.for_one_call();
+        let (mut sessions, mut requests) = (Vec::new(), vec![OperatorRequest::Sessions(namespace.clone())]);
+        while let Some(request) = requests.pop() {
+            let response = client.call(Request::Operator(request), Effect::Reads).await?;
+            let (more, rest) = answered!(response, Response::Operator(OperatorResponse::Sessions(more, rest)) => (more, rest))?;
+            sessions.extend(more);
+            requests.extend(rest.into_iter().map(|it| OperatorRequest::MoreSessions(namespace.clone(), it)));
+        }
         sessions.sort_by_cached_key(|info| (info.session.namespace.clone(), info.session.name.clone()));
         Ok(sessions)
     }

@@ -27,7 +27,9 @@ pub use fetch_limit::FetchLimit;
 pub use inspect::{InspectRequest, InspectResponse};
 pub use keys::{Attachment, KeyRequest, Put, Query};
 pub use models::ModelsRequest;
-pub use operator::{NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo};
+pub use operator::{
+    NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
+};
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use session::{Append, Fork, Handle, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
@@ -151,6 +153,7 @@ impl Request {
                 | Self::Operator(
                     OperatorRequest::Retain(..)
                         | OperatorRequest::Sessions(_)
+                        | OperatorRequest::MoreSessions(..)
                         | OperatorRequest::Namespaces
                         | OperatorRequest::Remains(_)
                 )

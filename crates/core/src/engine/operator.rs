@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::PinId;
-use crate::{KeyId, Name, Namespace, SessionId, Stamp};
+use crate::{KeyId, Name, Namespace, SessionId, Slot, Stamp};
 
 /// What an operator can ask.
 ///
@@ -13,7 +13,7 @@ use crate::{KeyId, Name, Namespace, SessionId, Stamp};
 /// that it has given up cannot reach a later session.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
-    /// Answers every session, or those of one namespace, as their owners list them.
+    /// Answers every session, or those of one namespace, as their owners list them. Of a long list it answers a part.
     Sessions(Option<Namespace>),
     /// Says for how long a session is kept, if it is this incarnation. Otherwise it answers the one to name.
     Retain(SessionId, Option<Stamp>, Retention),
@@ -29,6 +29,8 @@ pub enum OperatorRequest {
     Drain(Name, bool),
     /// Answers what a node has yet to hand over.
     Remains(Name),
+    /// Goes on with [`Self::Sessions`], and answers likewise.
+    MoreSessions(Option<Namespace>, Unlisted),
 }
 
 /// The answer to an [`OperatorRequest`].
@@ -36,8 +38,8 @@ pub enum OperatorRequest {
 pub enum OperatorResponse {
     /// It is done.
     Done,
-    /// Sessions, in no order.
-    Sessions(Vec<SessionInfo>),
+    /// Sessions, in no order, and what has to be asked for to get the others.
+    Sessions(Vec<SessionInfo>, Vec<Unlisted>),
     /// Namespaces.
     Namespaces(Vec<NamespaceInfo>),
     /// How many sessions were freed.
@@ -48,10 +50,21 @@ pub enum OperatorResponse {
     Incarnation(Stamp),
     /// The node keeps a list until this pin is released.
     Prepared(PinId),
-    /// Sessions and chains with their incarnations, from their owner.
-    Listed(Vec<(SessionInfo, Stamp)>),
+    /// Sessions and chains with their incarnations, from their owner, and whether more follow.
+    Listed(Vec<(SessionInfo, Stamp)>, bool),
     /// The chains that have inherited, from their owner. Each has its incarnation, and a digest of the chain that it branched from.
     Heirs(Vec<(KeyId, Stamp, u64)>),
+}
+
+/// Sessions that a listing has yet to give. It means the same to every node, however the shards change.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unlisted {
+    /// The first of their slots.
+    pub first: Slot,
+    /// The last.
+    pub last: Slot,
+    /// They follow this one, in the order of [`SessionId`].
+    pub after: Option<SessionId>,
 }
 
 /// For how long a session is kept. It is part of the session's record, so it follows it to each new home.

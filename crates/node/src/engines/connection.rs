@@ -178,7 +178,10 @@ fn is_listing(request: &Request) -> bool {
     matches!(
         request,
         Request::Operator(
-            OperatorRequest::Sessions(_) | OperatorRequest::Namespaces | OperatorRequest::Remains(_)
+            OperatorRequest::Sessions(_)
+                | OperatorRequest::MoreSessions(..)
+                | OperatorRequest::Namespaces
+                | OperatorRequest::Remains(_)
         ) | Request::Models(ModelsRequest::List)
             | Request::Inspect(_)
     )

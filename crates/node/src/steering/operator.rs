@@ -8,10 +8,12 @@ use foldhash::HashSet;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::Catalog;
-use tensorkeel_core::engine::{NamespaceInfo, OperatorRequest, OperatorResponse, Retention, SessionInfo};
+use tensorkeel_core::engine::{
+    NamespaceInfo, OperatorRequest, OperatorResponse, Retention, SessionInfo, Unlisted,
+};
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{
-    Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, Slot, Stamp,
+    Error, Member, Name, Namespace, NodeId, NodeKey, Result, SessionId, ShardConfig, ShardId, Slot, Stamp,
 };
 use tensorkeel_memory::Arena;
 use tensorkeel_protocol::state::{Command, Origin};
@@ -26,6 +28,11 @@ use crate::steering::rules::Rulebook;
 
 const AT_ONCE: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// About how much of a listing goes into one answer, from all shards together.
+const PAGE_BYTES: usize = 4 << 20;
+/// What a listed session takes at most, beyond its names.
+const ENTRY_BYTES: usize = 64;
+const EVERYTHING: Unlisted = Unlisted { first: Slot(0), last: Slot(u32::MAX), after: None };
 
 /// Sessions and chains, each with its incarnation.
 type Listed = Vec<(SessionInfo, Stamp)>;
@@ -44,7 +51,8 @@ pub(crate) struct Operator {
 /// What one node can answer for itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Question {
-    Sessions(ShardConfig, Option<Namespace>),
+    /// No more than this many bytes of them.
+    Sessions(ShardConfig, Option<Namespace>, Unlisted, usize),
     Retain(SessionId, Stamp, Retention),
     Namespaces,
     Remains,
@@ -68,7 +76,10 @@ impl Operator {
     ) -> Result<OperatorResponse> {
         match request {
             OperatorRequest::Sessions(namespace) => {
-                self.list(namespace.as_ref(), deadline).await.map(named).map(OperatorResponse::Sessions)
+                self.page(namespace.as_ref(), &EVERYTHING, deadline).await.map(named)
+            }
+            OperatorRequest::MoreSessions(namespace, wanted) => {
+                self.page(namespace.as_ref(), &wanted, deadline).await.map(named)
             }
             OperatorRequest::Retain(session, incarnation, retention) => {
                 self.retain(&session, incarnation, retention, deadline).await
@@ -108,10 +119,10 @@ impl Operator {
 
     async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<OperatorResponse> {
         match question {
-            Question::Sessions(config, namespace) => {
+            Question::Sessions(config, namespace, wanted, max_bytes) => {
                 // A deposed owner cannot commit this entry. If its successor does, it hears of that.
                 self.directory.commit(config.shard.0, Command::Fence, deadline, drop).await?;
-                self.list_here(&config, namespace.as_ref())
+                self.list_here(&config, namespace.as_ref(), &wanted, max_bytes)
             }
             Question::Heirs(config, namespace) => {
                 self.directory.commit(config.shard.0, Command::Fence, deadline, drop).await?;
@@ -137,9 +148,60 @@ impl Operator {
 
     /// Every session and chain that exists throughout the call, and perhaps some that come or go meanwhile.
     async fn list(&self, namespace: Option<&Namespace>, deadline: Instant) -> Result<Listed> {
-        let question = |config| Question::Sessions(config, namespace.cloned());
-        let take = |answer| if let OperatorResponse::Listed(listed) = answer { Some(listed) } else { None };
-        self.list_shards(question, take, deadline).await
+        let (mut listed, mut unlisted) = (Vec::new(), vec![EVERYTHING]);
+        while let Some(wanted) = unlisted.pop() {
+            let (more, rest) = self.page(namespace, &wanted, deadline).await?;
+            listed.extend(more);
+            unlisted.extend(rest);
+        }
+        Ok(listed)
+    }
+
+    /// The first of `wanted` from each shard, and what is left.
+    async fn page(
+        &self,
+        namespace: Option<&Namespace>,
+        wanted: &Unlisted,
+        deadline: Instant,
+    ) -> Result<(Listed, Vec<Unlisted>)> {
+        let overlap = |config: &ShardConfig| {
+            let (first, last) = (wanted.first.max(config.shard.0), wanted.last.min(config.last));
+            (first <= last).then(|| Unlisted { first, last, after: wanted.after.clone() })
+        };
+        let ranges = Vec::from_iter(self.directory.machine().topology().shards().filter_map(overlap));
+        let max_bytes = PAGE_BYTES / ranges.len().max(1);
+        let pages =
+            stream::iter(ranges).map(|range| self.page_of_range(range, namespace, max_bytes, deadline));
+        let (listed, rest): (Vec<_>, Vec<_>) = pages.buffer_unordered(AT_ONCE).try_collect().await?;
+        Ok((listed.into_iter().flatten().collect(), rest.concat()))
+    }
+
+    /// The same for the slots of one shard, however they change hands or are split meanwhile.
+    async fn page_of_range(
+        &self,
+        range: Unlisted,
+        namespace: Option<&Namespace>,
+        max_bytes: usize,
+        deadline: Instant,
+    ) -> Result<(Listed, Vec<Unlisted>)> {
+        let question = |config: &ShardConfig| {
+            Question::Sessions(config.clone(), namespace.cloned(), range.clone(), max_bytes)
+        };
+        while Instant::now() < deadline {
+            let config = self.directory.machine().topology().shard_at(range.first).cloned();
+            if let Some(config) = config
+                && let Some(Ok(OperatorResponse::Listed(listed, has_more))) =
+                    self.calls.call(config.owner, question(&config), deadline).await
+            {
+                let after = listed.last().map(|(info, _)| info.session.clone()).or(range.after.clone());
+                let more = has_more.then(|| Unlisted { last: range.last.min(config.last), after, ..range });
+                let split_off =
+                    (config.last < range.last).then(|| Unlisted { first: Slot(config.last.0 + 1), ..range });
+                return Ok((listed, more.into_iter().chain(split_off).collect()));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(Error::Unavailable(format!("the owner of shard {} does not answer", ShardId(range.first))))
     }
 
     /// What it can `take` from each owner's answer to `question`.
@@ -182,7 +244,13 @@ impl Operator {
         Err(Error::Unavailable(format!("the owner of shard {} does not answer", range.shard)))
     }
 
-    fn list_here(&self, config: &ShardConfig, namespace: Option<&Namespace>) -> Result<OperatorResponse> {
+    fn list_here(
+        &self,
+        config: &ShardConfig,
+        namespace: Option<&Namespace>,
+        wanted: &Unlisted,
+        max_bytes: usize,
+    ) -> Result<OperatorResponse> {
         let directory = self.directory.machine();
         let name = |node: NodeId| {
             directory
@@ -195,8 +263,10 @@ impl Operator {
         let (state, owner) = (directory.state_at(config.shard.0).filter(|_| is_current), name(config.owner));
         let (state, owner) =
             state.zip(owner).ok_or_else(|| Error::Moved("the shard has changed hands".into()))?;
-        let sessions =
-            state.sessions().filter(|(id, _)| namespace.is_none_or(|wanted| id.namespace == *wanted));
+        let sessions = state.sessions_after(wanted.after.clone()).filter(|(id, _)| {
+            namespace.is_none_or(|it| id.namespace == *it)
+                && (wanted.first..=wanted.last).contains(&id.slot())
+        });
         let infos = sessions.map(|(id, session)| {
             (
                 SessionInfo {
@@ -210,7 +280,12 @@ impl Operator {
                 session.incarnation,
             )
         });
-        Ok(OperatorResponse::Listed(infos.collect()))
+        let mut bytes = 0;
+        let listed = Vec::from_iter(infos.take_while(|(info, _)| {
+            bytes += listed_bytes(info);
+            bytes <= max_bytes
+        }));
+        Ok(OperatorResponse::Listed(listed, bytes > max_bytes))
     }
 
     fn heirs_here(&self, config: &ShardConfig, namespace: &Namespace) -> Result<OperatorResponse> {
@@ -320,8 +395,13 @@ impl Operator {
     }
 }
 
-fn named(listed: Listed) -> Vec<SessionInfo> {
-    listed.into_iter().map(|(info, _)| info).filter(is_named).collect()
+fn named((listed, rest): (Listed, Vec<Unlisted>)) -> OperatorResponse {
+    OperatorResponse::Sessions(listed.into_iter().map(|(info, _)| info).filter(is_named).collect(), rest)
+}
+
+fn listed_bytes(SessionInfo { session, home, owner, .. }: &SessionInfo) -> usize {
+    let names = [&session.name, owner].into_iter().chain(home).map(Name::as_str);
+    ENTRY_BYTES + session.namespace.0.as_str().len() + names.map(str::len).sum::<usize>()
 }
 
 fn is_named(info: &SessionInfo) -> bool {

@@ -10,6 +10,7 @@ mod receipts;
 mod session;
 mod sessions;
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,14 @@ impl ShardState {
     /// Every session.
     pub fn sessions(&self) -> impl Iterator<Item = (&SessionId, &Arc<Session>)> {
         self.sessions.iter()
+    }
+
+    /// Those of [`Self::sessions`] that follow `after`.
+    pub fn sessions_after(
+        &self,
+        after: Option<SessionId>,
+    ) -> impl Iterator<Item = (&SessionId, &Arc<Session>)> {
+        self.sessions.iter_from(after.map_or(Bound::Unbounded, Bound::Excluded))
     }
 
     /// The processes that it lists as homes or holders, with repeats.

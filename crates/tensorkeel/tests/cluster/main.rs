@@ -21,6 +21,7 @@ mod hints;
 mod holders;
 mod key_searches;
 mod large_shards;
+mod listings;
 mod local_clusters;
 mod migration;
 mod migration_faults;
