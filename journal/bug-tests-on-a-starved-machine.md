@@ -1,9 +1,14 @@
 # Two tests that failed on a starved machine
 
-Both failed once, in one run of all Rust tests beside eight other builds and test runs, at a load of 100 to 150 on 32 cores. Neither the tests nor the system were changed.
+Both failed once, in one run of all Rust tests beside eight other builds and test runs, at a load of 100 to 150 on 32 cores.
 
 **`policies::a_shard_with_all_the_appends_is_split_and_spread`** never saw three owners. No shard is split for under 100 requests a second, by design, so the test needs its writers to make more than that.
 Confined to one core with 2, 6, 14 and 25 busy loops it passes. With 45 its writers make 100 appends a second, nothing is split, and it fails with the same words. The rate in the first failure was not recorded, so that cause is inferred.
+
+The test was wrong, since it asserted its machine's speed. A third owner takes over 400 requests a second: two owners have half each, and one is relieved only at 100 above the mean of four.
+Its 24 writers each wait for their last append, so that needs appends of under 60 ms. More load would not help where processors are what is short.
+Its nodes now count each request 50 times, by a variable that only a build for tests reads. Its writers, limits and assertions are the same, and it passes beside the 45 busy loops.
+The real thresholds have a test of their own, `a_shard_with_all_requests_is_spread_over_three_hosts_only_if_they_are_many`, which needs no clock.
 
 **`saves::catalog::eighteen_models_of_2000_shards_fit_several_times_over`** got no answer from etcd within 6 s. By itself the whole test takes one second. It sends up to 576 transactions at once to one member,
 whose drive the builds shared. That etcd stood still is inferred, and the failure was not reproduced.

@@ -169,7 +169,7 @@ impl Meter {
             // Only load that lasts is counted. After each change of a group all holders ask about their copies
             // at once, and a split for that would be for ever.
             let per_s = earlier.zip(latest).map(|(counter, latest)| {
-                smooth(counter.per_s, latest.min(counter.latest.unwrap_or(latest)), span)
+                smooth(counter.per_s, latest.min(counter.latest.unwrap_or(latest)) * request_weight(), span)
             });
             self.shards.insert((shard, last), Counter { token, requests, latest, per_s });
             report.shards.push(ShardLoad { shard, last, requests_per_s: per_s, hottest_share });
@@ -215,6 +215,15 @@ impl Pace {
     fn per_s(&self) -> f64 {
         self.turns / self.seconds.max(MIN_AGE.as_secs_f64())
     }
+}
+
+/// For how many a shard's request counts. With it a test on real processes makes a shard busy, however slow its machine.
+fn request_weight() -> u64 {
+    #[cfg(feature = "safeguard-switches")]
+    if let Ok(weight) = std::env::var("TENSORKEEL_TEST_REQUEST_WEIGHT") {
+        return weight.parse().expect("it is a number");
+    }
+    1
 }
 
 /// How much of an event's weight is left after `span`.

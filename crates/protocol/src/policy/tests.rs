@@ -160,6 +160,17 @@ fn a_shard_with_half_of_all_requests_is_split_and_spread() {
 }
 
 #[test]
+fn a_shard_with_all_requests_is_spread_over_three_hosts_only_if_they_are_many() {
+    let owners = |rate: f64| {
+        let mut load = founded(4, |i| if i == 0 { rate } else { 0.0 });
+        settle(&SpreadShards, &mut load);
+        load.nodes.iter().filter(|node| node.requests_per_s() > 0.0).count()
+    };
+    assert_eq!([100.0, 200.0].map(owners), [1, 2]);
+    assert!([401.0, 1000.0, 10_000.0].map(owners).iter().all(|owners| *owners >= 3));
+}
+
+#[test]
 fn a_quiet_cluster_splits_no_shard_however_uneven_it_is() {
     let mut load = founded(64, |i| if i % 64 == 0 { 45.0 } else { 5.0 });
     settle(&SpreadShards, &mut load);

@@ -7,7 +7,7 @@ use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_client::{Error, Name};
 use tensorkeel_core::{Namespace, Slot};
 
-use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, numbers};
+use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, numbers, options};
 use crate::writer::Writer;
 
 /// Each host's share of the slots, in fair shares.
@@ -44,7 +44,10 @@ async fn new_and_returned_hosts_take_their_share_while_appends_go_on() -> Result
 
 #[tokio::test]
 async fn a_shard_with_all_the_appends_is_split_and_spread() -> Result<()> {
-    let cluster = Fixture::start(4).await?;
+    // Three hosts are needed only above 400 requests a second, which a starved machine does not make.
+    let mut options = options(4);
+    options.node_env.push(("TENSORKEEL_TEST_REQUEST_WEIGHT".into(), "50".into()));
+    let cluster = Fixture::with(options).await?;
     cluster.clients[0].switch_policy("sessions", false).await?;
     let (hot, namespace) = (cluster.clients[0].map().await?.shards.remove(0), Namespace::new(NAMESPACE)?);
     let names = (0..).map(|number| format!("agent-{number}"));
