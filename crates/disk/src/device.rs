@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,6 +27,8 @@ const MAX_OPERATION_BYTES: usize = 4 << 20;
 const PRECEDENCE_POLL: Duration = Duration::from_millis(10);
 /// No more operations are under way at once. A drive that hangs keeps their threads, and no others.
 const MAX_OPERATIONS: usize = 16;
+/// The most that is added to a file at once, for the same reason as above.
+const MAX_GROWTH_BYTES: u64 = 1 << 30;
 const HANG_POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Device {
@@ -86,6 +89,48 @@ impl Device {
 
     pub(crate) fn layout(&self) -> Layout {
         self.file.layout
+    }
+
+    /// Makes the file `file_bytes` long if it is shorter, and keeps its pieces. It stays as it is if there is no room.
+    pub(crate) fn grow(&mut self, file_bytes: u64) -> io::Result<()> {
+        let (old, file) = (self.layout(), &self.file.file);
+        let allocate = |start: u64| {
+            let len = MAX_GROWTH_BYTES.min(file_bytes - start);
+            self.operate(|| Ok(fallocate(file, FallocateFlags::KEEP_SIZE, start, len)))?
+                .map_err(io::Error::from)
+        };
+        let (new, last) = (Layout { file_bytes, ..old }, old.segments() - 1);
+        let (from, to) = (old.data_area(last), new.data_area(last).start);
+        let prepare = || {
+            (old.file_bytes..file_bytes).step_by(MAX_GROWTH_BYTES as usize).try_for_each(allocate)?;
+            if to == from.start {
+                return Ok(None);
+            }
+            // A longer segment has a longer summary, for which its pieces must make way. A crash loses only those.
+            let bytes = self.read_range(from.clone())?;
+            let mut moved = self.pool.take(from.end - from.start);
+            moved.fill(0);
+            for Entry { offset, header, .. } in old.scan(last, &bytes) {
+                let at = (offset - from.start) as usize;
+                let piece = &mut moved[at..][..header.extent(offset).bytes as usize];
+                piece.copy_from_slice(&bytes[at..][..piece.len()]);
+                new.seal(header, to + at as u64, piece);
+            }
+            self.discard(old.whole(last)).map(|()| Some(moved))
+        };
+        // What it did allocate would leave the file system full for everybody else.
+        let moved = prepare().inspect_err(|_| drop(self.set_len(old.file_bytes)))?;
+        self.set_len(file_bytes)?;
+        self.file.layout = new;
+        moved.map_or(Ok(()), |moved| self.write(to, &moved))
+    }
+
+    pub(crate) fn set_len(&self, file_bytes: u64) -> io::Result<()> {
+        self.operate(|| self.file.file.set_len(file_bytes))
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.file.path
     }
 
     pub(crate) fn condition(&self) -> Condition {

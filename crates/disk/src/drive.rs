@@ -1,5 +1,6 @@
 //! One drive: its index, its writer, and the thread that erases. Reads wait for no lock that is held during I/O.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,11 +11,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::device::Device;
 use crate::health::Condition;
-use crate::index::Index;
+use crate::index::{Extents, Index};
 use crate::layout::{Extent, HEADER_BYTES, PAGE, pages_around};
 use crate::recovery::{Recovered, recover};
 use crate::writer::Writer;
-use crate::{Contents, ERASE_DELAY, Found, Record, RecordId, Urgency};
+use crate::{Contents, ERASE_DELAY, Found, Record, RecordId, Urgency, WriteError};
 
 /// Locks are taken in the order of the fields.
 pub(crate) struct Drive {
@@ -24,7 +25,17 @@ pub(crate) struct Drive {
     closing: Condvar,
     pub(crate) device: Arc<Device>,
     pub(crate) capacity_bytes: u64,
+    shrinking: Mutex<Option<Shrinking>>,
 }
+
+/// The file is longer than it may be. Its end takes no writes, and is cut off once the records there have been moved.
+struct Shrinking {
+    file_bytes: u64,
+    displaced: VecDeque<Found>,
+}
+
+/// Where a record is that is being moved.
+pub(crate) type Origin<'a> = (&'a Arc<Drive>, &'a Extents);
 
 /// The thread runs only while there is something to erase.
 #[derive(Default)]
@@ -35,10 +46,24 @@ struct Eraser {
 }
 
 impl Drive {
-    pub(crate) fn open(device: Device) -> (Arc<Self>, Vec<Found>) {
-        let Recovered { index, space, next_serial, found } = recover(&device);
+    pub(crate) fn open(mut device: Device, file_bytes: u64) -> (Arc<Self>, Vec<Found>) {
+        if file_bytes > device.layout().file_bytes
+            && let Err(error) = device.grow(file_bytes)
+        {
+            tracing::warn!(path = %device.path().display(), %error, "cannot enlarge a cache file");
+        }
         let (layout, device) = (device.layout(), Arc::new(device));
-        let areas = (0..layout.segments()).map(|segment| layout.data_area(segment));
+        let kept = layout.segments_within(file_bytes);
+        let Recovered { index, space, next_serial, found } = recover(&device, kept);
+        let shrinking = (kept < layout.segments()).then(|| {
+            let file_bytes = layout.whole(kept).start;
+            let is_displaced = |id| index.get(id).iter().flatten().any(|extent| extent.offset >= file_bytes);
+            Shrinking {
+                file_bytes,
+                displaced: found.iter().filter(|(id, _)| is_displaced(*id)).cloned().collect(),
+            }
+        });
+        let areas = (0..kept).map(|segment| layout.data_area(segment));
         let drive = Arc::new(Self {
             writer: Mutex::new(Writer::new(device.clone(), space, next_serial)),
             eraser: Mutex::default(),
@@ -46,13 +71,21 @@ impl Drive {
             closing: Condvar::new(),
             device,
             capacity_bytes: areas.map(|area| area.end - area.start).sum(),
+            shrinking: Mutex::new(shrinking),
         });
         drive.start_eraser();
         (drive, found)
     }
 
     /// Writes the records that fit, after erasing as much as they need, and leaves the others in `rest`.
-    pub(crate) fn write(self: &Arc<Self>, writer: &mut Writer, rest: &mut Vec<&Record>) -> io::Result<()> {
+    ///
+    /// With an `origin` there is one record. It takes the place of the one there, unless that has been removed meanwhile.
+    pub(crate) fn write(
+        self: &Arc<Self>,
+        writer: &mut Writer,
+        rest: &mut Vec<&Record>,
+        origin: Option<Origin>,
+    ) -> io::Result<()> {
         loop {
             let mut placed = Vec::new();
             let result = writer.write(rest, &mut placed);
@@ -63,10 +96,23 @@ impl Drive {
                 self.start_eraser();
                 return Err(error);
             }
-            placed.iter().for_each(|(id, extents)| index.insert(*id, extents));
+            for (id, extents) in &placed {
+                // Only one thread moves records, so no other holds two indexes.
+                let mut other =
+                    origin.filter(|(it, _)| !Arc::ptr_eq(it, self)).map(|(it, _)| it.index.lock());
+                if origin
+                    .is_some_and(|(_, old)| other.as_ref().unwrap_or(&index).get(*id).as_ref() != Some(old))
+                {
+                    index.erase_later(extents);
+                } else {
+                    index.insert(*id, extents);
+                    other.iter_mut().for_each(|other| other.remove(*id));
+                }
+            }
             let mut written = placed.iter().map(|(id, _)| id).peekable();
             rest.retain(|record| written.next_if_eq(&&record.id).is_none());
             drop(index);
+            origin.iter().flat_map(|(it, _)| [*it, self]).for_each(Self::start_eraser);
             while !rest.iter().any(|record| writer.fits(record)) {
                 let erased = if rest.is_empty() { None } else { self.erase_next(writer, 0) };
                 let Some((_, result)) = erased else { return Ok(()) };
@@ -119,6 +165,40 @@ impl Drive {
         ids.iter().for_each(|&id| index.remove(id));
         drop(index);
         self.start_eraser();
+    }
+
+    pub(crate) fn is_shrinking(&self) -> bool {
+        self.shrinking.lock().is_some()
+    }
+
+    /// Has `place` write the next record that lies beyond the file's new end, or cuts that off if there is none.
+    pub(crate) fn shrink(
+        self: &Arc<Self>,
+        place: impl FnOnce(&Record, Origin) -> Result<(), WriteError>,
+    ) -> Result<(), WriteError> {
+        let next = self.shrinking.lock().as_mut().map(|it| (it.file_bytes, it.displaced.pop_front()));
+        let Some((file_bytes, next)) = next else { return Ok(()) };
+        let Some((id, label)) = next else {
+            self.erase_removed()?;
+            if !self.writer.lock().is_vacated() {
+                return Err(
+                    io::Error::new(io::ErrorKind::ResourceBusy, "a moved record is being read").into()
+                );
+            }
+            self.device.set_len(file_bytes)?;
+            *self.shrinking.lock() = None;
+            return Ok(());
+        };
+        let extents = self.index.lock().get(id).filter(|all| all.iter().any(|it| it.offset >= file_bytes));
+        let Some(extents) = extents else { return Ok(()) };
+        let moved = self.read(id, Urgency::Background).map_err(WriteError::from).and_then(|contents| {
+            contents
+                .map_or(Ok(()), |it| place(&Record { id, label: &label, parts: &[&it] }, (self, &extents)))
+        });
+        if let (Err(_), Some(shrinking)) = (&moved, &mut *self.shrinking.lock()) {
+            shrinking.displaced.push_back((id, label));
+        }
+        moved
     }
 
     /// Erases what has been removed, and lets writes pass between segments.

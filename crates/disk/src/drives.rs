@@ -12,7 +12,7 @@ use tensorkeel_shaper::Shaper;
 
 use crate::buffer::Pool;
 use crate::device::Device;
-use crate::drive::Drive;
+use crate::drive::{Drive, Origin};
 use crate::folder::CacheFile;
 use crate::health::Condition;
 use crate::layout::PAGE;
@@ -47,7 +47,7 @@ impl Drives {
         let open = |dir: &std::path::Path| {
             let file = CacheFile::open(dir, options.owner, file_bytes)
                 .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
-            io::Result::Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone())))
+            io::Result::Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone()), file_bytes))
         };
         let opened: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> = (options.dirs.iter())
@@ -98,18 +98,35 @@ impl Drives {
             );
         }
         let mut seen = HashSet::default();
-        let mut rest: Vec<_> = records.iter().filter(|record| seen.insert(record.id)).collect();
+        self.place(records.iter().filter(|record| seen.insert(record.id)).collect(), None)
+    }
+
+    /// Whether a file is longer than its share, and so needs [`Self::shrink`]. The usage counts only the share as capacity. This is cheap.
+    pub fn is_shrinking(&self) -> bool {
+        self.all().any(|drive| drive.is_shrinking())
+    }
+
+    /// Takes one step with each such file that works: it moves a record out of its end, or cuts that off. One thread at a time.
+    pub fn shrink(&self) -> Result<(), WriteError> {
+        let working = self.all().filter(|it| it.is_shrinking() && it.device.condition() != Condition::Failed);
+        let steps =
+            working.map(|drive| drive.shrink(|record, origin| self.place(vec![record], Some(origin))));
+        steps.reduce(Result::and).unwrap_or_else(|| Err(io::Error::other("no such drive works").into()))
+    }
+
+    fn place(&self, mut rest: Vec<&Record>, origin: Option<Origin>) -> Result<(), WriteError> {
+        let is_wanted = |record: &&Record| origin.is_some() || self.len_of(record.id).is_none();
         let mut untried: Vec<_> = self.all().collect();
         let (mut full, mut failure) = (false, None);
         loop {
-            rest.retain(|record| self.len_of(record.id).is_none());
+            rest.retain(is_wanted);
             if rest.is_empty() {
                 return Ok(());
             }
             let Some((drive, mut writer)) = choose(&mut untried) else { break };
             // Another call may have written some of them while this one waited.
-            rest.retain(|record| self.len_of(record.id).is_none());
-            let result = drive.write(&mut writer, &mut rest);
+            rest.retain(is_wanted);
+            let result = drive.write(&mut writer, &mut rest, origin);
             full |= result.is_ok();
             failure = result.err().or(failure);
         }
@@ -127,17 +144,17 @@ impl Drives {
 
     /// Returns a record's contents, or `None` if it is absent, torn or rotten. From then on it is absent.
     pub fn read(&self, id: RecordId, urgency: Urgency) -> io::Result<Option<Contents>> {
-        self.all().find_map(|drive| drive.read(id, urgency).transpose()).transpose()
+        self.searched().find_map(|drive| drive.read(id, urgency).transpose()).transpose()
     }
 
     /// No more than the first `len` bytes of a record's contents, for a turn. They are not checked, and may be anything.
     pub fn read_start(&self, id: RecordId, len: u32) -> io::Result<Option<Contents>> {
-        self.all().find_map(|drive| drive.read_start(id, len).transpose()).transpose()
+        self.searched().find_map(|drive| drive.read_start(id, len).transpose()).transpose()
     }
 
     /// The length of a record's contents. This is cheap.
     pub fn len_of(&self, id: RecordId) -> Option<u32> {
-        let extents = self.all().find_map(|drive| drive.index.lock().get(id))?;
+        let extents = self.searched().find_map(|drive| drive.index.lock().get(id))?;
         Some(extents.iter().map(|extent| extent.content_bytes()).sum())
     }
 
@@ -159,7 +176,7 @@ impl Drives {
     /// Makes records absent at once. Their erasure starts within [`ERASE_DELAY`](crate::ERASE_DELAY) of the end of
     /// their last read. This is cheap.
     pub fn remove(&self, ids: &[RecordId]) {
-        self.all().for_each(|drive| drive.remove(ids));
+        self.searched().for_each(|drive| drive.remove(ids));
     }
 
     /// Erases removed records now, except those that are being read.
@@ -198,6 +215,11 @@ impl Drives {
         let chosen =
             self.drives.iter().enumerate().filter(|(at, _)| folder.is_none_or(|folder| folder == *at));
         chosen.flat_map(|(_, drive)| drive).for_each(|drive| drive.device.inject(fault));
+    }
+
+    /// Each drive twice. A record may move, once, from one that has yet to be looked at to one that has been.
+    fn searched(&self) -> impl Iterator<Item = &Arc<Drive>> {
+        self.all().chain(self.all())
     }
 
     fn all(&self) -> impl Iterator<Item = &Arc<Drive>> {

@@ -1,7 +1,7 @@
 //! A drive's private folder, and the one file in it.
 //!
-//! The file's name is its only superblock: a fingerprint of the owner, the size and the format, and then a random
-//! salt for its checksums. So no bit in the file matters to more than one record.
+//! The file's name is its only superblock: a fingerprint of the owner and the format, the size of a segment, and a random
+//! seed for its checksums. So no bit in the file matters to more than one record, and the file's length may change.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use twox_hash::XxHash3_64;
 
-use crate::layout::Layout;
+use crate::layout::{Layout, PAGE, SEGMENT_BYTES};
 
 const FOLDER: &str = "tensorkeel-cache";
 const SUFFIX: &str = ".cache";
@@ -29,6 +29,8 @@ pub(crate) struct CacheFile {
 
 impl CacheFile {
     /// Opens or creates the owner's file under `dir`, and deletes every other cache file there.
+    ///
+    /// One of another size is left as it is, unless `file_bytes` would not hold one of its segments.
     pub(crate) fn open(dir: &Path, owner: [u8; 16], file_bytes: u64) -> io::Result<Self> {
         let folder = dir.join(FOLDER);
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
@@ -36,8 +38,6 @@ impl CacheFile {
         lock.try_lock().map_err(|error| io::Error::other(format!("the folder is in use: {error}")))?;
         lock.set_permissions(Permissions::from_mode(0o700))?;
 
-        let identity = [&owner[..], &file_bytes.to_le_bytes()].concat();
-        let prefix = format!("{:016x}-", XxHash3_64::oneshot_with_seed(FORMAT, &identity));
         let mut ours = None;
         for entry in fs::read_dir(&folder)? {
             let entry = entry?;
@@ -45,17 +45,23 @@ impl CacheFile {
             if !name.ends_with(SUFFIX) {
                 continue;
             }
-            if ours.is_none() && name.starts_with(&prefix) && entry.metadata()?.len() == file_bytes {
-                ours = Some(name);
-            } else {
-                tracing::info!(path = %entry.path().display(), "deleting a cache file of another owner or size");
-                fs::remove_file(entry.path())?;
+            let layout = layout_of(&name, owner, entry.metadata()?.len());
+            match layout.filter(|it| ours.is_none() && it.segments_within(file_bytes) > 0) {
+                Some(layout) => ours = Some((entry.path(), layout)),
+                None => {
+                    tracing::info!(path = %entry.path().display(), "deleting a cache file that is of no use here");
+                    fs::remove_file(entry.path())?;
+                }
             }
         }
 
         let fresh = ours.is_none();
-        let name = ours.unwrap_or_else(|| format!("{prefix}{:016x}{SUFFIX}", rand::random::<u64>()));
-        let path = folder.join(&name);
+        let layout = ours.as_ref().map_or_else(|| Layout::new(file_bytes, rand::random()), |(_, it)| *it);
+        let Layout { segment_bytes, seed, .. } = layout;
+        let path = folder.join(format!("{}{segment_bytes:x}-{seed:016x}{SUFFIX}", prefix(&owner)));
+        if let Some((found, _)) = ours.filter(|(found, _)| *found != path) {
+            fs::rename(found, &path)?;
+        }
         let flags = (OFlags::DIRECT | OFlags::NOFOLLOW).bits() as i32;
         let file = OpenOptions::new()
             .read(true)
@@ -70,11 +76,26 @@ impl CacheFile {
             fs::remove_file(&path)?;
             return Err(error.into());
         }
-        Ok(Self {
-            file,
-            layout: Layout::new(file_bytes, XxHash3_64::oneshot(name.as_bytes())),
-            path,
-            _lock: lock,
-        })
+        Ok(Self { file, layout, path, _lock: lock })
     }
+}
+
+/// The layout of a file of this name and length, if it is the owner's.
+fn layout_of(name: &str, owner: [u8; 16], file_bytes: u64) -> Option<Layout> {
+    if file_bytes == 0 || !file_bytes.is_multiple_of(PAGE) {
+        return None;
+    }
+    // That is how earlier releases named their files.
+    if name.starts_with(&prefix(&[&owner[..], &file_bytes.to_le_bytes()].concat())) {
+        return Some(Layout::new(file_bytes, XxHash3_64::oneshot(name.as_bytes())));
+    }
+    let (segment_bytes, seed) = name.strip_prefix(&prefix(&owner))?.strip_suffix(SUFFIX)?.split_once('-')?;
+    let (segment_bytes, seed) =
+        (u64::from_str_radix(segment_bytes, 16).ok()?, u64::from_str_radix(seed, 16).ok()?);
+    let is_possible = SEGMENT_BYTES.contains(&segment_bytes) && segment_bytes.is_power_of_two();
+    is_possible.then_some(Layout { file_bytes, segment_bytes, seed })
+}
+
+fn prefix(identity: &[u8]) -> String {
+    format!("{:016x}-", XxHash3_64::oneshot_with_seed(FORMAT, identity))
 }

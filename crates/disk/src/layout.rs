@@ -7,7 +7,7 @@
 //! scan of the segment. It is discarded before the segment changes, so one that checks out is true. A segment has none
 //! while it is being filled, or if its records are so small that the summary would not fit.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use tensorkeel_core::{ChunkId, Digest};
 use twox_hash::XxHash3_64;
@@ -21,6 +21,8 @@ pub(crate) const PAGE: u64 = 4096;
 /// Pieces start at multiples of this.
 pub(crate) const GRAIN: u64 = 8;
 pub(crate) const HEADER_BYTES: u64 = size_of::<Header>() as u64;
+/// A segment's size is a power of two in this range. It stays when the file's changes.
+pub(crate) const SEGMENT_BYTES: RangeInclusive<u64> = 4 << 20..=16 << 20;
 /// A summary starts with its checksum and its length.
 const SUMMARY_PREFIX_BYTES: usize = 12;
 /// Spares a scan the checksum at most places.
@@ -29,25 +31,27 @@ const MARK: u8 = 0xd7;
 /// The geometry of one file, and the seed of its checksums.
 #[derive(Clone, Copy)]
 pub(crate) struct Layout {
-    file_bytes: u64,
-    segment_bytes: u64,
-    seed: u64,
+    pub(crate) file_bytes: u64,
+    pub(crate) segment_bytes: u64,
+    pub(crate) seed: u64,
 }
 
 impl Layout {
     /// `file_bytes` is a multiple of the page.
     pub(crate) fn new(file_bytes: u64, seed: u64) -> Self {
         // A start reads every summary, and an erasure rewrites one.
-        let segment_bytes = (file_bytes >> 14).next_power_of_two().clamp(4 << 20, 16 << 20);
+        let segment_bytes =
+            (file_bytes >> 14).next_power_of_two().clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end());
         Self { file_bytes, segment_bytes, seed }
-    }
-
-    pub(crate) fn file_bytes(&self) -> u64 {
-        self.file_bytes
     }
 
     pub(crate) fn segments(&self) -> usize {
         self.file_bytes.div_ceil(self.segment_bytes) as usize
+    }
+
+    /// How many of them end within the first `bytes`.
+    pub(crate) fn segments_within(&self, bytes: u64) -> usize {
+        if bytes >= self.file_bytes { self.segments() } else { self.segment_of(bytes) }
     }
 
     pub(crate) fn segment_of(&self, offset: u64) -> usize {

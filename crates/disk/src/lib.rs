@@ -1,6 +1,6 @@
 //! One host's cache files: named records on one or more drives, read and written with direct I/O.
 //!
-//! Each drive has one preallocated file, which `layout` describes. A record is written once and never moved.
+//! Each drive has one preallocated file, which `layout` describes. A record is written once, and moved only if its file shrinks.
 //! Nothing is synced, so a record is a hint: every read checks it, and one that is torn or rotten is absent.
 //! This crate knows nothing of sessions, stripes or the network, and evicts nothing by itself.
 //!
@@ -44,7 +44,7 @@ pub struct Options {
     pub capacity_bytes: u64,
     /// A cap on the reads and writes of all drives together.
     pub bytes_per_s: Option<u64>,
-    /// Names the cluster and the node. Files of another owner, or of another size, are deleted.
+    /// Names the cluster and the node. Files of another owner are deleted.
     pub owner: [u8; 16],
 }
 

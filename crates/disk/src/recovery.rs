@@ -29,11 +29,11 @@ struct Survey {
 }
 
 /// Whatever is not part of a whole record is left to be erased.
-pub(crate) fn recover(device: &Device) -> Recovered {
+pub(crate) fn recover(device: &Device, kept_segments: usize) -> Recovered {
     let Survey { mut entries, debris } = survey_all(device);
     let mut taken: Vec<_> = entries.iter().map(Entry::extent).chain(debris.iter().copied()).collect();
     taken.sort_unstable();
-    let space = Space::new(device.layout(), &taken);
+    let space = Space::new(device.layout(), kept_segments, &taken);
     let next_serial =
         entries.iter().map(|entry| entry.header.serial.get().wrapping_add(1)).max().unwrap_or(0);
 

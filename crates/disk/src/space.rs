@@ -19,6 +19,8 @@ const MIN_HOLE_BYTES: u64 = 128;
 pub(crate) struct Space {
     layout: Layout,
     segments: Vec<Segment>,
+    /// So many of them take pieces. The file is to end there.
+    kept: usize,
     /// Each segment under its `free`.
     by_free_space: BTreeSet<(FreeSpace, Reverse<u32>)>,
     free_pages: u64,
@@ -44,9 +46,10 @@ struct FreeSpace {
 
 impl Space {
     /// All but `taken` is free. They are sorted by offset.
-    pub(crate) fn new(layout: Layout, taken: &[Extent]) -> Self {
+    pub(crate) fn new(layout: Layout, kept: usize, taken: &[Extent]) -> Self {
         let (segments, by_free_space) = Default::default();
-        let mut space = Self { layout, segments, by_free_space, free_pages: 0, usable_bytes: 0, tail: 0 };
+        let mut space =
+            Self { layout, segments, kept, by_free_space, free_pages: 0, usable_bytes: 0, tail: 0 };
         let mut taken = taken.iter().peekable();
         for segment in 0..layout.segments() {
             space.segments.push(Segment { holes: Vec::new(), free: FreeSpace::default(), entry_bytes: 0 });
@@ -66,7 +69,7 @@ impl Space {
     pub(crate) fn fits(&self, body_bytes: u64) -> bool {
         let in_pages = body_bytes < self.free_pages * (PAGE - HEADER_BYTES);
         let in_gaps = body_bytes + body_bytes / 16 + 4 * MIN_HOLE_BYTES <= self.usable_bytes;
-        in_pages || in_gaps && self.usable_bytes >= self.layout.file_bytes() / 10
+        in_pages || in_gaps && self.usable_bytes >= self.layout.whole(self.kept - 1).end / 10
     }
 
     pub(crate) fn emptiest(&self) -> usize {
@@ -126,6 +129,11 @@ impl Space {
         holes.take_while(|hole| hole.start < range.end).map(|hole| overlap(&hole, &range)).sum()
     }
 
+    /// Whether the segments that are not kept hold nothing.
+    pub(crate) fn is_vacated(&self) -> bool {
+        self.segments[self.kept..].iter().all(|segment| segment.entry_bytes == 0)
+    }
+
     /// How long a summary of the segment would be, without its prefix.
     pub(crate) fn entry_bytes(&self, segment: usize) -> u64 {
         self.segments[segment].entry_bytes
@@ -154,6 +162,9 @@ impl Space {
     }
 
     fn rank(&mut self, segment: usize) {
+        if segment >= self.kept {
+            return;
+        }
         self.set_free_space(
             segment,
             self.segments[segment].holes.iter().fold(FreeSpace::default(), FreeSpace::with),

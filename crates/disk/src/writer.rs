@@ -43,6 +43,11 @@ impl Writer {
         self.space.fits(body_bytes(record))
     }
 
+    /// See [`Space::is_vacated`].
+    pub(crate) fn is_vacated(&self) -> bool {
+        self.space.is_vacated()
+    }
+
     /// Writes the records that fit. `placed` gets the space that each has taken, even if there is an error.
     pub(crate) fn write(
         &mut self,

@@ -79,7 +79,7 @@ fn a_flipped_bit_in_a_summary_costs_nothing() {
 }
 
 #[test]
-fn the_files_of_another_owner_or_size_are_deleted() {
+fn files_of_another_owner_or_that_cannot_be_resized_are_deleted() {
     let changes: [fn(&mut Host); 3] = [
         |host| host.options.owner = [2; 16],
         |host| host.options.capacity_bytes /= 2,

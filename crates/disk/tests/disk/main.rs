@@ -4,6 +4,7 @@ mod damage;
 mod drives;
 mod erasure;
 mod records;
+mod resizing;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use foldhash::HashMap;
@@ -30,6 +31,8 @@ const MAX_ATTEMPTS: usize = 3;
 /// With more writes than this waiting for the drives, further ones are refused.
 const MAX_WRITES: usize = 64;
 const MAX_NOTE_USES: usize = 1024;
+/// For how long records are moved before the task that drives it gets a turn.
+const SHRINK_STEP: Duration = Duration::from_millis(100);
 /// No fragment has this number.
 const NOTE: u8 = 0;
 
@@ -300,6 +303,25 @@ impl Holder {
         if let Some(Err(error)) = self.drives().map(Drives::erase_removed) {
             warn!(%error, "cannot erase what was freed");
         }
+    }
+
+    /// Brings files that are longer than their share a little closer to it, and returns whether to go on at once. It blocks.
+    pub(super) fn shrink(&self) -> bool {
+        let Some(drives) = self.drives() else { return false };
+        let (began, headroom) = (Instant::now(), drives.usage().capacity_bytes / HEADROOM);
+        // In small steps, since it holds the lock.
+        let evict = || self.change(|references| references.evict(headroom / 2, None)) > 0;
+        if drives.usage().used_bytes + headroom > drives.usage().capacity_bytes && evict() {
+            return true;
+        }
+        while drives.is_shrinking() && began.elapsed() < SHRINK_STEP {
+            match drives.shrink() {
+                Ok(()) => {}
+                Err(WriteError::Full) => return evict(),
+                Err(WriteError::Io(_)) => return false,
+            }
+        }
+        true
     }
 
     /// Evicts what each namespace has beyond its quota.

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stamp, Stripe};
-use tensorkeel_disk::Options;
+use tensorkeel_disk::{Drives, Options};
 use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
 use tokio::task::spawn_local;
@@ -132,6 +132,7 @@ impl Disks {
             let repair = Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds };
             spawn_local(repair.run());
             spawn_local(this.clone().run_upkeep());
+            spawn_local(this.clone().shrink());
         }
         Ok(this)
     }
@@ -261,6 +262,18 @@ impl Disks {
         self.writer.flush();
         while self.writer.queued_bytes() > 0 || !self.forks.is_idle() {
             sleep(FLUSH_POLL).await;
+        }
+    }
+
+    /// Runs until no file is longer than its share.
+    async fn shrink(self: Rc<Self>) {
+        while !self.holder.is_open() || self.holder.drives().is_some_and(Drives::is_shrinking) {
+            // Otherwise it would evict what is listed, and move what was freed.
+            let is_due = self.holder.is_open() && self.holder.look(|it| it.unconfirmed().next().is_none());
+            let holder = self.holder.clone();
+            if !is_due || !spawn_blocking(move || holder.shrink()).await.unwrap_or(false) {
+                sleep(UPKEEP_INTERVAL).await;
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod by_keys;
 mod drains;
+mod drives;
 mod faults;
 mod only_copies;
 mod placement;
