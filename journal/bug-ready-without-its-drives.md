@@ -5,8 +5,8 @@
 **Cause.** `cache_disk` turned standby copies off, whether or not a drive opened.
 
 **Fix.** A node that has opened no drive offers and accepts standby copies, unless `spare_copies` is `never`. It stays ready, since it
-serves, and reports its drives as failed. Drives that fail after the start do not turn standby copies on:
-see `drives-fail-without-standby`.
+serves, and reports its drives as failed. Drives that fail after the start are
+[another bug](bug-drives-fail-without-standby.md).
 
 **Test.** `nodes_whose_drives_cannot_be_opened_keep_standby_copies_instead`.
 

@@ -163,6 +163,11 @@ impl Drives {
         self.all().filter(|drive| drive.device.is_hung()).count() as u32
     }
 
+    /// Whether no drive takes writes for now. This is cheap.
+    pub fn have_all_failed(&self) -> bool {
+        self.all().all(|drive| drive.device.condition() == Condition::Failed)
+    }
+
     /// Whether a record is on such a drive. This is cheap.
     pub fn is_stuck(&self, id: RecordId) -> bool {
         self.all().any(|drive| drive.device.is_hung() && drive.index.lock().get(id).is_some())

@@ -101,7 +101,7 @@ pub struct Settings {
     #[arg(num_args = 0..=1, default_missing_value = "auto")]
     pub rdma: Option<String>,
 
-    /// Whether sessions get standby copies in other hosts' idle memory: always or never [default: always, or never with a cache on disk]
+    /// Whether sessions get standby copies in other hosts' idle memory: always or never [default: always, or with a cache on disk only where that fails]
     #[arg(help_heading = "Sessions")]
     #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
     #[serde(deserialize_with = "text")]

@@ -68,18 +68,29 @@ impl Spares {
                 exposed.iter().for_each(|session| spares.ask_another(session, peer));
             }
         });
+        // A drive that has failed counts as good again until its next write, so only that tells.
+        let spares = this.clone();
+        this.sessions.holdings.store.disks().on_exposed(move |session, bytes| {
+            let is_home = spares.sessions.role(session) == Some(Role::Home);
+            if is_home && spares.is_allowed() && !spares.is_always_enabled {
+                spares.offer(session, bytes);
+            }
+        });
         this
     }
 
     /// An engine has appended `bytes` to a session that is at home here.
     pub(crate) fn appended(self: &Rc<Self>, session: &SessionId, bytes: u64) {
-        if !self.is_enabled() {
-            return;
-        }
         // It may have evicted, so the order of what is left matters.
         if !self.replication.borrow().is_empty() {
             self.call_round();
         }
+        if self.is_enabled() {
+            self.offer(session, bytes);
+        }
+    }
+
+    fn offer(&self, session: &SessionId, bytes: u64) {
         let (mut placement, holdings) = (self.placement.borrow_mut(), &self.sessions.holdings);
         if placement.sessions() >= self.tracked_limit.get() {
             placement.retain(|session| holdings.with_copy(session, SessionCopy::role) == Some(Role::Home));
@@ -97,6 +108,12 @@ impl Spares {
         self.send(offers.flatten().unwrap_or_default());
     }
 
+    /// Whether it takes others' offers. Its own drives may work while the home's writes fail.
+    fn is_allowed(&self) -> bool {
+        self.is_always_enabled || self.is_enabled_without_drives
+    }
+
+    /// Whether it makes offers for all that is appended.
     fn is_enabled(&self) -> bool {
         self.is_always_enabled
             || self.is_enabled_without_drives && self.sessions.holdings.store.disks().is_driveless()
@@ -105,7 +122,7 @@ impl Spares {
     fn receive(self: &Rc<Self>, from: NodeId, message: Message) {
         match message {
             Message::Decline(session) => self.ask_another(&session, from),
-            Message::Offer(offer) if !self.is_enabled() => self.decline(from, offer.session),
+            Message::Offer(offer) if !self.is_allowed() => self.decline(from, offer.session),
             Message::Offer(offer) => {
                 self.sessions.holdings.set_replica(&offer.session, offer.standby);
                 self.sessions.holdings.store.peers().expect_from(from, offer.bytes);

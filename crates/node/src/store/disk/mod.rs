@@ -226,9 +226,14 @@ impl Disks {
         self.holder.is_open()
     }
 
-    /// Whether this node was given no drives, or has found that it can open none of them.
+    /// Whether this node was given no drives, or none of them can be opened or works.
     pub(crate) fn is_driveless(&self) -> bool {
-        self.holder.is_open() && self.holder.drives().is_none()
+        self.holder.is_open() && self.holder.drives().is_none_or(Drives::have_all_failed)
+    }
+
+    /// `hear` is told of the bytes that were to be written for a session, and that no other host's drives have taken.
+    pub(crate) fn on_exposed(&self, hear: impl Fn(&SessionId, u64) + 'static) {
+        self.writer.on_exposed(Box::new(hear));
     }
 
     /// How many chunks this node has yet to write, or to have kept for a fork.

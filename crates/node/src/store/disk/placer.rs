@@ -58,6 +58,11 @@ impl Placer {
         writable(topology, stripe, have, |node| !excluded.contains_key(&node))
     }
 
+    /// Whether another member could be given a fragment of `stripe` now.
+    pub(super) fn has_other_holders(&self, stripe: Stripe) -> bool {
+        self.candidates(stripe, &[]).iter().any(|node| *node != self.links.id())
+    }
+
     /// Whether `node` has not failed a write lately.
     pub(super) fn is_usable(&self, node: NodeId) -> bool {
         self.excluded.borrow().get(&node).is_none_or(|until| until.is_some_and(|it| it <= Instant::now()))

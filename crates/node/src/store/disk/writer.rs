@@ -1,6 +1,6 @@
 //! Writes each chunk that this node appends, soon after its commit. [`WriteBudget`] and [`WriteQueue`] decide.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -47,7 +47,11 @@ pub(super) struct Writer {
     changed: Notify,
     has_progressed: Notify,
     unwritten_bytes: Cell<u64>,
+    exposed: OnceCell<Exposed>,
 }
+
+/// Hears of so many bytes of a session that no other host's drives have taken.
+type Exposed = Box<dyn Fn(&SessionId, u64)>;
 
 /// How often each chunk is in the queue or being written.
 type Counts = RefCell<HashMap<ChunkId, u32>>;
@@ -89,9 +93,14 @@ impl Writer {
             changed,
             has_progressed,
             unwritten_bytes,
+            exposed: OnceCell::new(),
         });
         spawn_local(this.clone().run());
         this
+    }
+
+    pub(super) fn on_exposed(&self, hear: Exposed) {
+        assert!(self.exposed.set(hear).is_ok(), "there is one listener");
     }
 
     /// Whether `bytes` of chunks are to be written. See [`WriteBudget::admit`].
@@ -212,6 +221,10 @@ impl Writer {
         }
         if unwritten == bytes {
             references.iter().for_each(|it| self.memory.set_on_disk(it.chunk.id, false));
+        }
+        let is_exposed = unwritten == bytes || stripe.is_some_and(|it| !self.placer.has_other_holders(it));
+        if let Some(hear) = self.exposed.get().filter(|_| is_exposed) {
+            references.iter().for_each(|it| hear(&it.reference.session, size(&it.chunk)));
         }
         if unwritten > 0 && self.unwritten_bytes.get() == 0 {
             warn!("some chunks were not written to disk, because the drives are behind or failing");

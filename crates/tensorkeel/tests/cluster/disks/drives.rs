@@ -7,6 +7,50 @@ use tensorkeel_client::Retention;
 
 use super::*;
 
+/// While the file that `FAULT` names exists, writes to the cache's files under `FAILING` fail, and reads under `HANGING` block.
+const FAULTS: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static int strikes(int fd, const char *kind) {
+    char link[64], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return getenv(kind) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv(kind))
+        && strstr(path, "/tensorkeel-cache/") && !access(getenv("FAULT"), F_OK);
+}
+ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
+    if (strikes(fd, "FAILING")) return errno = EIO, -1;
+    return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, from, len, at);
+}
+ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
+    while (strikes(fd, "HANGING")) usleep(100000);
+    return ((ssize_t (*)(int, void *, size_t, off64_t))dlsym(RTLD_NEXT, "pread64"))(fd, to, len, at);
+}
+"#;
+
+/// Gives the nodes a fault of this `kind` for paths with `part`. It strikes while the folder that is returned has a file `fault`.
+fn prepare_fault(options: &mut ClusterOptions, kind: &str, part: &str) -> Result<tempfile::TempDir> {
+    // Not in /tmp, which may forbid libraries.
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let [source, library, fault] =
+        ["faults.c", "faults.so", "fault"].map(|it| dir.path().join(it).display().to_string());
+    fs::write(&source, FAULTS)?;
+    let built = std::process::Command::new("cc")
+        .args(["-shared", "-fPIC", "-o", &library, &source, "-ldl"])
+        .status()?;
+    assert!(built.success());
+    options.node_env.extend([
+        ("LD_PRELOAD".into(), library),
+        ("FAULT".into(), fault),
+        (kind.into(), part.into()),
+    ]);
+    Ok(dir)
+}
+
 #[tokio::test]
 async fn a_restart_with_another_size_keeps_what_fits_and_what_is_pinned() -> Result<()> {
     let options = ClusterOptions { disk_bytes: 18 << 20, ..with_disks(1) };
@@ -38,5 +82,21 @@ async fn a_restart_with_another_size_keeps_what_fits_and_what_is_pinned() -> Res
     eventually("it is smaller", is_smaller).await?;
     assert_eq!(read(&cluster, 0, "agent").await?, Vec::from_iter(10..15));
     assert_eq!(read(&cluster, 0, "idle").await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_session_that_no_other_host_s_drives_take_gets_a_standby() -> Result<()> {
+    for failing in ["/", "/host-1/"] {
+        let mut options = with_disks(2);
+        let dir = prepare_fault(&mut options, "FAILING", failing)?;
+        let cluster = start(options).await?;
+        append(&cluster, 0, "earlier", 0..1).await?;
+        fs::write(dir.path().join("fault"), "")?;
+
+        cluster.caches[0].open("agent").await?.append(blocks(1..4, MIB)).await?;
+
+        eventually("the other host has a copy", async || Ok(cluster.status(1).await?.blocks >= 3)).await?;
+    }
     Ok(())
 }
