@@ -10,4 +10,4 @@ The holder tells its siblings in its answers to their pings, and they make those
 **Test.** `a_hung_drive_keeps_only_a_few_threads`, and `a_hung_drive_counts_as_failed_is_made_up_for_and_holds_up_no_drain`.
 
 **Cost.** A drive's queue is at most 16 deep. `Located` has a new field. A busy node can still run out of threads for the first 5 s.
-A drive that hangs while it is being opened keeps its node's other drives out of use, and its drain from ending.
+A drive that hangs while it is being opened is [another bug](bug-drive-hangs-while-opening.md).

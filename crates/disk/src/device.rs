@@ -20,6 +20,7 @@ use crate::buffer::{Buffer, Pool};
 use crate::folder::CacheFile;
 use crate::health::{Condition, Health};
 use crate::layout::{Entry, Layout, PAGE};
+use crate::opening::Progress;
 
 /// The most to move in one operation, so that its time says something about the drive.
 const MAX_OPERATION_BYTES: usize = 4 << 20;
@@ -45,6 +46,7 @@ pub(crate) struct Device {
     pub(crate) written_bytes: AtomicU64,
     pub(crate) read_bytes: AtomicU64,
     pub(crate) errors: AtomicU64,
+    pub(crate) progress: Arc<Progress>,
 }
 
 /// The reads for turns, numbered as they begin.
@@ -69,7 +71,7 @@ impl Drop for TurnRead<'_> {
 }
 
 impl Device {
-    pub(crate) fn new(file: CacheFile, shaper: Arc<Shaper>, pool: Pool) -> Self {
+    pub(crate) fn new(file: CacheFile, shaper: Arc<Shaper>, pool: Pool, progress: Arc<Progress>) -> Self {
         let [written_bytes, read_bytes, errors] = Default::default();
         Self {
             file,
@@ -84,6 +86,7 @@ impl Device {
             written_bytes,
             read_bytes,
             errors,
+            progress,
         }
     }
 
@@ -306,6 +309,7 @@ impl Device {
         };
         let (mut health, now) = (self.health.lock(), Instant::now());
         health.ended(began);
+        self.progress.operations.fetch_add(1, Relaxed);
         self.has_ended.notify_one();
         let before = health.condition(now);
         if result.is_ok() {

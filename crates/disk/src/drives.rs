@@ -2,12 +2,12 @@
 
 use std::io;
 use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashSet;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use tensorkeel_shaper::Shaper;
 
 use crate::buffer::Pool;
@@ -16,6 +16,7 @@ use crate::drive::{Drive, Origin};
 use crate::folder::CacheFile;
 use crate::health::Condition;
 use crate::layout::PAGE;
+use crate::opening::{Opened, Opening};
 use crate::writer::Writer;
 use crate::{
     Contents, Fault, Found, MAX_LABEL_BYTES, MAX_RECORD_BYTES, Options, Record, RecordId, Urgency, Usage,
@@ -28,13 +29,16 @@ const BUSY_WAIT: Duration = Duration::from_millis(5);
 
 /// One host's cache files. Dropping it erases what was removed and completes the indexes, which blocks.
 pub struct Drives {
-    /// In the order of the folders. Those that could not be opened are `None`.
-    drives: Vec<Option<Arc<Drive>>>,
+    /// In the order of the folders. Those that could not be opened are `None`, and those that are late are not set.
+    drives: Vec<OnceLock<Option<Arc<Drive>>>>,
+    opening: Mutex<Opening>,
 }
 
 impl Drives {
     /// Opens or creates the files, and returns the records that an earlier life left in them. That may include those
     /// that were removed and not yet erased. Fails only if no drive can be used.
+    ///
+    /// It goes on without a drive that hangs. That counts as failed until [`Self::open_late`] has taken it.
     pub fn open(options: Options) -> io::Result<(Self, Vec<Found>)> {
         let file_bytes =
             options.capacity_bytes.checked_div(options.dirs.len() as u64).unwrap_or(0) / PAGE * PAGE;
@@ -44,44 +48,50 @@ impl Drives {
         }
         let (shaper, pool) =
             (Arc::new(Shaper::new(options.bytes_per_s.and_then(NonZeroU64::new))), Pool::default());
-        let open = |dir: &std::path::Path| {
+        let folders = options.dirs.len();
+        let mut opening = Opening::start(folders, move |folder, progress| {
+            let dir = &options.dirs[folder];
             let file = CacheFile::open(dir, options.owner, file_bytes)
                 .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", dir.display())))?;
-            io::Result::Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone()), file_bytes))
-        };
-        let opened: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> = (options.dirs.iter())
-                .map(|dir| std::thread::Builder::new().spawn_scoped(scope, || open(dir)).map_err(|_| dir))
-                .collect();
-            let finish = |thread| match thread {
-                Ok(thread) => {
-                    std::thread::ScopedJoinHandle::join(thread).expect("opening a drive does not panic")
-                }
-                Err::<_, &std::path::PathBuf>(dir) => open(dir),
-            };
-            threads.into_iter().map(finish).collect()
+            Ok(Drive::open(Device::new(file, shaper.clone(), pool.clone(), progress), file_bytes))
         });
+        let mut opened = Vec::from_iter(std::iter::from_fn(|| opening.next_working()));
+        opened.sort_by_key(|(folder, _)| *folder);
 
-        let (mut this, mut all_found, mut failure) = (Self { drives: Vec::new() }, Vec::new(), None);
-        for result in opened {
-            match result {
-                Ok((drive, mut found)) => {
-                    let known = found.extract_if(.., |(id, _)| this.len_of(*id).is_some());
-                    drive.remove(&known.map(|(id, _)| id).collect::<Vec<_>>());
-                    all_found.append(&mut found);
-                    this.drives.push(Some(drive));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot use a drive for the cache");
-                    failure = Some(error);
-                    this.drives.push(None);
-                }
+        let this = Self { drives: vec![OnceLock::new(); folders], opening: Mutex::new(opening) };
+        let (mut all_found, mut failure) = (Vec::new(), None);
+        for opened in opened {
+            match this.adopt(opened) {
+                Ok(mut found) => all_found.append(&mut found),
+                Err(error) => failure = Some(error),
             }
         }
         match failure {
-            Some(error) if this.all().next().is_none() => Err(error),
+            Some(error) if this.all().next().is_none() && this.late_drives() == 0 => Err(error),
             _ => Ok((this, all_found)),
         }
+    }
+
+    /// How many drives hung while they were being opened, and have yet to be taken by [`Self::open_late`]. This is cheap.
+    pub fn late_drives(&self) -> u32 {
+        self.drives.iter().filter(|drive| drive.get().is_none()).count() as u32
+    }
+
+    /// Waits for the next of those, takes it into use, and returns its records. `None` if there is no such drive.
+    pub fn open_late(&self) -> Option<Vec<Found>> {
+        let mut opening = self.opening.lock();
+        Some(self.adopt(opening.next()?).unwrap_or_default())
+    }
+
+    fn adopt(&self, (folder, result): Opened) -> io::Result<Vec<Found>> {
+        let (drive, mut found) = result.inspect_err(|error| {
+            tracing::warn!(%error, "cannot use a drive for the cache");
+            self.drives[folder].get_or_init(|| None);
+        })?;
+        let known = found.extract_if(.., |(id, _)| self.len_of(*id).is_some());
+        drive.remove(&known.map(|(id, _)| id).collect::<Vec<_>>());
+        self.drives[folder].get_or_init(|| Some(drive));
+        Ok(found)
     }
 
     /// Writes the records that are not there yet. Small ones share pages, so give many at once.
@@ -160,7 +170,7 @@ impl Drives {
 
     /// How many drives have had an operation under way for seconds. They count as failed meanwhile. This is cheap.
     pub fn hung_drives(&self) -> u32 {
-        self.all().filter(|drive| drive.device.is_hung()).count() as u32
+        self.all().filter(|drive| drive.device.is_hung()).count() as u32 + self.late_drives()
     }
 
     /// Whether no drive takes writes for now. This is cheap.
@@ -219,7 +229,7 @@ impl Drives {
     pub fn inject(&self, folder: Option<usize>, fault: Option<Fault>) {
         let chosen =
             self.drives.iter().enumerate().filter(|(at, _)| folder.is_none_or(|folder| folder == *at));
-        chosen.flat_map(|(_, drive)| drive).for_each(|drive| drive.device.inject(fault));
+        chosen.flat_map(|(_, drive)| drive.get()).flatten().for_each(|drive| drive.device.inject(fault));
     }
 
     /// Each drive twice. A record may move, once, from one that has yet to be looked at to one that has been.
@@ -228,7 +238,7 @@ impl Drives {
     }
 
     fn all(&self) -> impl Iterator<Item = &Arc<Drive>> {
-        self.drives.iter().flatten()
+        self.drives.iter().flat_map(OnceLock::get).flatten()
     }
 }
 

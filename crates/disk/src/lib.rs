@@ -14,6 +14,7 @@ mod folder;
 mod health;
 mod index;
 mod layout;
+mod opening;
 mod recovery;
 mod space;
 mod writer;

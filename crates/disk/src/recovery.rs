@@ -31,6 +31,7 @@ struct Survey {
 /// Whatever is not part of a whole record is left to be erased.
 pub(crate) fn recover(device: &Device, kept_segments: usize) -> Recovered {
     let Survey { mut entries, debris } = survey_all(device);
+    device.progress.is_read.store(true, Relaxed);
     let mut taken: Vec<_> = entries.iter().map(Entry::extent).chain(debris.iter().copied()).collect();
     taken.sort_unstable();
     let space = Space::new(device.layout(), kept_segments, &taken);

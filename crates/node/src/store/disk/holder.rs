@@ -6,13 +6,13 @@
 //! *notes*, which are records with nothing but a label, so that a fork outlives its parent across a restart too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, Namespace, SessionId, Stamp, Stripe, frame};
 use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
@@ -33,6 +33,7 @@ const MAX_WRITES: usize = 64;
 const MAX_NOTE_USES: usize = 1024;
 /// For how long records are moved before the task that drives it gets a turn.
 const SHRINK_STEP: Duration = Duration::from_millis(100);
+const MAX_RECOVERED_AT_ONCE: usize = 1024;
 /// No fragment has this number.
 const NOTE: u8 = 0;
 
@@ -46,6 +47,7 @@ pub(super) struct Holder {
     state: Mutex<State>,
     writes: AtomicUsize,
     given_up: AtomicU32,
+    has_found_all: AtomicBool,
 }
 
 #[derive(Default)]
@@ -78,14 +80,15 @@ enum Label {
 impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
     pub(super) fn start(clock: Clock, options: Option<Options>) -> io::Result<Arc<Self>> {
-        let (drives, state, writes, given_up) = Default::default();
+        let (drives, state, writes, given_up, has_found_all) = Default::default();
         let drive_count = options.as_ref().map_or(0, |options| options.dirs.len() as u32);
-        let this = Arc::new(Self { clock, drive_count, drives, state, writes, given_up });
+        let this = Arc::new(Self { clock, drive_count, drives, state, writes, given_up, has_found_all });
         let holder = this.clone();
         match options {
-            Some(options) => {
-                drop(thread::Builder::new().name("drives".into()).spawn(move || holder.open(options))?)
-            }
+            Some(options) => drop(thread::Builder::new().name("drives".into()).spawn(move || {
+                holder.open(options);
+                holder.has_found_all.store(true, Ordering::Release);
+            })?),
             None => _ = this.drives.set(None),
         }
         Ok(this)
@@ -93,16 +96,40 @@ impl Holder {
 
     fn open(&self, options: Options) {
         let opened = Drives::open(options).inspect_err(|error| error!(%error, "the cache has no disk here"));
+        // A note may be on another drive than its fragments, so each is read again with every drive that is late.
+        let mut notes = Vec::new();
+        let mut with_notes = |mut found: Vec<Found>| {
+            notes.extend(found.extract_if(.., |(id, _)| id.fragment == NOTE));
+            found.extend(notes.iter().cloned());
+            found
+        };
         let drives = opened.ok().map(|(drives, found)| {
-            let state = State::recover(&drives, found);
+            let mut state = State::default();
+            state.recover(&drives, &with_notes(found));
             info!(fragments = state.references.fragment_count(), "opened the cache's drives");
             *self.state.lock() = state;
             drives
         });
-        self.drives.get_or_init(|| drives);
+        let Some(drives) = self.drives.get_or_init(|| drives) else { return };
+        if let late @ 1.. = drives.late_drives() {
+            warn!(late, "drives of the cache hang, and count as failed until they have been opened");
+        }
+        while let Some(found) = drives.open_late() {
+            // The control thread needs the lock too.
+            for found in with_notes(found).chunks(MAX_RECOVERED_AT_ONCE) {
+                let mut state = self.state.lock();
+                state.recover(drives, found);
+                MutexGuard::unlock_fair(state);
+            }
+        }
     }
 
-    /// Whether it is known by now what an earlier life has left.
+    /// Whether every drive has been opened or has failed, also those that hung at first.
+    pub(super) fn has_found_all(&self) -> bool {
+        self.has_found_all.load(Ordering::Acquire)
+    }
+
+    /// Whether it is known by now what an earlier life has left, except on drives that hang.
     pub(super) fn is_open(&self) -> bool {
         self.drives.get().is_some()
     }
@@ -395,24 +422,24 @@ impl Drop for Leaving<'_> {
 }
 
 impl State {
-    fn recover(drives: &Drives, mut found: Vec<Found>) -> Self {
-        let (mut this, mut useless) = (Self::default(), Vec::new());
-        found.sort_by_key(|(id, _)| id.fragment == NOTE);
-        for (id, label) in found {
-            match (Label::decode(&label), id.fragment.try_into(), drives.len_of(id)) {
+    fn recover(&mut self, drives: &Drives, found: &[Found]) {
+        let mut useless = Vec::new();
+        for &(id, ref label) in found {
+            match (Label::decode(label), id.fragment.try_into(), drives.len_of(id)) {
                 (Some(Label::Fragment(stripe, reference)), Ok(fragment), Some(bytes)) => {
                     let id = FragmentId { chunk: id.chunk, fragment };
-                    this.references.found(Stored { id, stripe, bytes }, &reference);
+                    self.references.found(Stored { id, stripe, bytes }, &reference);
+                    self.found.insert(stripe);
                 }
-                (Some(Label::Note(session, uses)), ..) if this.recover_note(&session, &uses) => {
-                    this.notes.entry(session).or_default().push(id);
+                (Some(Label::Note(session, uses)), ..) if self.recover_note(&session, &uses) => {
+                    let notes = self.notes.entry(session).or_default();
+                    notes.extend(Some(id).filter(|id| !notes.contains(id)));
                 }
+                (Some(Label::Note(..)), ..) if drives.late_drives() > 0 => {}
                 _ => useless.push(id),
             }
         }
         drives.remove(&useless);
-        this.found = this.references.stripes().collect();
-        this
     }
 
     /// Returns whether any of its fragments is left.

@@ -272,9 +272,10 @@ impl Disks {
 
     /// Runs until no file is longer than its share.
     async fn shrink(self: Rc<Self>) {
-        while !self.holder.is_open() || self.holder.drives().is_some_and(Drives::is_shrinking) {
+        let is_shrinking = || self.holder.drives().is_some_and(Drives::is_shrinking);
+        while !self.holder.has_found_all() || is_shrinking() {
             // Otherwise it would evict what is listed, and move what was freed.
-            let is_due = self.holder.is_open() && self.holder.look(|it| it.unconfirmed().next().is_none());
+            let is_due = is_shrinking() && self.holder.look(|it| it.unconfirmed().next().is_none());
             let holder = self.holder.clone();
             if !is_due || !spawn_blocking(move || holder.shrink()).await.unwrap_or(false) {
                 sleep(UPKEEP_INTERVAL).await;

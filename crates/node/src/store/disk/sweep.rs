@@ -83,9 +83,9 @@ impl Sweep {
     pub(super) async fn confirm(self: Rc<Self>) {
         let mut pause = FIRST_CONFIRMATION_PAUSE;
         loop {
-            let is_open = self.holder.is_open();
+            let has_found_all = self.holder.has_found_all();
             let sessions = self.holder.look(|references| Vec::from_iter(references.unconfirmed().cloned()));
-            if is_open && sessions.is_empty() {
+            if has_found_all && sessions.is_empty() {
                 return;
             }
             for step in sessions.chunks(MAX_STEP_SESSIONS) {

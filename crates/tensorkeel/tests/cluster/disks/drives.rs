@@ -100,3 +100,39 @@ async fn a_session_that_no_other_host_s_drives_take_gets_a_standby() -> Result<(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_drive_that_hangs_while_it_is_opened_is_done_without_until_it_answers() -> Result<()> {
+    let drives = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let node_args = vec![format!("--cache-dirs={0}/good,{0}/hanging", drives.path().display())];
+    let mut options = ClusterOptions { node_args, ..with_disks(1) };
+    let dir = prepare_fault(&mut options, "HANGING", "/hanging/")?;
+    let cluster = start(options).await?;
+    append(&cluster, 0, "agent", 0..4).await?;
+    cluster.stop().await?;
+    fs::write(dir.path().join("fault"), "")?;
+
+    cluster.start_again().await?;
+
+    eventually("it has failed", async || Ok(disk(&cluster, 0).await?.failed_drives == 1)).await?;
+    append(&cluster, 0, "new", 4..5).await?;
+    assert_eq!(fragments(&cluster, [0]).await?, [3]);
+    fs::remove_file(dir.path().join("fault"))?;
+    eventually("it is back", async || Ok(fragments(&cluster, [0]).await? == [5])).await?;
+    eventually("all is read", async || Ok(read(&cluster, 0, "agent").await? == [0, 1, 2, 3])).await
+}
+
+#[tokio::test]
+async fn a_drive_that_hangs_while_it_is_opened_holds_up_no_drain() -> Result<()> {
+    let mut options = with_disks(5);
+    let dir = prepare_fault(&mut options, "HANGING", "/host-0/")?;
+    let cluster = start(options).await?;
+    append(&cluster, 0, "agent", 0..2).await?;
+    cluster.kill(0).await?;
+    fs::write(dir.path().join("fault"), "")?;
+
+    cluster.restart(0, false).await?;
+
+    assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
+    eventually("the others have all", async || Ok(fragments(&cluster, 1..5).await? == [2; 4])).await
+}
