@@ -36,10 +36,14 @@ impl Sessions {
         let lock = self.lock(session, deadline).await?;
         let handle = self.holdings.with_copy(session, SessionCopy::handle);
         let epoch = handle.filter(|it| it.incarnation == incarnation).map(|it| it.epoch).unwrap_or_default();
-        match self.commit(lock, SessionOp::Retain(epoch, retention), Vec::new(), deadline).await?.0.verdict {
-            Verdict::Applied => Ok(()),
-            _ => Err(Error::Moved(format!("{session} is no longer at home here"))),
+        let reply = self.commit(lock, SessionOp::Retain(epoch, retention), Vec::new(), deadline).await?.0;
+        if reply.verdict != Verdict::Applied {
+            return Err(Error::Moved(format!("{session} is no longer at home here")));
         }
+        if let Some(record) = reply.session.filter(|record| record.retention == Retention::Pinned) {
+            self.holdings.store.disks().pinned(session, reply.as_of, &record.chunks, deadline).await;
+        }
+        Ok(())
     }
 
     /// Frees `session` unless it has been opened since `epoch`.

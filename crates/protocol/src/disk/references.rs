@@ -196,7 +196,8 @@ impl References {
             if referrer.activity.replace(activity).is_some_and(|before| before != activity) {
                 referrer.used = now;
             }
-            referrer.is_pinned = is_pinned;
+            // A pin renews the stamps, so an answer from before it cannot undo it.
+            referrer.is_pinned = is_pinned || referrer.is_pinned && referrer.uses.iter().any(is_too_old);
         }
         if self.unconfirmed.contains(session) {
             for used in referrer.uses.iter().filter(|used| is_listed(used)) {
@@ -211,11 +212,18 @@ impl References {
         }
     }
 
+    /// `session` has been pinned. Its references have just been added again, with the stamp of that.
+    pub fn pin(&mut self, session: &SessionId) {
+        self.sessions.get_mut(session).into_iter().for_each(|referrer| referrer.is_pinned = true);
+    }
+
     /// Releases about `bytes` from the tails of the least recently used sessions, `within` one namespace or all.
-    /// Returns how much that was.
+    /// Returns how much that was. It spares those of an earlier life until it is known whether they are pinned.
     pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
         let evictable = self.sessions.iter().filter(|(id, referrer)| {
-            !referrer.is_pinned && within.is_none_or(|namespace| id.namespace == *namespace)
+            !referrer.is_pinned
+                && !self.unconfirmed.contains(*id)
+                && within.is_none_or(|namespace| id.namespace == *namespace)
         });
         let mut order: Vec<_> = evictable.map(|(id, referrer)| (referrer.used, id.clone())).collect();
         order.sort_unstable();

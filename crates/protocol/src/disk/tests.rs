@@ -401,6 +401,22 @@ mod holders {
     }
 
     #[test]
+    fn neither_an_old_answer_nor_a_restart_exposes_a_pinned_session() {
+        let mut references = References::default();
+        references.found(stored(0), &reference("agent", 1, 0));
+        assert_eq!(references.evict(1000, None), 0);
+        judge(&mut references, 1.0, "agent", 1, Some(&[0]));
+
+        references.add(at(2.0), stored(0), &reference("agent", 3, 0));
+        references.pin(&session("agent"));
+        judge(&mut references, 3.0, "agent", 2, Some(&[0]));
+
+        assert_eq!(references.evict(1000, None), 0);
+        judge(&mut references, 4.0, "agent", 4, Some(&[0]));
+        assert_eq!(references.evict(1000, None), 10);
+    }
+
+    #[test]
     fn the_least_recently_used_session_goes_from_its_tail_and_a_pinned_one_stays() {
         let mut references = References::default();
         for (name, first) in [("pinned", 0), ("used elsewhere", 2), ("idle", 4), ("new", 6)] {

@@ -50,6 +50,8 @@ pub(super) enum Scope<'a> {
     Everywhere,
     /// The stripe's members.
     Near,
+    /// The same, to say that the session of the references has been pinned.
+    Pinning,
     /// Those of them that are not `away`. `is_leaving` is as in [`Message::Locate`].
     Siblings { away: &'a [NodeId], is_leaving: bool },
 }
@@ -85,8 +87,11 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate { search, chunks, references, is_leaving } => {
+            Message::Locate { search, chunks, references, is_leaving, is_pinned } => {
                 let holdings = holder.locate(&chunks[..chunks.len().min(MAX_ITEMS)], &references, is_leaving);
+                if let Some(pinned) = references.first().filter(|_| is_pinned) {
+                    holder.change(|it| it.pin(&pinned.session));
+                }
                 locator.links.send(
                     from,
                     Channel::Fragments,
@@ -161,11 +166,11 @@ impl Locator {
 
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let (chunks, references, is_leaving) = Default::default();
+        let (chunks, references, is_leaving, is_pinned) = Default::default();
         self.links.send(
             node,
             Channel::Fragments,
-            &Message::Locate { search: PING, chunks, references, is_leaving },
+            &Message::Locate { search: PING, chunks, references, is_leaving, is_pinned },
         );
     }
 
@@ -212,8 +217,11 @@ impl Locator {
         let _close = Close(self, id);
         let mut search = self.begin(stripe, chunks.len(), goal, scope);
         let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
-        let (question, mut next_tick) =
-            (Message::Locate { search: id, chunks, references, is_leaving }, Instant::now() + TICK);
+        let is_pinned = matches!(scope, Scope::Pinning);
+        let (question, mut next_tick) = (
+            Message::Locate { search: id, chunks, references, is_leaving, is_pinned },
+            Instant::now() + TICK,
+        );
         loop {
             while let Some(member) = search.poll_question() {
                 self.links.send(member, Channel::Fragments, &question);

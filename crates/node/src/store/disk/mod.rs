@@ -167,6 +167,25 @@ impl Disks {
         }
     }
 
+    /// As of `stamp`, `session` is pinned and lists `chunks`. Their holders would otherwise hear of that only in their next sweep.
+    ///
+    /// It waits for those that are not silent, for up to half of the time that is left.
+    pub(crate) async fn pinned(
+        &self,
+        session: &SessionId,
+        stamp: Stamp,
+        chunks: &[ChunkRef],
+        deadline: Instant,
+    ) {
+        let (chunks, references): (Vec<_>, Vec<_>) = striped(session, stamp, 0, chunks).into_iter().unzip();
+        let locator = self.locator.clone();
+        let told =
+            spawn_local(
+                async move { locator.find(&chunks, &references, Goal::Census, Scope::Pinning).await },
+            );
+        drop(timeout(deadline.saturating_duration_since(Instant::now()) / 2, told).await);
+    }
+
     /// As of a commit, `session` has kept only its first `blocks` blocks. The others are not written any more.
     pub(crate) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
         self.writer.cut(session, as_of, blocks);

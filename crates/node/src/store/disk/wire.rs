@@ -21,6 +21,8 @@ pub(super) enum Message {
         references: Vec<Reference>,
         /// The asker is about to erase its own, so what the holder is about to erase must be left out.
         is_leaving: bool,
+        /// The session of the references has just been pinned.
+        is_pinned: bool,
     },
     Located {
         search: u64,

@@ -136,3 +136,30 @@ async fn a_drive_that_hangs_while_it_is_opened_holds_up_no_drain() -> Result<()>
     assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
     eventually("the others have all", async || Ok(fragments(&cluster, 1..5).await? == [2; 4])).await
 }
+
+#[tokio::test]
+async fn a_full_disk_spares_a_session_as_soon_as_it_is_pinned() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes: 16 << 20, ..with_disks(1) }).await?;
+    append(&cluster, 0, "agent", 0..2).await?;
+    // They make a sweep take long.
+    for number in 0..600 {
+        cluster.caches[0]
+            .open(&format!("small-{number}"))
+            .await?
+            .append(blocks(100 + number..101 + number, 64))
+            .await?;
+    }
+    append(&cluster, 0, "idle", 2..14).await?;
+    cluster.caches[0].open("marker").await?.append(blocks(99..100, 64)).await?;
+    written(&cluster, 0).await?;
+    cluster.caches[0].free("marker").await?;
+    eventually("a sweep has passed", async || Ok(fragments(&cluster, [0]).await? == [614])).await?;
+
+    cluster.caches[0].retain("agent", Retention::Pinned).await?;
+    append(&cluster, 0, "new", 14..16).await?;
+
+    cluster.caches[0].retain("agent", Retention::Evictable).await?;
+    push_out(&cluster, 0).await?;
+    assert_eq!(read(&cluster, 0, "agent").await?, [0, 1]);
+    Ok(())
+}
