@@ -46,6 +46,8 @@ pub(super) struct Holder {
     drives: OnceLock<Option<Drives>>,
     state: Mutex<State>,
     writes: AtomicUsize,
+    /// How often a write has evicted. It changes under the lock.
+    evictions: AtomicU32,
     given_up: AtomicU32,
     has_found_all: AtomicBool,
 }
@@ -80,9 +82,10 @@ enum Label {
 impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
     pub(super) fn start(clock: Clock, options: Option<Options>) -> io::Result<Arc<Self>> {
-        let (drives, state, writes, given_up, has_found_all) = Default::default();
+        let (drives, state, writes, evictions, given_up, has_found_all) = Default::default();
         let drive_count = options.as_ref().map_or(0, |options| options.dirs.len() as u32);
-        let this = Arc::new(Self { clock, drive_count, drives, state, writes, given_up, has_found_all });
+        let this =
+            Arc::new(Self { clock, drive_count, drives, state, writes, evictions, given_up, has_found_all });
         let holder = this.clone();
         match options {
             Some(options) => drop(thread::Builder::new().name("drives".into()).spawn(move || {
@@ -391,18 +394,27 @@ impl Holder {
         if bytes + headroom > usage.capacity_bytes {
             return Err(Refusal::Unable);
         }
-        let mut shortfall = (usage.used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
-        for attempt in 0..MAX_ATTEMPTS {
-            if shortfall > 0
-                && self.change(|references| references.evict(shortfall + headroom / 2, None)) == 0
-                && attempt > 0
-            {
+        let (mut attempts, mut full_since) = (0, None);
+        while attempts < MAX_ATTEMPTS {
+            // Under the lock, or each write that arrives during an eviction would repeat it.
+            let (evictions, freed) = self.change(|references| {
+                let lack =
+                    (drives.usage().used_bytes + bytes + headroom).saturating_sub(usage.capacity_bytes);
+                let is_still_full = full_since == Some(self.evictions.load(Ordering::Relaxed));
+                // Files that shrink may lack far more than should be evicted at once.
+                let shortfall = if is_still_full { bytes } else { lack.min(bytes + headroom) };
+                let freed = (shortfall > 0).then(|| references.evict(shortfall + headroom / 2, None));
+                let count = u32::from(freed > Some(0));
+                (self.evictions.fetch_add(count, Ordering::Relaxed).wrapping_add(count), freed)
+            });
+            if freed == Some(0) && full_since.is_some() {
                 break;
             }
+            attempts += usize::from(freed.is_some());
             match drives.write(records) {
                 Ok(()) => return Ok(()),
                 Err(WriteError::Full) if reason == Reason::Upkeep => return Err(Refusal::NoRoom),
-                Err(WriteError::Full) => shortfall = bytes,
+                Err(WriteError::Full) => full_since = Some(evictions),
                 Err(WriteError::Io(error)) => {
                     warn!(%error, "cannot write fragments");
                     break;
@@ -555,6 +567,34 @@ mod tests {
         assert!(!is_relied_on(&holder, &put) && !takes_over(&holder, &put));
         drop(leaving);
         assert!(takes_over(&holder, &put));
+    }
+
+    #[test]
+    fn writes_that_arrive_during_an_eviction_do_not_each_repeat_it() {
+        let (_dir, holder) = holder_of(&put("old", 0));
+        let Usage { capacity_bytes, .. } = holder.usage();
+        let limit = capacity_bytes - capacity_bytes / HEADROOM;
+        let mut filled = 1;
+        while holder.usage().used_bytes + 2 * BYTES.len() as u64 <= limit {
+            holder.write(&[put("old", filled)], &[vec![&BYTES[..]]], Urgency::Turn, Reason::New).unwrap();
+            filled += 1;
+        }
+        let write = |number, bytes: &[u8]| {
+            let record = Record { id: record_id(put("new", number).stored.id), label: &[], parts: &[bytes] };
+            holder.write_records(holder.drives().unwrap(), &[record], Reason::New)
+        };
+        write(999, &vec![0; (limit - holder.usage().used_bytes) as usize - 100]).unwrap();
+
+        thread::scope(|scope| {
+            let evicting = holder.state.lock();
+            (1000..1008).for_each(|number| drop(scope.spawn(move || write(number, &[0; 1000]).unwrap())));
+            while holder.writes.load(Ordering::Relaxed) < 8 {
+                thread::yield_now();
+            }
+            drop(evicting);
+        });
+
+        assert_eq!(holder.look(References::fragment_count), filled as usize - 1);
     }
 
     #[test]
