@@ -1,18 +1,19 @@
-"""Blocks that were freed or truncated stay on the drives for as long as any block of their chunk is listed.
+"""Blocks that are cut off inside a chunk stay on the drives if there is no room to copy the rest of it.
 
 docs/disks.md: after "a free, a truncate, ..." "the blocks are discarded or overwritten, beginning within two
 minutes". docs/semantics.md: "A running node that can reach the directory begins to discard or overwrite freed
 blocks within two minutes."
 
 Three sessions each get one turn of 2 public and 14 private blocks, and reach the disks.
-  control    is freed.
-  truncated  is cut back to its public blocks.
+  control    is truncated to its public blocks. Views then pin all of the host's memory.
+  truncated  is cut back likewise.
   forked     has its public blocks forked into a child, and is then freed.
-The cache's files are then searched for the private blocks, for 130 s.
+The views are released, and the cache's files are searched for the private blocks, for 130 s.
 """
 
-# Seconds: 140
+# Seconds: 150
 
+import contextlib
 import os
 import sys
 import time
@@ -23,7 +24,7 @@ NS, SIZE, NAMES = "m@1/bf16/tp0", 16384, ("control", "truncated", "forked")
 
 
 def main():
-    with tk.LocalCluster(hosts=4, memory="64MiB", disk="16MiB", metadata_members=1) as cluster:
+    with tk.LocalCluster(hosts=4, memory="4MiB", disk="16MiB", metadata_members=1) as cluster:
         cache = cluster.connect(0).cache(NS)
         data = {name: [os.urandom(SIZE) for _ in range(16)] for name in NAMES}
         sessions = {name: cache.open(name) for name in NAMES}
@@ -48,10 +49,18 @@ def main():
         if min((before := on_disk()).values()) < 14:
             print(f"could not set the scene: not all was written: {before}")
             return 2
-        cache.free("control")
+        sessions["control"].truncate(2)
+        views = [session.resolve() for session in sessions.values()]
+        with contextlib.suppress(tk.Full):
+            for number in range(1000):
+                filler = cache.open(f"filler-{number}")
+                filler.append([f"filler-{number}".encode()], [os.urandom(SIZE)])
+                views.append(filler.resolve())
         sessions["truncated"].truncate(2)
         cache.fork("forked", "child", 2)
         cache.free("forked")
+        for view in views:
+            view.release()
         start = time.monotonic()
         while any((left := on_disk()).values()) and time.monotonic() - start < 130:
             time.sleep(10)

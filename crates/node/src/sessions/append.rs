@@ -29,7 +29,7 @@ impl Sessions {
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
         let lock = self.lock(&session, deadline).await?;
-        let chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
+        let mut chunks = engine.take_payload(&session.namespace, new, Some(&session), deadline).await?;
         let len = self.current(&session, handle).len;
         let beyond = || Error::Invalid(format!("position {at} is beyond the {len} blocks of {session}"));
         // A handle that is not current may be short of an unconfirmed append. The directory says why it is refused.
@@ -43,7 +43,15 @@ impl Sessions {
             agreement =
                 Box::pin(self.agrees(&session, self.with_all_holders(&session), at, &new, deadline)).await;
         }
-        let appending = Appending::new(Handle { len, ..handle }, at, blocks, truncate);
+        let mut kept_blocks = 0;
+        // An append that overlaps the end and goes beyond it truncates too.
+        let cuts = is_current && at < len && (truncate || agreement == Ok(true) && at + blocks > len);
+        if cuts && let Some(kept) = Box::pin(self.kept_by_truncate(&session, at, deadline)).await {
+            kept_blocks = kept.len() as u32;
+            chunks.insert(0, kept);
+        }
+        let appending =
+            Appending::new(Handle { len, ..handle }, at - kept_blocks, kept_blocks + blocks, truncate);
         let outcome =
             self.drive_append(lock, appending, &chunks, &[], || agreement == Ok(true), deadline).await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {

@@ -31,7 +31,7 @@ impl Sessions {
             let gathered = self.holdings.gather(&parent, blocks, Purpose::Turn);
             Ok((gathered.wait(&parent, blocks, deadline).await?, blocks))
         };
-        let (prefix, blocks) = self.following_sources(&parent, deadline, attempt).await?;
+        let (mut prefix, blocks) = self.following_sources(&parent, deadline, attempt).await?;
         if prefix.blocks < blocks {
             return Err(Error::Miss(format!(
                 "only {} of {blocks} blocks of {parent} can be had",
@@ -40,6 +40,12 @@ impl Sessions {
         }
         if wanted.is_some_and(|wanted| !versions(prefix.chunks.iter().cloned()).eq(wanted)) {
             return Err(Error::Miss(format!("{parent} has other versions now")));
+        }
+        if let Some((part, chunk)) = prefix.chunks.last_mut()
+            && let Some(kept) = Box::pin(self.copy_part(&parent, *part, chunk, deadline)).await
+        {
+            // All forks of these blocks choose the same drives, and so share the fragments.
+            (*part, *chunk) = (ChunkRef { stripe: part.stripe, ..kept.whole() }, kept);
         }
         let child = SessionId { name: child, namespace: parent.namespace };
         let (reply, _lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;

@@ -10,6 +10,7 @@ mod by_key;
 mod census;
 mod chains;
 mod comparing;
+mod cuts;
 mod fork;
 mod holdings;
 mod inspection;

@@ -3,10 +3,12 @@
 //! A chunk is named by versions that its engine has computed. So a resident chunk of the same name may have rotted,
 //! and either engine may have lied. Neither is found out unless the two are compared.
 
+use std::rc::Rc;
+
 use tensorkeel_core::{BlockInfo, Error, Namespace, Result};
 use tensorkeel_memory::{Chunk, Draft};
 
-use super::Memory;
+use super::{Memory, Need};
 use crate::store::blocking::spawn_blocking;
 
 /// Up to this much is read on the control thread.
@@ -36,6 +38,26 @@ impl Memory {
                 return Err(Error::Invalid("the blocks that were sent do not have their versions".into()));
             }
         }
+    }
+
+    /// A chunk of the first `blocks` blocks of `chunk`.
+    pub(crate) async fn copy_front(
+        self: &Rc<Self>,
+        chunk: &Chunk,
+        blocks: usize,
+        namespace: &Namespace,
+        need: Need<'_>,
+    ) -> Result<Chunk> {
+        let (infos, source) = (&chunk.infos()[..blocks], chunk.clone());
+        let lens = Vec::from_iter(infos.iter().map(|block| block.len));
+        let bytes: u32 = lens.iter().sum();
+        let _allowance = self.allow(namespace, bytes.into(), &need)?;
+        let mut draft = self.reserve(&lens, need).await?;
+        let copy = move || {
+            draft.blocks_mut().zip(source.blocks()).for_each(|(to, from)| to.copy_from_slice(from));
+            draft
+        };
+        self.seal(reading(bytes, copy).await?, namespace, infos).await
     }
 
     /// As [`Chunk::verify`], for one chunk at a time.

@@ -163,3 +163,36 @@ async fn a_full_disk_spares_a_session_as_soon_as_it_is_pinned() -> Result<()> {
     assert_eq!(read(&cluster, 0, "agent").await?, [0, 1]);
     Ok(())
 }
+
+#[tokio::test]
+async fn blocks_that_are_cut_off_inside_a_chunk_leave_the_drives_and_the_rest_stays() -> Result<()> {
+    const BLOCK: usize = 16 << 10;
+    let cluster = start(with_disks(1)).await?;
+    let (cache, mut sessions) = (&cluster.caches[0], Vec::new());
+    for (first, name) in [(0, "evicted"), (20, "rewound"), (40, "overlapped"), (60, "parent")] {
+        sessions.push(cache.open(name).await?);
+        sessions[sessions.len() - 1].append(blocks(first..first + 16, BLOCK)).await?;
+    }
+    written(&cluster, 0).await?;
+    push_out(&cluster, 0).await?;
+
+    sessions[0].truncate(2).await?;
+    sessions[1].replace_from(2, blocks(80..81, BLOCK)).await?;
+    sessions[2].append_at(2, blocks(42..57, BLOCK)).await?;
+    sessions[2].truncate(2).await?;
+    cache.fork("parent", "child", Some(2)).await?;
+    cache.free("parent").await?;
+
+    let has_nine_blocks = async || Ok(disk(&cluster, 0).await?.used_bytes as usize / BLOCK == 9);
+    eventually("only what is listed is left", has_nine_blocks).await?;
+    push_out(&cluster, 0).await?;
+    for (name, left) in [
+        ("evicted", &[0, 1][..]),
+        ("rewound", &[20, 21, 80]),
+        ("overlapped", &[40, 41]),
+        ("child", &[60, 61]),
+    ] {
+        assert_eq!(read(&cluster, 0, name).await?, left);
+    }
+    Ok(())
+}
