@@ -10,4 +10,4 @@ And a holder erased its copy because another listed one, on a drive that gave on
 
 **Test.** `a_drain_erases_no_fragment_whose_read_is_only_late`, `a_holder_that_is_about_to_erase_a_fragment_does_not_take_it_over` and `no_copy_is_erased_for_one_on_a_drive_that_fails`.
 
-**Cost.** A drain waits for a drive that is slow but works. A copy that has rotted unnoticed, or whose drive has yet to show that it fails, is still relied on.
+**Cost.** A drain waits for a drive that is slow but works. A copy that had rotted unnoticed was still relied on, until [a later fix](bug-good-fragment-erased-for-a-rotten-one.md).

@@ -82,6 +82,21 @@ impl Exchange {
         self.spawn(read).await
     }
 
+    /// Whether `holder` can read a fragment. It forgets one that is rotten.
+    pub(super) async fn check(&self, holder: NodeId, id: FragmentId) -> io::Result<bool> {
+        let check = move |this: &Self, handle: &TransferHandle| {
+            if holder == this.me {
+                return Ok(this.holder.read(id, Urgency::Background).is_some());
+            }
+            let mut stream = handle.attach(this.streams.connect(holder, Service::Fragments)?)?;
+            stream.send(&Request::Check(id), Urgency::Turn)?;
+            let is_intact = stream.receive(Urgency::Turn)?;
+            this.streams.release(stream);
+            Ok(is_intact)
+        };
+        self.spawn(check).await
+    }
+
     /// Has `to` keep fragments.
     pub(super) async fn write(
         &self,
@@ -157,6 +172,7 @@ fn serve(holder: &Holder, stream: &mut Stream) -> io::Result<()> {
             let parts: Vec<_> = puts.iter().map(part).collect();
             stream.send(&holder.write(&puts, &parts, urgency, reason), urgency)
         }
+        Request::Check(id) => stream.send(&holder.read(id, Urgency::Background).is_some(), Urgency::Turn),
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

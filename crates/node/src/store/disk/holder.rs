@@ -265,6 +265,11 @@ impl Holder {
             (Vec::from_iter(puts.iter().map(label)), puts.iter().map(|it| record_id(it.stored.id)));
         let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
         let is_present = |put: &Put| drives.len_of(record_id(put.stored.id)).is_some();
+        // A copy that is here already may be rotten, and is then replaced. The read also clears an idle drive of doubt.
+        let is_readable = |put: &Put| self.read(put.stored.id, urgency).is_some() || !is_present(put);
+        if reason == Reason::Handover && !puts.iter().filter(|put| is_present(put)).all(is_readable) {
+            return Err(Refusal::InDoubt);
+        }
         // The drives skip what they have. It gains its reference first, or a sweep of its last session could erase it meanwhile.
         let mut state = self.state.lock();
         let were_present: Vec<_> = puts.iter().map(is_present).collect();
@@ -297,7 +302,7 @@ impl Holder {
         // The drives have skipped what they had, and the giver is about to erase its own.
         let is_kept =
             reason != Reason::Handover || puts.iter().all(|it| self.vouches_for(&state, it.stored.id));
-        if is_kept { Ok(()) } else { Err(Refusal::NoRoom) }
+        if is_kept { Ok(()) } else { Err(Refusal::InDoubt) }
     }
 
     /// Whether [`Self::write_notes`] has anything to do.
@@ -494,6 +499,9 @@ fn record_id(FragmentId { chunk, fragment }: FragmentId) -> RecordId {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::os::unix::fs::FileExt;
+
     use tensorkeel_core::{Name, NodeKey};
     use tensorkeel_disk::Fault;
     use tensorkeel_protocol::disk::{Layout, stripe_of};
@@ -595,6 +603,30 @@ mod tests {
         });
 
         assert_eq!(holder.look(References::fragment_count), filled as usize - 1);
+    }
+
+    #[test]
+    fn a_holder_replaces_a_rotten_copy_of_what_it_is_handed() {
+        let put = put("agent", 0);
+        let (dir, holder) = holder_of(&put);
+        let path = fs::read_dir(dir.path().join("tensorkeel-cache")).unwrap().next().unwrap().unwrap().path();
+        let at = fs::read(&path).unwrap().windows(64).position(|it| it == &BYTES[..64]).unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0], at as u64 + 32).and_then(|()| file.sync_all()).unwrap();
+
+        assert!(takes_over(&holder, &put));
+
+        assert!(holder.read(put.stored.id, Urgency::Turn).is_some());
+    }
+
+    #[test]
+    fn an_idle_drive_whose_last_write_has_failed_takes_over_what_it_can_read() {
+        let (old, new) = (put("agent", 0), put("agent", 1));
+        let (_dir, holder) = holder_of(&old);
+        holder.drives().unwrap().inject(None, Some(Fault::Full));
+        assert!(!takes_over(&holder, &new) && !is_relied_on(&holder, &old));
+
+        assert!(takes_over(&holder, &old));
     }
 
     #[test]

@@ -100,7 +100,7 @@ impl Placer {
         };
         let receipt = receipt.unwrap_or(Err(Refusal::Unable));
         let until = match receipt {
-            Ok(()) | Err(Refusal::NoRoom) => return receipt,
+            Ok(()) | Err(Refusal::NoRoom | Refusal::InDoubt) => return receipt,
             Err(Refusal::NoDisk) => None,
             Err(Refusal::Unable) => Some(Instant::now() + BACKOFF),
         };

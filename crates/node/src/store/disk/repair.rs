@@ -182,6 +182,22 @@ impl Repair {
         puts.into_iter().zip(found.locations).map(surveyed).collect()
     }
 
+    /// Leaves out the other copies of the fragment that their holders cannot read now, since rot shows only then.
+    /// `with_narrower` does the same for the fragments of a narrower layout, which may also replace it.
+    async fn checked(&self, mut surveyed: Surveyed, with_narrower: bool) -> Surveyed {
+        let own = surveyed.put.stored.id;
+        let checks = surveyed.locations.0.iter().map(async |&(holder, fragment)| {
+            let replaces =
+                fragment == own.fragment || with_narrower && fragment.needed() < own.fragment.needed();
+            let check = || timeout(READ_TIMEOUT, self.exchange.check(holder, FragmentId { fragment, ..own }));
+            let counts = holder == self.me || !replaces || matches!(check().await, Ok(Ok(true)));
+            counts.then_some((holder, fragment))
+        });
+        let intact = join_all(checks).await;
+        surveyed.locations = Locations(intact.into_iter().flatten().collect());
+        surveyed
+    }
+
     async fn mend(&self, session: &SessionId, round: &Round) {
         let puts = self.listed(session, |stripe| round.due.contains_key(&stripe)).await;
         // Nearly always the first few members have it all, and no other needs to be asked.
@@ -261,7 +277,7 @@ impl Repair {
                 Ok(()) => round.written.update(|count| count + 1),
                 Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
                 Err(Refusal::NoDisk) => {}
-                Err(Refusal::Unable) => _ = round.unfinished.borrow_mut().insert(stripe),
+                Err(Refusal::Unable | Refusal::InDoubt) => _ = round.unfinished.borrow_mut().insert(stripe),
             }
         }
         true
@@ -269,11 +285,11 @@ impl Repair {
 
     async fn drop_surplus(&self, session: &SessionId, puts: Vec<Put>, round: &Round) {
         let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
-        let (surplus, rest): (Vec<_>, Vec<_>) = self
-            .survey(puts, Goal::Census, true)
-            .await
-            .into_iter()
-            .partition(|it| self.step(it, round).0 == Step::Drop);
+        let checks =
+            stream::iter(self.survey(puts, Goal::Census, true).await).map(|it| self.checked(it, true));
+        let checked: Vec<_> = checks.buffer_unordered(FRAGMENTS_AT_ONCE).collect().await;
+        let (surplus, rest): (Vec<_>, Vec<_>) =
+            checked.into_iter().partition(|it| self.step(it, round).0 == Step::Drop);
         round.unfinished.borrow_mut().extend(rest.iter().map(|it| it.put.stored.stripe));
         let surplus = BTreeSet::from_iter(surplus.iter().map(|it| it.put.stored.id));
         if !surplus.is_empty() {
@@ -298,7 +314,7 @@ impl Repair {
         let fragments = stream::iter(self.survey(puts, Goal::Census, true).await);
         let handovers = fragments.map(async |surveyed| {
             let id = surveyed.put.stored.id;
-            Some((id, self.pass_on(surveyed).await?))
+            Some((id, self.pass_on(self.checked(surveyed, false).await).await?))
         });
         let handed: Vec<_> = handovers.buffer_unordered(FRAGMENTS_AT_ONCE).collect().await;
         let ids = handed.iter().flatten().map(|(id, _)| *id).collect();

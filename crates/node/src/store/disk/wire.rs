@@ -41,6 +41,8 @@ pub(super) enum Request {
     ReadStarts(Vec<FragmentId>, u32),
     /// Their bytes follow. The reply is a [`Receipt`].
     Write(Vec<Put>, Urgency, Reason),
+    /// The reply is whether the holder has just read it back intact.
+    Check(FragmentId),
 }
 
 /// Why fragments are written.
@@ -71,6 +73,8 @@ pub(super) enum Refusal {
     NoDisk,
     /// Its drives are full of what is pinned, are failing or are far behind, or it does not answer.
     Unable,
-    /// It would soon have to evict, which their [`Reason`] does not allow. Or it is handed one that it has and may not keep.
+    /// It would soon have to evict, which their [`Reason`] does not allow.
     NoRoom,
+    /// It is handed one that it has, and is about to erase or cannot read.
+    InDoubt,
 }

@@ -140,6 +140,43 @@ async fn flipped_bits_on_one_host_cost_nothing_and_on_two_a_miss() -> Result<()>
     Ok(())
 }
 
+/// Has a stand-in give up its copies, by a drain or not, once the first holder is back with copies that have rotted.
+async fn give_way_to_rotten_copies(by_drain: bool) -> Result<()> {
+    let node_args = vec!["--cache-stripe=1+1".into(), "--repair-after=6s".into()];
+    let cluster = start(ClusterOptions { node_args, ..with_disks(3) }).await?;
+    let comes_to = async |host, count| {
+        eventually("it has so many", async || Ok(fragments(&cluster, [host]).await? == [count])).await
+    };
+    append(&cluster, 0, "agent", 0..3).await?;
+    let (rotten, stand_in) = if fragments(&cluster, [1]).await? == [3] { (1, 2) } else { (2, 1) };
+    cluster.kill(rotten).await?;
+    comes_to(stand_in, 3).await?;
+    cluster.pause(stand_in)?;
+    cluster.restart(rotten, false).await?;
+    comes_to(rotten, 3).await?;
+    flip_bits(&cluster, rotten, 1)?;
+
+    cluster.clients[0].set_draining(&cluster.name(stand_in), by_drain).await?;
+    cluster.resume(stand_in).await?;
+    comes_to(stand_in, 0).await?;
+
+    cluster.clients[0].set_draining(&cluster.name(stand_in), false).await?;
+    cluster.wait_ready().await?;
+    cluster.kill(0).await?;
+    assert_eq!(read(&cluster, stand_in, "agent").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stand_in_erases_no_copy_for_one_that_has_rotted() -> Result<()> {
+    give_way_to_rotten_copies(false).await
+}
+
+#[tokio::test]
+async fn a_drain_erases_no_copy_for_one_that_has_rotted() -> Result<()> {
+    give_way_to_rotten_copies(true).await
+}
+
 #[tokio::test]
 async fn a_host_that_is_told_to_stop_writes_what_waits_and_keeps_its_fragments() -> Result<()> {
     let cluster =
