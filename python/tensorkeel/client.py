@@ -87,7 +87,10 @@ class Client(ClientHandle):
         return self._native.namespaces(timeout).wait()
 
     def drain(self, node: str, *, undo: bool = False, timeout: float | None = None) -> None:
-        """Has ``node`` begin to hand over all that it holds. `remains` tells how far it is."""
+        """Has ``node`` begin to hand over all that it holds. `remains` tells how far it is.
+
+        If the others' drives are full, it ends only after ``tensorkeel drain --evict``.
+        """
         self._native.set_draining(node, not undo, timeout).wait()
 
     def remains(self, node: str, *, timeout: float | None = None) -> dict[str, Any]:

@@ -25,6 +25,13 @@ impl Client {
         self.operate(OperatorRequest::Drain(Name::new(node)?, draining)).await
     }
 
+    /// Lets `node`, which is draining, make the others evict from their drives if those are full. That costs misses.
+    ///
+    /// It holds until the node restarts or its drain is undone.
+    pub async fn accept_evictions(&self, node: &str) -> Result<()> {
+        self.operate(OperatorRequest::AcceptEvictions(Name::new(node)?)).await
+    }
+
     /// What would be lost, or need a takeover, if `node` were stopped now.
     pub async fn remains(&self, node: &str) -> Result<Remains> {
         let request = Request::Operator(OperatorRequest::Remains(Name::new(node)?));

@@ -23,6 +23,7 @@ const EXAMPLES: &[&str] = &[
     "move agent-7 --to gpu-3",
     "namespaces quota smol@2/bf16/tp0 100GB",
     "drain gpu-17",
+    "drain gpu-17 --evict",
     "drain gpu-17 --undo",
     "policy log",
     "policy off sessions",

@@ -11,6 +11,7 @@ use tensorkeel_client::policy::{Action, NodeLoad, Proposal};
 use tensorkeel_cluster::{Disk, Members};
 use tokio::time::{sleep, timeout};
 
+use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
 use super::{disks, tokens};
 use crate::Promise;
@@ -45,6 +46,10 @@ pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host, is_h
     stage.eventually(Promise::Progress, "a drain to begin", async || mark(true).await).await;
     let drained = async {
         while !there.client().remains(&name).await.is_ok_and(|remains| remains.is_drained()) {
+            // Otherwise no drain would end on full drives. Where memory is snug, that must cost no miss.
+            if stage.memory != Memory::Snug {
+                there.client().accept_evictions(&name).await.ok();
+            }
             sleep(POLL).await;
         }
     };

@@ -31,6 +31,8 @@ pub enum OperatorRequest {
     Remains(Name),
     /// Goes on with [`Self::Sessions`], and answers likewise.
     MoreSessions(Option<Namespace>, Unlisted),
+    /// Lets a draining node make others evict from their drives, until it restarts or its drain is undone.
+    AcceptEvictions(Name),
 }
 
 /// The answer to an [`OperatorRequest`].

@@ -129,8 +129,27 @@ impl Drain {
             unwritten_chunks: self.store.disks().unwritten_chunks(),
             is_opening_drives: !self.store.disks().is_open(),
             fragments: self.store.disks().status().fragments,
-            obstacle: self.obstacle.borrow().clone(),
+            obstacle: self.obstacle.borrow().clone().or_else(|| Some(self.store.disks().obstacle()?.into())),
         }
+    }
+
+    /// Lets the drain that an operator has begun evict from the others' drives. The mark may still be on its way here.
+    pub(crate) async fn accept_evictions(&self, deadline: Instant) -> Result<()> {
+        let is_marked = || {
+            self.directory
+                .machine()
+                .topology()
+                .member(self.me.key)
+                .is_some_and(|me| me.draining && !me.stopping)
+        };
+        while !is_marked() {
+            if Instant::now() + 2 * PAUSE >= deadline {
+                return Err(Error::Unavailable("the node knows of no drain".into()));
+            }
+            sleep(PAUSE).await;
+        }
+        self.store.disks().accept_evictions();
+        Ok(())
     }
 
     /// Hands over what is in memory, for as long as that makes progress. Saved weights stay for the next life.

@@ -57,6 +57,7 @@ pub(crate) enum Question {
     Namespaces,
     Remains,
     Heirs(ShardConfig, Namespace),
+    AcceptEvictions,
 }
 
 impl Operator {
@@ -107,14 +108,17 @@ impl Operator {
                     Err(error) => Err(Error::Unconfirmed(error.to_string())),
                 }
             }
-            OperatorRequest::Remains(name) => {
-                let node =
-                    self.directory.machine().topology().member(NodeKey::of(&name)).map(|member| member.id);
-                let answer =
-                    self.calls.call(node.ok_or_else(|| unknown(&name))?, Question::Remains, deadline).await;
-                answer.ok_or_else(|| Error::Unavailable(format!("{name} does not answer")))?
+            OperatorRequest::Remains(name) => self.ask(&name, Question::Remains, deadline).await,
+            OperatorRequest::AcceptEvictions(name) => {
+                self.ask(&name, Question::AcceptEvictions, deadline).await
             }
         }
+    }
+
+    async fn ask(&self, name: &Name, question: Question, deadline: Instant) -> Result<OperatorResponse> {
+        let node = self.directory.machine().topology().member(NodeKey::of(name)).map(|member| member.id);
+        let answer = self.calls.call(node.ok_or_else(|| unknown(name))?, question, deadline).await;
+        answer.ok_or_else(|| Error::Unavailable(format!("{name} does not answer")))?
     }
 
     async fn answer(self: Rc<Self>, question: Question, deadline: Instant) -> Result<OperatorResponse> {
@@ -143,6 +147,9 @@ impl Operator {
                 Ok(OperatorResponse::Namespaces(self.arena.namespaces().into_iter().map(info).collect()))
             }
             Question::Remains => Ok(OperatorResponse::Remains(self.drain.confirmed_remains(deadline).await)),
+            Question::AcceptEvictions => {
+                self.drain.accept_evictions(deadline).await.map(|()| OperatorResponse::Done)
+            }
         }
     }
 

@@ -21,6 +21,9 @@ pub(crate) struct Args {
     /// Lets it take part again
     #[arg(long)]
     undo: bool,
+    /// Accepts misses where the other hosts' drives have no room: they evict their idlest sessions
+    #[arg(long, conflicts_with = "undo")]
+    evict: bool,
     /// Fails once nothing has been handed over for this long. The node goes on draining
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
     stall_timeout: Duration,
@@ -42,13 +45,13 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         client.set_draining(node, !args.undo).await?;
     }
     for node in nodes.iter().filter(|_| !args.undo) {
-        wait(&client, node, args.stall_timeout).await?;
+        wait(&client, node, args.evict, args.stall_timeout).await?;
     }
     output.print(&Report { nodes, drained: !args.undo });
     Ok(())
 }
 
-async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::Result<()> {
+async fn wait(client: &Client, node: &str, evict: bool, stall_timeout: Duration) -> anyhow::Result<()> {
     let (mut least, mut advanced, mut shown) = (u64::MAX, Instant::now(), None::<Instant>);
     loop {
         let remains = match client.remains(node).await {
@@ -60,6 +63,13 @@ async fn wait(client: &Client, node: &str, stall_timeout: Duration) -> anyhow::R
         };
         if remains.is_drained() {
             return Ok(());
+        }
+        // Each time, since a node forgets it when it restarts. If it never hears, the drain stalls and says why.
+        if evict {
+            match client.accept_evictions(node).await {
+                Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => {}
+                outcome => outcome?,
+            }
         }
         // The fragments that it then finds must not hide its progress.
         let left = if remains.is_opening_drives { u64::MAX } else { remains.total() };

@@ -29,8 +29,10 @@ pub(super) trait Payload: Send + Sync + 'static {
     /// Each with its bytes, in parts.
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>);
 
-    fn reason(&self) -> Reason {
-        Reason::New
+    fn reason(&self) -> Reason;
+
+    fn bytes(&self) -> u64 {
+        self.fragments().0.iter().map(|put| u64::from(put.stored.bytes)).sum()
     }
 }
 

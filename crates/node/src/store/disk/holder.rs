@@ -6,7 +6,7 @@
 //! *notes*, which are records with nothing but a label, so that a fork outlives its parent across a restart too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -48,6 +48,8 @@ pub(super) struct Holder {
     writes: AtomicUsize,
     /// How often a write has evicted. It changes under the lock.
     evictions: AtomicU32,
+    /// The size of the writes under way that evict nothing.
+    arriving_bytes: AtomicU64,
     given_up: AtomicU32,
     has_found_all: AtomicBool,
 }
@@ -82,10 +84,19 @@ enum Label {
 impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
     pub(super) fn start(clock: Clock, options: Option<Options>) -> io::Result<Arc<Self>> {
-        let (drives, state, writes, evictions, given_up, has_found_all) = Default::default();
+        let (drives, state, writes, evictions, arriving_bytes, given_up, has_found_all) = Default::default();
         let drive_count = options.as_ref().map_or(0, |options| options.dirs.len() as u32);
-        let this =
-            Arc::new(Self { clock, drive_count, drives, state, writes, evictions, given_up, has_found_all });
+        let this = Arc::new(Self {
+            clock,
+            drive_count,
+            drives,
+            state,
+            writes,
+            evictions,
+            arriving_bytes,
+            given_up,
+            has_found_all,
+        });
         let holder = this.clone();
         match options {
             Some(options) => drop(thread::Builder::new().name("drives".into()).spawn(move || {
@@ -267,7 +278,7 @@ impl Holder {
         let is_present = |put: &Put| drives.len_of(record_id(put.stored.id)).is_some();
         // A copy that is here already may be rotten, and is then replaced. The read also clears an idle drive of doubt.
         let is_readable = |put: &Put| self.read(put.stored.id, urgency).is_some() || !is_present(put);
-        if reason == Reason::Handover && !puts.iter().filter(|put| is_present(put)).all(is_readable) {
+        if reason.is_handover() && !puts.iter().filter(|put| is_present(put)).all(is_readable) {
             return Err(Refusal::InDoubt);
         }
         // The drives skip what they have. It gains its reference first, or a sweep of its last session could erase it meanwhile.
@@ -292,7 +303,7 @@ impl Holder {
                 state.references.add(self.clock.now(), *stored, reference);
             }
         }
-        if reason != Reason::New && written.is_ok() {
+        if (reason.is_handover() || reason == Reason::Upkeep) && written.is_ok() {
             state.arrivals.extend(puts.iter().map(|put| put.stored.stripe));
         }
         if state.is_closed {
@@ -300,8 +311,7 @@ impl Holder {
         }
         written?;
         // The drives have skipped what they had, and the giver is about to erase its own.
-        let is_kept =
-            reason != Reason::Handover || puts.iter().all(|it| self.vouches_for(&state, it.stored.id));
+        let is_kept = !reason.is_handover() || puts.iter().all(|it| self.vouches_for(&state, it.stored.id));
         if is_kept { Ok(()) } else { Err(Refusal::InDoubt) }
     }
 
@@ -381,21 +391,42 @@ impl Holder {
 
     fn write_records(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
         let is_behind = self.writes.fetch_add(1, Ordering::Relaxed) >= MAX_WRITES;
-        let written =
-            if is_behind { Err(Refusal::Unable) } else { self.evict_and_write(drives, records, reason) };
+        let written = match reason {
+            _ if is_behind => Err(Refusal::Unable),
+            Reason::New | Reason::ForcedHandover => self.evict_and_write(drives, records),
+            Reason::Offer => self.write_if_room(drives, records, 1),
+            // What an eviction has just freed is no room: it is for the writes that follow.
+            Reason::Overflow | Reason::Handover | Reason::Upkeep => self.write_if_room(drives, records, 2),
+        };
         self.writes.fetch_sub(1, Ordering::Relaxed);
         written
     }
 
-    fn evict_and_write(&self, drives: &Drives, records: &[Record], reason: Reason) -> Receipt {
+    /// Evicts nothing, and leaves so many parts in [`HEADROOM`] free.
+    fn write_if_room(&self, drives: &Drives, records: &[Record], parts: u64) -> Receipt {
+        let absent = records.iter().filter(|record| drives.len_of(record.id).is_none());
+        let sizes = absent.map(|it| it.label.len() + it.parts.iter().map(|part| part.len()).sum::<usize>());
+        let bytes = sizes.sum::<usize>() as u64;
+        let arriving = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst) + bytes;
+        let Usage { used_bytes, capacity_bytes, .. } = drives.usage();
+        let fits =
+            bytes == 0 || used_bytes + arriving + parts * (capacity_bytes / HEADROOM) <= capacity_bytes;
+        let written = if fits { drives.write(records) } else { Err(WriteError::Full) };
+        self.arriving_bytes.fetch_sub(bytes, Ordering::SeqCst);
+        written.map_err(|error| match error {
+            WriteError::Full => Refusal::NoRoom,
+            WriteError::Io(error) => {
+                warn!(%error, "cannot write fragments");
+                Refusal::Unable
+            }
+        })
+    }
+
+    fn evict_and_write(&self, drives: &Drives, records: &[Record]) -> Receipt {
         let size =
             |record: &Record| record.label.len() + record.parts.iter().map(|it| it.len()).sum::<usize>();
         let (bytes, usage) = (records.iter().map(size).sum::<usize>() as u64, drives.usage());
         let headroom = usage.capacity_bytes / HEADROOM;
-        // What an eviction has just freed is no room: it is for the writes that follow.
-        if reason == Reason::Upkeep && usage.used_bytes + bytes + 2 * headroom > usage.capacity_bytes {
-            return Err(Refusal::NoRoom);
-        }
         if bytes + headroom > usage.capacity_bytes {
             return Err(Refusal::Unable);
         }
@@ -418,7 +449,6 @@ impl Holder {
             attempts += usize::from(freed.is_some());
             match drives.write(records) {
                 Ok(()) => return Ok(()),
-                Err(WriteError::Full) if reason == Reason::Upkeep => return Err(Refusal::NoRoom),
                 Err(WriteError::Full) => full_since = Some(evictions),
                 Err(WriteError::Io(error)) => {
                     warn!(%error, "cannot write fragments");

@@ -47,7 +47,7 @@ use self::holder::Holder;
 use self::locator::{Locator, Scope};
 use self::placer::Placer;
 use self::reader::Reader;
-use self::repair::Repair;
+use self::repair::{Handover, Repair};
 use self::rounds::Rounds;
 use self::sweep::Sweep;
 use self::writer::Writer;
@@ -79,6 +79,7 @@ pub(crate) struct Disks {
     writer: Rc<Writer>,
     forks: Rc<Forks>,
     reader: Rc<Reader>,
+    handover: Rc<Handover>,
 }
 
 impl Disks {
@@ -122,6 +123,7 @@ impl Disks {
             writer,
             forks,
             reader,
+            handover: Rc::default(),
         });
         if own.is_some() {
             spawn_local(sweep.clone().confirm());
@@ -129,7 +131,9 @@ impl Disks {
             let grace = config.upkeep.repair_after;
             let rounds =
                 Rounds::start(clock, layout, grace, directory.clone(), holder.clone(), locator.clone());
-            let repair = Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds };
+            let handover = this.handover.clone();
+            let repair =
+                Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds, handover };
             spawn_local(repair.run());
             spawn_local(this.clone().run_upkeep());
             spawn_local(this.clone().shrink());
@@ -258,6 +262,16 @@ impl Disks {
     /// How many chunks this node has yet to write, or to have kept for a fork.
     pub(crate) fn unwritten_chunks(&self) -> u64 {
         (self.writer.queued_chunks() + self.forks.chunks()) as u64
+    }
+
+    /// Until it is undone, this node's drain makes the others evict, and gives up what none of them could ever take.
+    pub(crate) fn accept_evictions(&self) {
+        self.handover.accepts_evictions.set(true);
+    }
+
+    /// Why this node's drain cannot hand over its fragments.
+    pub(crate) fn obstacle(&self) -> Option<&'static str> {
+        self.handover.obstacle.get()
     }
 
     /// All that has been written to this node's drives, and read from them.

@@ -24,6 +24,8 @@ const SILENT_PINGS: u32 = 5;
 const MAX_PINGS: u32 = 50;
 /// For how long a holder that has failed a write is excluded.
 const BACKOFF: Duration = Duration::from_secs(10);
+/// For how long a holder that had no room is taken to have none.
+const FULL_FOR: Duration = Duration::from_secs(1);
 
 /// This node's writes to holders, itself included.
 pub(super) struct Placer {
@@ -33,6 +35,8 @@ pub(super) struct Placer {
     locator: Rc<Locator>,
     /// Until when, unless it is for the rest of their lives.
     excluded: RefCell<HashMap<NodeId, Option<Instant>>>,
+    /// When each last had no room, and for how many bytes.
+    full: RefCell<HashMap<NodeId, (Instant, u64)>>,
 }
 
 impl Placer {
@@ -42,7 +46,14 @@ impl Placer {
         directory: Rc<Directory>,
         locator: Rc<Locator>,
     ) -> Rc<Self> {
-        Rc::new(Self { exchange, links, directory, locator, excluded: RefCell::default() })
+        Rc::new(Self {
+            exchange,
+            links,
+            directory,
+            locator,
+            excluded: RefCell::default(),
+            full: RefCell::default(),
+        })
     }
 
     /// See [`Layout::among`].
@@ -68,39 +79,51 @@ impl Placer {
         self.excluded.borrow().get(&node).is_none_or(|until| until.is_some_and(|it| it <= Instant::now()))
     }
 
+    /// Whether `node` has just had no room for this many bytes.
+    pub(super) fn is_full(&self, node: NodeId, bytes: u64) -> bool {
+        self.full
+            .borrow()
+            .get(&node)
+            .is_some_and(|&(at, refused)| bytes >= refused && at.elapsed() < FULL_FOR)
+    }
+
+    /// Those that could take the place of `holder` beside its `siblings`, with no more fragments in one rack.
+    pub(super) fn stand_ins(&self, stripe: Stripe, holder: NodeId, siblings: &[NodeId]) -> Vec<NodeId> {
+        let mut candidates = self.candidates(stripe, siblings);
+        let directory = self.directory.machine();
+        let member = |node: &NodeId| directory.topology().member(node.key);
+        let in_rack = |node: &NodeId| {
+            member(node).map(|it| {
+                siblings.iter().filter_map(member).filter(|other| other.shares_rack_with(it)).count()
+            })
+        };
+        candidates.retain(|node| *node != holder && in_rack(node) <= in_rack(&holder));
+        candidates
+    }
+
     /// Whether another member of `stripe` has drives or may have, even if it cannot take a fragment now.
     pub(super) fn has_other_disks(&self, stripe: Stripe) -> bool {
         let may_have = |node| self.excluded.borrow().get(&node) != Some(&None) && node != self.links.id();
         !writable(self.directory.machine().topology(), stripe, &[], may_have).is_empty()
     }
 
-    /// Gives `payload` to one of `holders` after the other, until one has all of it.
-    pub(super) async fn place(
-        &self,
-        payload: impl Payload,
-        holders: impl Iterator<Item = NodeId>,
-        urgency: Urgency,
-    ) -> bool {
-        let payload = Arc::new(payload);
-        for holder in holders {
-            if self.give(payload.clone(), holder, urgency).await.is_ok() {
-                return true;
-            }
-        }
-        false
-    }
-
     /// Gives `payload` to `holder`.
     pub(super) async fn give(&self, payload: Arc<dyn Payload>, holder: NodeId, urgency: Urgency) -> Receipt {
         let receipt = tokio::select! {
-            written = self.exchange.write(holder, payload, urgency) => {
+            written = self.exchange.write(holder, payload.clone(), urgency) => {
                 written.inspect_err(|error| debug!(?holder, %error, "a write of fragments failed")).ok()
             }
             () = self.timed_out(holder) => None,
         };
         let receipt = receipt.unwrap_or(Err(Refusal::Unable));
         let until = match receipt {
-            Ok(()) | Err(Refusal::NoRoom | Refusal::InDoubt) => return receipt,
+            Ok(()) | Err(Refusal::InDoubt) => return receipt,
+            Err(Refusal::NoRoom) => {
+                let mut full = self.full.borrow_mut();
+                full.retain(|_, (at, _)| at.elapsed() < FULL_FOR);
+                full.insert(holder, (Instant::now(), payload.bytes()));
+                return receipt;
+            }
             Err(Refusal::NoDisk) => None,
             Err(Refusal::Unable) => Some(Instant::now() + BACKOFF),
         };

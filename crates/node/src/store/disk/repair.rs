@@ -41,6 +41,9 @@ const FRAGMENTS_AT_ONCE: usize = 4;
 /// A fragment may take a rebuild, a copy and a drop, and some members may refuse.
 const MAX_STEPS: usize = 6;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const NO_ROOM: &str =
+    "the other hosts' drives have no room: `drain --evict` has them evict their idlest sessions";
+const NO_DRIVES: &str = "no host that stays has drives: `drain --evict` gives up what is on this one's";
 
 /// This holder's repairs and handovers.
 pub(super) struct Repair {
@@ -53,6 +56,16 @@ pub(super) struct Repair {
     pub(super) placer: Rc<Placer>,
     pub(super) sweep: Rc<Sweep>,
     pub(super) rounds: Rc<Rounds>,
+    pub(super) handover: Rc<Handover>,
+}
+
+/// What the operator has allowed this drain, and is told of it.
+#[derive(Default)]
+pub(super) struct Handover {
+    pub(super) accepts_evictions: Cell<bool>,
+    /// Why fragments have stayed, in this pass or the last.
+    pub(super) obstacle: Cell<Option<&'static str>>,
+    is_held_up: Cell<bool>,
 }
 
 /// One look at the stripes that are due.
@@ -83,9 +96,11 @@ struct OneFragment(Put, Vec<u8>, Reason);
 impl Repair {
     pub(super) async fn run(self) {
         let changed = Rc::new(Notify::new());
-        let wake = changed.clone();
+        let (wake, me, directory, handover) =
+            (changed.clone(), self.me, self.directory.clone(), self.handover.clone());
         self.directory.listen(move |news| {
             if matches!(news, News::Members) {
+                handover.accepts_evictions.update(|accepts| accepts && is_leaving(&directory, me));
                 wake.notify_one();
             }
         });
@@ -95,14 +110,15 @@ impl Repair {
             } else {
                 self.look_after(Round { due: self.rounds.take(), ..Round::default() }).await;
             }
+            if !self.handover.is_held_up.take() {
+                self.handover.obstacle.take();
+            }
             drop(timeout(INTERVAL, changed.notified()).await);
         }
     }
 
-    /// A node that only stops keeps its disk.
     fn is_leaving(&self) -> bool {
-        let directory = self.directory.machine();
-        directory.topology().member(self.me.key).is_some_and(|me| me.draining && !me.stopping)
+        is_leaving(&self.directory, self.me)
     }
 
     /// It ends early if a drain begins or ends, and returns whether it has seen all.
@@ -338,25 +354,54 @@ impl Repair {
         let have: Vec<_> = locations.iter().map(|(holder, _)| *holder).collect();
         let staying = self.placer.candidates(stripe, &[]);
         let is_kept = staying.iter().any(|it| locations.contains(&(*it, id.fragment)));
-        let candidates = self.placer.candidates(stripe, &have).into_iter().chain(staying);
+        let mut candidates = self.placer.candidates(stripe, &have);
+        candidates.extend(Vec::from_iter(staying.into_iter().filter(|it| !candidates.contains(it))));
         let (mut heirs, others): (Vec<_>, Vec<_>) =
-            candidates.partition(|it| adds_a_holder(&locations, (*it, id.fragment)));
-        if !self.placer.has_other_disks(stripe) || is_kept && heirs.is_empty() {
+            candidates.into_iter().partition(|it| adds_a_holder(&locations, (*it, id.fragment)));
+        if !self.placer.has_other_disks(stripe) {
+            return self.handover.may_evict(NO_DRIVES).then_some(Fate::Passed);
+        }
+        if is_kept && heirs.is_empty() {
             return Some(Fate::Passed);
         }
         heirs.sort_by_key(|heir| Some(*heir) != first);
         // Two fragments on one host are better than one fewer.
-        heirs.extend(others.into_iter().filter(|_| !is_kept));
-        // A read that is only late says nothing of the drive: turns may have held it up, or a pause of this node.
-        match self.try_read(self.me, id).await? {
-            Some(bytes) => {
-                let fragment = OneFragment(put, slice(&bytes).into(), Reason::Handover);
-                let is_placed = self.placer.place(fragment, heirs.into_iter(), Urgency::Background).await;
-                (is_placed || is_kept).then_some(Fate::Passed)
-            }
-            // A drive that fails must not hold up its own replacement.
-            None => self.is_leaving().then_some(Fate::Unreadable),
+        let tiers = [heirs, if is_kept { Vec::new() } else { others }];
+        // A drain that is stuck must not read all of its fragments again and again.
+        let is_full = |node: &NodeId| self.placer.is_full(*node, put.stored.bytes.into());
+        let nearest = tiers.iter().find(|tier| !tier.is_empty())?;
+        if !is_kept && nearest.iter().all(is_full) && !self.handover.may_evict(NO_ROOM) {
+            return None;
         }
+        // A read that is only late says nothing of the drive: turns may have held it up, or a pause of this node.
+        let Some(bytes) = self.try_read(self.me, id).await? else {
+            // A drive that fails must not hold up its own replacement.
+            return self.is_leaving().then_some(Fate::Unreadable);
+        };
+        let give = |to, reason| {
+            let fragment = OneFragment(put.clone(), slice(&bytes).into(), reason);
+            self.placer.give(Arc::new(fragment), to, Urgency::Background)
+        };
+        for tier in tiers {
+            let mut full = Vec::new();
+            for to in tier {
+                match if is_full(&to) { Err(Refusal::NoRoom) } else { give(to, Reason::Handover).await } {
+                    Ok(()) => return Some(Fate::Passed),
+                    Err(Refusal::NoRoom) => full.push(to),
+                    Err(_) => {}
+                }
+            }
+            // Nothing would spread a double again while its proper heir is full.
+            for to in full.into_iter().filter(|_| !is_kept) {
+                if !self.handover.may_evict(NO_ROOM) {
+                    return None;
+                }
+                if give(to, Reason::ForcedHandover).await.is_ok() {
+                    return Some(Fate::Passed);
+                }
+            }
+        }
+        is_kept.then_some(Fate::Passed)
     }
 
     async fn read_all(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<(Fragment, Bytes)>> {
@@ -375,6 +420,22 @@ impl Repair {
         let read = self.exchange.read(holder, vec![id], Urgency::Background);
         timeout(READ_TIMEOUT, read).await.ok()?.ok()?.pop()
     }
+}
+
+impl Handover {
+    /// Whether a fragment may go although that costs misses. If not, the operator is told of the `obstacle`.
+    fn may_evict(&self, obstacle: &'static str) -> bool {
+        if !self.accepts_evictions.get() {
+            self.obstacle.set(Some(obstacle));
+            self.is_held_up.set(true);
+        }
+        self.accepts_evictions.get()
+    }
+}
+
+/// A node that only stops keeps its disk.
+fn is_leaving(directory: &Directory, node: NodeId) -> bool {
+    directory.machine().topology().member(node.key).is_some_and(|it| it.draining && !it.stopping)
 }
 
 impl Payload for OneFragment {

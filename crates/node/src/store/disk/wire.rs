@@ -48,12 +48,25 @@ pub(super) enum Request {
 /// Why fragments are written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Reason {
-    /// They are new, or were lost with a member.
+    /// They are new, or were lost with a member. Others are evicted for them if need be.
     New,
+    /// They are new, and a stand-in is tried before anything is evicted for them.
+    Offer,
+    /// They are new, and the member for which they were meant would have to evict.
+    Overflow,
     /// Their holder is being drained.
     Handover,
-    /// They only improve on what there is, so nothing is evicted for them.
+    /// The same, and the operator has accepted evictions.
+    ForcedHandover,
+    /// They only improve on what there is.
     Upkeep,
+}
+
+impl Reason {
+    /// Whether their giver erases them next.
+    pub(super) fn is_handover(self) -> bool {
+        matches!(self, Self::Handover | Self::ForcedHandover)
+    }
 }
 
 /// A fragment to keep.

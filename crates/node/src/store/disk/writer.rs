@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Stripe};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::disk::{
     Fragment, FragmentId, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
@@ -23,7 +23,7 @@ use tracing::warn;
 use super::encoding::Encoded;
 use super::exchange::Payload;
 use super::placer::Placer;
-use super::wire::Put;
+use super::wire::{Put, Reason, Refusal};
 use crate::clock::Clock;
 use crate::store::blocking::spawn_blocking;
 use crate::store::{Cached, Memory};
@@ -64,10 +64,12 @@ struct Unwritten {
 }
 
 /// One fragment of each chunk of a batch.
+#[derive(Clone)]
 struct BatchPart {
     batch: Arc<Vec<(Encoded, ChunkRef, Reference)>>,
     stripe: Stripe,
     fragment: Fragment,
+    reason: Reason,
 }
 
 impl Writer {
@@ -249,21 +251,19 @@ impl Writer {
         };
         let urgency = if self.queue.borrow().is_urgent() { Urgency::Turn } else { Urgency::Background };
         let substitutes = holders.split_off(layout.fragments().len()).len();
-        let chosen = &RefCell::new(holders.clone());
-        let writes = layout.fragments().zip(holders).map(|(fragment, holder)| {
-            // Whoever has failed is no candidate for a while, and leaves its rack free.
-            let others = std::iter::from_fn(move || {
-                let mut siblings = chosen.borrow().clone();
-                siblings.remove(fragment.index());
-                let substitute = *self.placer.candidates(stripe, &siblings).first()?;
+        let chosen = RefCell::new(holders);
+        let writes = layout.fragments().map(async |fragment| {
+            let part = BatchPart { batch: batch.clone(), stripe, fragment, reason: Reason::New };
+            for _ in 0..=substitutes {
+                if self.place(&part, &chosen, urgency).await {
+                    return true;
+                }
+                // Whoever has failed is no candidate for a while, and leaves its rack free.
+                let candidates = self.placer.candidates(stripe, &siblings(&chosen, fragment));
+                let Some(&substitute) = candidates.first() else { break };
                 chosen.borrow_mut()[fragment.index()] = substitute;
-                Some(substitute)
-            });
-            self.placer.place(
-                BatchPart { batch: batch.clone(), stripe, fragment },
-                [holder].into_iter().chain(others.take(substitutes)),
-                urgency,
-            )
+            }
+            false
         });
         let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
         let is_written = refused <= layout.has_parity().into();
@@ -276,6 +276,40 @@ impl Writer {
         }
         is_written
     }
+
+    /// Gives `part` to the holder that is `chosen` for it, or to a stand-in with room if the holder would have to evict.
+    async fn place(&self, part: &BatchPart, chosen: &RefCell<Vec<NodeId>>, urgency: Urgency) -> bool {
+        let (holder, bytes) = (chosen.borrow()[part.fragment.index()], part.bytes());
+        let give = |to, reason| self.placer.give(Arc::new(BatchPart { reason, ..part.clone() }), to, urgency);
+        let stand_in = |tried: &[NodeId]| {
+            let all = self.placer.stand_ins(part.stripe, holder, &siblings(chosen, part.fragment));
+            all.into_iter().find(|it| !tried.contains(it) && !self.placer.is_full(*it, bytes))
+        };
+        let mut tried = Vec::new();
+        if stand_in(&tried).is_some() {
+            match give(holder, Reason::Offer).await {
+                Err(Refusal::NoRoom) => {}
+                receipt => return receipt.is_ok(),
+            }
+        }
+        while let Some(stand_in) = stand_in(&tried) {
+            // The holder stays chosen too, since it may yet have to take the fragment.
+            chosen.borrow_mut().push(stand_in);
+            if give(stand_in, Reason::Overflow).await.is_ok() {
+                return true;
+            }
+            chosen.borrow_mut().retain(|it| *it != stand_in);
+            tried.push(stand_in);
+        }
+        give(holder, Reason::New).await.is_ok()
+    }
+}
+
+/// `chosen` has the holder of each fragment in their order, and then the stand-ins. This leaves out that of `fragment`.
+fn siblings(chosen: &RefCell<Vec<NodeId>>, fragment: Fragment) -> Vec<NodeId> {
+    let mut siblings = chosen.borrow().clone();
+    siblings.remove(fragment.index());
+    siblings
 }
 
 impl Drop for Unwritten {
@@ -291,12 +325,16 @@ impl Drop for Unwritten {
 
 impl Payload for BatchPart {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
-        let Self { batch, stripe, fragment } = self;
+        let Self { batch, stripe, fragment, .. } = self;
         let fragments = batch.iter().map(|(encoded, chunk, reference)| {
             let (id, parts) = (FragmentId { chunk: chunk.id, fragment: *fragment }, encoded.parts(*fragment));
             let bytes = parts.iter().map(|part| part.len() as u32).sum();
             (Put { stored: Stored { id, stripe: *stripe, bytes }, reference: reference.clone() }, parts)
         });
         fragments.unzip()
+    }
+
+    fn reason(&self) -> Reason {
+        self.reason
     }
 }

@@ -96,3 +96,70 @@ async fn a_drain_hands_over_a_spare_whose_fragments_are_lost() -> Result<()> {
     assert_eq!(read(&cluster, 1, "orphan").await?, [0, 1]);
     Ok(())
 }
+
+/// Host 0 has three fragments, and the drive of host 1 is full.
+async fn with_a_full_heir() -> Result<Fixture> {
+    let node_args = vec!["--cache-stripe=1+0".into()];
+    let cluster = start(ClusterOptions { node_args, disk_bytes: 10 << 20, ..with_disks(2) }).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    append(&cluster, 1, "idle", 3..6).await?;
+    append(&cluster, 1, "other", 6..12).await?;
+    Ok(cluster)
+}
+
+/// The drain of host 0 hands over all but its fragments, and fails for a reason that has `why` in it.
+async fn is_stuck(cluster: &Fixture, why: &str) -> Result<()> {
+    cluster.clients[1].set_draining("host-0", true).await?;
+    eventually("only fragments are left", async || {
+        let remains = cluster.clients[1].remains("host-0").await?;
+        assert!(!remains.is_drained());
+        Ok(remains.in_memory() == 0 && remains.obstacle.is_some_and(|it| it.contains(why)))
+    })
+    .await?;
+    let report = cluster.command(1, &["drain", "host-0", "--stall-timeout=1s"]).await?;
+    assert!(report["error"].is_string(), "{report}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drain_evicts_nothing_from_full_drives_and_ends_once_they_have_room() -> Result<()> {
+    let cluster = with_a_full_heir().await?;
+
+    is_stuck(&cluster, "drives have no room").await?;
+
+    assert_eq!(fragments(&cluster, 0..2).await?, [3, 9]);
+    cluster.caches[1].free("other").await?;
+    assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
+    assert_eq!(fragments(&cluster, 0..2).await?, [0, 6]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drain_evicts_from_full_drives_if_the_operator_accepts_that() -> Result<()> {
+    let cluster = with_a_full_heir().await?;
+
+    assert_eq!(cluster.command(1, &["drain", "host-0", "--evict"]).await?["drained"], true);
+
+    assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
+    // That does not hold for the next drain.
+    cluster.command(1, &["drain", "host-0", "--undo"]).await?;
+    eventually("it has them back", async || Ok(fragments(&cluster, [0]).await? == [3])).await?;
+    append(&cluster, 1, "later", 12..19).await?;
+    is_stuck(&cluster, "drives have no room").await
+}
+
+#[tokio::test]
+async fn a_drain_keeps_its_fragments_if_no_other_host_has_drives() -> Result<()> {
+    let cluster = start(with_disks(2)).await?;
+    cluster.terminate(1).await?;
+    let cache = cluster.data_dir(1)?.join("cache");
+    std::fs::remove_dir_all(&cache).and_then(|()| std::fs::write(&cache, "not a folder"))?;
+    cluster.restart(1, false).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+
+    is_stuck(&cluster, "has drives").await?;
+
+    assert_eq!(fragments(&cluster, [0]).await?, [3]);
+    assert_eq!(cluster.command(1, &["drain", "host-0", "--evict"]).await?["drained"], true);
+    Ok(())
+}

@@ -62,6 +62,24 @@ async fn a_host_gets_its_fragments_back_when_its_drain_is_undone() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_holder_evicts_only_once_no_stand_in_has_room() -> Result<()> {
+    let node_args = vec!["--cache-stripe=1+1".into()];
+    let cluster = start(ClusterOptions { node_args, disk_bytes: 10 << 20, ..with_disks(4) }).await?;
+
+    // Each drive has room for nine.
+    for number in 0..4 {
+        append(&cluster, 0, &format!("agent-{number}"), 4 * number..4 * number + 4).await?;
+    }
+
+    assert_eq!(fragments(&cluster, 0..4).await?.iter().sum::<u64>(), 2 * 16);
+    append(&cluster, 0, "last", 16..22).await?;
+    assert_eq!(disk(&cluster, 0).await?.unwritten_bytes, 0);
+    cluster.kill(0).await?;
+    assert_eq!(read(&cluster, 1, "last").await?, Vec::from_iter(16..22));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_holder_that_starts_makes_again_what_was_lost_while_it_was_away() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
     append(&cluster, 0, "agent", 0..3).await?;

@@ -41,6 +41,8 @@ async fn a_full_disk_spares_a_chain_that_another_host_has_just_read() -> Result<
     let node_args = vec!["--cache-stripe=1+0".into()];
     let cluster =
         Fixture::without_spares(ClusterOptions { disk_bytes: 10 << 20, node_args, ..with_disks(2) }).await?;
+    // Otherwise host 1 would stand in, and nothing be evicted.
+    append(&cluster, 1, "ballast", 30..39).await?;
     for numbers in [0..2, 2..6] {
         cluster.caches[0].put(blocks(numbers, MIB)).await?;
         written(&cluster, 0).await?;
