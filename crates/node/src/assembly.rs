@@ -184,7 +184,9 @@ async fn serve(
             return steering.drain.stop(&catalog).await;
         }
         let leave = async {
-            shutdown.while_others_stay(steering.drain.stop(&catalog)).await;
+            let hand_over =
+                async { _ = tokio::join!(steering.drain.stop(&catalog), store.disks().caught_up()) };
+            shutdown.while_others_stay(hand_over).await;
             checkpoints.save().await;
         };
         store.disks().close_after(leave).await;

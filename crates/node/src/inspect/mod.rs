@@ -51,6 +51,7 @@ pub(crate) struct Figures {
     pub(crate) counts: Counts,
     pub(crate) replicas: Vec<ReplicaView>,
     pub(crate) draining: bool,
+    pub(crate) is_opening_drives: bool,
     pub(crate) members: usize,
     pub(crate) shards: usize,
     /// Shards owned that have fewer backups than the cluster has hosts for.
@@ -109,6 +110,7 @@ impl Inspector {
             counts: self.activity.counts(),
             replicas: self.weights.replicas(),
             draining: topology.member(me.key).is_some_and(|member| member.draining),
+            is_opening_drives: !self.admin.store.disks().is_open(),
             members: topology.members().len(),
             shards: topology.shards().len(),
             exposed_shards: topology.shards().filter(is_exposed).count(),

@@ -25,7 +25,7 @@ mod sweep;
 mod wire;
 mod writer;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -80,6 +80,7 @@ pub(crate) struct Disks {
     forks: Rc<Forks>,
     reader: Rc<Reader>,
     handover: Rc<Handover>,
+    rounds: OnceCell<Rc<Rounds>>,
 }
 
 impl Disks {
@@ -124,6 +125,7 @@ impl Disks {
             forks,
             reader,
             handover: Rc::default(),
+            rounds: OnceCell::new(),
         });
         if own.is_some() {
             spawn_local(sweep.clone().confirm());
@@ -131,6 +133,7 @@ impl Disks {
             let grace = config.upkeep.repair_after;
             let rounds =
                 Rounds::start(clock, layout, grace, directory.clone(), holder.clone(), locator.clone());
+            this.rounds.get_or_init(|| rounds.clone());
             let handover = this.handover.clone();
             let repair =
                 Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds, handover };
@@ -289,6 +292,16 @@ impl Disks {
         self.is_closing.set(true);
         drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.flushed()).await);
         drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
+    }
+
+    /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.
+    pub(crate) async fn caught_up(&self) {
+        let deadline = Instant::now() + FLUSH_TIME;
+        let is_behind =
+            || self.writer.has_left_out_parity() && self.rounds.get().is_some_and(|it| it.is_behind());
+        while is_behind() && !self.handover.is_under_way.get() && Instant::now() < deadline {
+            sleep(FLUSH_POLL).await;
+        }
     }
 
     /// Whether a chunk that is appended now may never be written, because the node is about to end.

@@ -62,6 +62,8 @@ pub(super) struct Repair {
 /// What the operator has allowed this drain, and is told of it.
 #[derive(Default)]
 pub(super) struct Handover {
+    /// Nothing is repaired meanwhile.
+    pub(super) is_under_way: Cell<bool>,
     pub(super) accepts_evictions: Cell<bool>,
     /// Why fragments have stayed, in this pass or the last.
     pub(super) obstacle: Cell<Option<&'static str>>,
@@ -105,10 +107,12 @@ impl Repair {
             }
         });
         loop {
+            self.handover.is_under_way.set(self.is_leaving());
             if self.is_leaving() {
                 self.each_session(async |session| self.hand_over(session).await).await;
             } else {
                 self.look_after(Round { due: self.rounds.take(), ..Round::default() }).await;
+                self.rounds.end();
             }
             if !self.handover.is_held_up.take() {
                 self.handover.obstacle.take();

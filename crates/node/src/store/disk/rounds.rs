@@ -3,7 +3,7 @@
 //! That is after its start, after a change among the members ([`Siblings`]) or their drives, after it has been given fragments, and now and then.
 //! A stripe stays due until a round has found nothing left to do.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ pub(super) struct Rounds {
     longest_pause: Duration,
     siblings: RefCell<Siblings>,
     due: RefCell<BTreeMap<Stripe, Due>>,
+    /// A round is under way that is the first since a hit.
+    is_on_first_try: Cell<bool>,
 }
 
 /// Why and when a stripe is due.
@@ -38,6 +40,7 @@ pub(super) struct Rounds {
 pub(super) struct Due {
     /// Fragments may have been lost with a member, and others may be evicted to make them again.
     pub(super) is_hit: bool,
+    was_tried: bool,
     at: Instant,
     /// Before the next try, if this one leaves something to do.
     pause: Duration,
@@ -63,9 +66,9 @@ impl Rounds {
         holder: Arc<Holder>,
         locator: Rc<Locator>,
     ) -> Rc<Self> {
-        let (siblings, due) = Default::default();
+        let (siblings, due, is_on_first_try) = Default::default();
         let longest_pause = grace.saturating_mul(GRACES_A_ROUND).max(INTERVAL);
-        let this = Rc::new(Self { longest_pause, siblings, due });
+        let this = Rc::new(Self { longest_pause, siblings, due, is_on_first_try });
         let (rounds, changed) = (this.clone(), Rc::new(Notify::new()));
         let wake = changed.clone();
         directory.listen(move |news| {
@@ -108,14 +111,30 @@ impl Rounds {
         self.siblings.borrow()
     }
 
-    /// Those that are due now. What is not finished must be [given back](Self::again).
+    /// Those that are due now. What is not finished must be [given back](Self::again), and the round [ended](Self::end).
     pub(super) fn take(&self) -> BTreeMap<Stripe, Due> {
         let now = Instant::now();
-        self.due.borrow_mut().extract_if(.., |_, due| due.at <= now).collect()
+        let taken: BTreeMap<_, _> = self.due.borrow_mut().extract_if(.., |_, due| due.at <= now).collect();
+        self.is_on_first_try.set(taken.values().any(Due::is_untried_hit));
+        taken
+    }
+
+    pub(super) fn end(&self) {
+        self.is_on_first_try.set(false);
+    }
+
+    /// Whether fragments may be lacking that this holder has yet to try to make.
+    pub(super) fn is_behind(&self) -> bool {
+        self.is_on_first_try.get() || self.due.borrow().values().any(Due::is_untried_hit)
     }
 
     pub(super) fn again(&self, stripe: Stripe, Due { is_hit, pause, .. }: Due) {
-        let later = Due { is_hit, at: Instant::now() + pause, pause: self.longest_pause.min(2 * pause) };
+        let later = Due {
+            is_hit,
+            was_tried: true,
+            at: Instant::now() + pause,
+            pause: self.longest_pause.min(2 * pause),
+        };
         self.due.borrow_mut().entry(stripe).or_insert(later).is_hit |= is_hit;
     }
 
@@ -123,8 +142,14 @@ impl Rounds {
         let mut due = self.due.borrow_mut();
         for stripe in stripes {
             let is_hit = is_hit || due.get(&stripe).is_some_and(|due| due.is_hit);
-            due.insert(stripe, Due { is_hit, at: Instant::now(), pause: INTERVAL });
+            due.insert(stripe, Due { is_hit, was_tried: false, at: Instant::now(), pause: INTERVAL });
         }
+    }
+}
+
+impl Due {
+    fn is_untried_hit(&self) -> bool {
+        self.is_hit && !self.was_tried
     }
 }
 

@@ -43,6 +43,7 @@ pub(super) struct Writer {
     queue: RefCell<WriteQueue<Unwritten>>,
     queued: Rc<Counts>,
     is_flushing: Cell<bool>,
+    has_left_out_parity: Cell<bool>,
     /// The next batch may be due sooner than it was.
     changed: Notify,
     has_progressed: Notify,
@@ -61,6 +62,16 @@ struct Unwritten {
     cached: Cached,
     chunk: ChunkId,
     queued: Rc<Counts>,
+}
+
+/// What has come of one attempt to write a batch.
+#[derive(PartialEq, Eq)]
+enum Outcome {
+    /// Too few fragments were taken to restore the chunks.
+    Unreadable,
+    /// They would not outlast the loss of a host, and could if they were cut anew for the holders that are left.
+    Exposed,
+    Written,
 }
 
 /// One fragment of each chunk of a batch.
@@ -92,6 +103,7 @@ impl Writer {
             queue,
             queued,
             is_flushing,
+            has_left_out_parity: Cell::new(false),
             changed,
             has_progressed,
             unwritten_bytes,
@@ -178,6 +190,11 @@ impl Writer {
         self.is_flushing.get()
     }
 
+    /// Whether it has ever written a batch that the loss of one host would have made unreadable, for want of holders.
+    pub(super) fn has_left_out_parity(&self) -> bool {
+        self.has_left_out_parity.get()
+    }
+
     pub(super) fn queued_chunks(&self) -> usize {
         self.queued.borrow().len()
     }
@@ -215,8 +232,11 @@ impl Writer {
         let (batch, references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {
-                if self.attempt(stripe, batch.clone()).await {
-                    unwritten -= batch.iter().map(|(_, chunk, _)| size(chunk)).sum::<u64>();
+                let outcome = self.attempt(stripe, batch.clone()).await;
+                if outcome != Outcome::Unreadable {
+                    unwritten = bytes - batch.iter().map(|(_, chunk, _)| size(chunk)).sum::<u64>();
+                }
+                if outcome == Outcome::Written {
                     break;
                 }
             }
@@ -237,17 +257,16 @@ impl Writer {
         self.changed.notify_one();
     }
 
-    /// Returns whether enough fragments were taken to restore the chunks.
-    async fn attempt(&self, stripe: Stripe, batch: Vec<(Chunk, ChunkRef, Reference)>) -> bool {
+    async fn attempt(&self, stripe: Stripe, batch: Vec<(Chunk, ChunkRef, Reference)>) -> Outcome {
         let mut holders = self.placer.candidates(stripe, &[]);
         if holders.is_empty() {
-            return false;
+            return Outcome::Unreadable;
         }
         let layout = self.placer.fit(self.layout, &holders);
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
         else {
-            return false;
+            return Outcome::Unreadable;
         };
         let urgency = if self.queue.borrow().is_urgent() { Urgency::Turn } else { Urgency::Background };
         let substitutes = holders.split_off(layout.fragments().len()).len();
@@ -266,15 +285,25 @@ impl Writer {
             false
         });
         let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
-        let is_written = refused <= layout.has_parity().into();
-        if let Some(budget) = self.budget.as_ref().filter(|_| is_written) {
+        if refused > layout.has_parity().into() {
+            return Outcome::Unreadable;
+        }
+        // Repair comes too late if the next host stops as soon as the absent one is back. A flush has no time for this.
+        let narrower = || self.placer.fit(self.layout, &self.placer.candidates(stripe, &[]));
+        if refused > 0 && !self.is_flushing() && narrower().has_parity() {
+            return Outcome::Exposed;
+        }
+        if self.layout.has_parity() && (refused > 0 || !layout.has_parity()) {
+            self.has_left_out_parity.set(true);
+        }
+        if let Some(budget) = &self.budget {
             let bytes: u64 = batch.iter().map(|(_, chunk, _)| u64::from(chunk.bytes)).sum();
             let saved_bytes = batch.iter().map(|(encoded, ..)| encoded.saved_bytes()).sum();
             budget
                 .borrow_mut()
                 .correct(self.layout.cost(bytes), layout.cost(bytes.saturating_sub(saved_bytes)));
         }
-        is_written
+        Outcome::Written
     }
 
     /// Gives `part` to the holder that is `chosen` for it, or to a stand-in with room if the holder would have to evict.

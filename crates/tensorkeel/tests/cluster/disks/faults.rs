@@ -218,7 +218,8 @@ async fn a_host_whose_drives_cannot_be_used_is_written_around_and_reads_the_othe
 
     append(&cluster, 0, "agent", 0..3).await?;
 
-    assert_eq!(fragments(&cluster, 0..3).await?, [3, 0, 3]);
+    // The first chunk was cut for three hosts, and then anew for two.
+    assert_eq!(fragments(&cluster, 0..3).await?, [4, 0, 4]);
     push_out(&cluster, 0).await?;
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
     Ok(())

@@ -26,7 +26,7 @@ async fn with_http(hosts: usize) -> Result<Fixture> {
 }
 
 /// The status and the body of an answer of `host`.
-async fn get(cluster: &Fixture, host: usize, path: &str) -> Result<(u16, String)> {
+pub(crate) async fn get(cluster: &Fixture, host: usize, path: &str) -> Result<(u16, String)> {
     let url = cluster.connect(host).await?.status().await?.url.context("it serves no HTTP")?;
     let (mut stream, mut response) = (TcpStream::connect(url.replace("http://", "")).await?, String::new());
     stream.write_all(format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").as_bytes()).await?;

@@ -1,7 +1,7 @@
 //! The procedures of `docs/runbook.md`, carried out with its commands. Replacing an etcd member is in `operator`.
 
 mod certificates;
-mod clocks;
+pub(crate) mod clocks;
 pub(crate) mod restores;
 mod unlisted;
 mod upgrades;

@@ -1,0 +1,45 @@
+//! A rolling restart misses nothing, not even what was written during it.
+
+use super::*;
+use crate::runbook::clocks::get;
+
+#[tokio::test]
+async fn what_is_written_while_a_host_is_away_outlasts_the_next_without_a_repair() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    cluster.terminate(1).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+
+    cluster.terminate(2).await?;
+
+    assert_eq!(read(&cluster, 0, "agent").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn one_of_two_hosts_stops_only_once_the_other_has_what_was_written_without_it() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(2) }).await?;
+    cluster.terminate(1).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    cluster.restart(1, false).await?;
+
+    cluster.terminate(0).await?;
+
+    assert_eq!(fragments(&cluster, [1]).await?, [3]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_host_answers_that_it_is_ready_only_once_it_has_found_its_fragments() -> Result<()> {
+    let options = ClusterOptions { http: Some("127.0.0.1:0".into()), ..with_disks(1) };
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..options }).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..1, 256 << 10)).await?;
+    written(&cluster, 0).await?;
+    cluster.kill(0).await?;
+    cluster.restart(0, false).await?;
+
+    eventually("it is ready", async || Ok(get(&cluster, 0, "/readyz").await?.0 == 200)).await?;
+
+    assert!(!cluster.clients[0].remains("host-0").await?.is_opening_drives);
+    Ok(())
+}

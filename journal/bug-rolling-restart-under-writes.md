@@ -1,0 +1,14 @@
+# A rolling restart missed what was written during it
+
+**How it showed.** On four hosts, a session was appended to while one was away. That one came back, the next was stopped, and the session was missed.
+
+**Cause.** A batch counted as written with three of its four fragments, and the fourth was left to a repair for which nothing waited.
+On two hosts everything that is written meanwhile has one copy. And a node was ready before it had opened its drives.
+
+**Fix.** A batch of which a fragment finds no holder is cut anew for the holders that are left, if those are at least two. So it outlasts the next host without any repair.
+A node that has had to write without parity, and gets SIGTERM, first finishes the round of repair that a change among the members has begun, for up to 20 s. `/readyz` waits for the drives.
+
+**Test.** The three in `disks::restarts`. `a_host_whose_drives_cannot_be_used_is_written_around_and_reads_the_others` counts one more fragment on each holder, since its first chunk is cut anew.
+
+**Cost.** While a host is away and none can stand in, each writer writes its batches of one moment in every 10 s twice, and both forms stay.
+On two hosts, a stop soon after the other's return can take up to 20 s. A repair that takes longer still leaves misses for as long as the stopped host is away. A restarted node gets turns later, by the time that its drives take to open.
