@@ -19,6 +19,7 @@ use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage,
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, References, Stored};
 use tensorkeel_transport::Urgency;
+use tokio::sync::Notify;
 use tracing::{error, info, warn};
 
 use super::wire::{Put, Reason, Receipt, Refusal};
@@ -52,6 +53,8 @@ pub(super) struct Holder {
     arriving_bytes: AtomicU64,
     given_up: AtomicU32,
     has_found_all: AtomicBool,
+    /// For the sweep.
+    pub(super) has_written: Notify,
 }
 
 #[derive(Default)]
@@ -96,6 +99,7 @@ impl Holder {
             arriving_bytes,
             given_up,
             has_found_all,
+            has_written: Notify::new(),
         });
         let holder = this.clone();
         match options {
@@ -399,6 +403,7 @@ impl Holder {
             Reason::Overflow | Reason::Handover | Reason::Upkeep => self.write_if_room(drives, records, 2),
         };
         self.writes.fetch_sub(1, Ordering::Relaxed);
+        self.has_written.notify_one();
         written
     }
 

@@ -11,10 +11,11 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkId, SessionId, Stamp};
+use tensorkeel_disk::Usage;
 use tensorkeel_protocol::disk::{Listing, SweepPace};
 use tensorkeel_protocol::state::ShardState;
 use tensorkeel_transport::Channel;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::holder::Holder;
 use crate::clock::Clock;
@@ -74,8 +75,9 @@ impl Sweep {
 
     async fn pause(&self, pace: SweepPace) {
         let began = Instant::now();
-        while let Some(wait) = pace.wait(began.elapsed(), self.holder.usage().written_bytes) {
-            sleep(wait).await;
+        let wait = |usage: Usage| pace.wait(began.elapsed(), usage.written_bytes, usage.used_bytes);
+        while let Some(wait) = wait(self.holder.usage()) {
+            drop(timeout(wait, self.holder.has_written.notified()).await);
         }
     }
 
