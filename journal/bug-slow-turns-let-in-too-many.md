@@ -9,7 +9,6 @@ for appends. Five views of 6 MiB and a sixth fetch filled 32 MiB, so no turn cou
 
 **Test.** `a_view_counts_for_longer_if_the_fetch_that_waits_would_leave_no_room_for_appends`. With six copies of the cluster test on two cores of a loaded machine, 3 of 48 runs failed before and none of 48 after.
 
-**What remains.** With twelve copies on two cores, 57 of 72 failed before and 41 of 72 after. Of those, 33 reached the documented limit of the wait for admission, and 7 still had a fetch refused.
-In one, a session's last block was missed afterwards, as also happened before. Neither of these two was traced. Likely causes are the lapse after 5 s, and an eviction after 4 s of waiting for moves.
+**What remained** is in [the sequel](bug-turns-fail-on-a-starved-host.md).
 
 **Cost.** A fetch that does not fit beside a newly kept view waits for up to 4.5 s instead of 1 s, and then gets `Full` if other turns have ended meanwhile.

@@ -7,7 +7,7 @@ Five hosts have 24 MiB each, links of 12 MB/s and drives of 8 MB/s. 96 conversat
 goes to any host, resolves its keys, releases them, and puts what it missed and two blocks more.
 """
 
-# Seconds: 60
+# Seconds: 120
 
 import random
 import threading
@@ -45,7 +45,7 @@ def main():
     rates = {"disk": "96MiB", "disk_rate": "8MB", "node_args": ["--link-rate=12MB"]}
     with tk.LocalCluster(hosts=5, memory="24MiB", metadata_members=1, **rates) as cluster:
         caches = [cluster.connect(host).cache(NAMESPACE) for host in range(5)]
-        failed, end = threading.Event(), time.monotonic() + 60
+        failed, end = threading.Event(), time.monotonic() + 120
         with ThreadPoolExecutor(CONVERSATIONS) as pool:
             list(pool.map(lambda number: converse(caches, number, failed, end), range(CONVERSATIONS)))
         return int(failed.is_set())

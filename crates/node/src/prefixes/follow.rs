@@ -50,6 +50,10 @@ pub(super) struct Followed {
 type Leads = Vec<(KeyId, HashMap<usize, usize>)>;
 
 impl Followed {
+    pub(super) fn has_ticket(&self) -> bool {
+        self.admitted.is_some()
+    }
+
     /// The chunks that it keeps here.
     pub(super) fn arrived(&self) -> impl Iterator<Item = Chunk> {
         self.requested.values().filter_map(|(_, arrival)| arrival.as_ref()?.peek()?.ok())
@@ -81,9 +85,14 @@ impl Search<'_> {
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
-            let (fetching, in_use) = self.prefixes.sessions.enter_search(&chain(*head));
+            let (fetching, in_use) = self.prefixes.sessions.enter_search(&chain(*head), self.reach() as u32);
             let has_let_go = fetching.is_waiting() && self.let_go();
-            self.purpose = self.prefixes.sessions.admit_search(&fetching, self.purpose, self.deadline).await;
+            let admitted = self.prefixes.sessions.admit_search(&fetching, self.purpose, self.deadline).await;
+            let Some(purpose) = admitted else {
+                (self.is_full, self.was_kept_out) = (true, true);
+                return false;
+            };
+            self.purpose = purpose;
             self.followed.admitted = Some(fetching);
             self.sessions.push(in_use);
             if has_let_go {
@@ -154,6 +163,13 @@ impl Search<'_> {
             .for_each(|chain| add(chain, None));
         self.last_chain().into_iter().for_each(|chain| add(chain, None));
         leads
+    }
+
+    /// The furthest that it can get, as far as its lookups show.
+    fn reach(&self) -> usize {
+        let later = self.listings.range(self.len..).rev();
+        let unknown = later.take_while(|(_, listing)| listing.chain.is_none() && listing.places.is_empty());
+        unknown.last().map_or(self.query.keys.len(), |(position, _)| *position)
     }
 
     /// Some later positions, most of them near the end. Each costs a question, so a turn at home has none.

@@ -25,7 +25,7 @@ use super::message::Listing;
 use super::recent::Found;
 use crate::engines::{Engine, Feed, Missed};
 use crate::sessions::{InUse, Part};
-use crate::store::Purpose;
+use crate::store::{Purpose, Ticket};
 
 /// The most keys that are looked up at once.
 pub(super) const MAX_LOOKUP_KEYS: usize = 1024;
@@ -35,6 +35,11 @@ pub(super) const SLICE: Duration = Duration::from_millis(1);
 const ROOM_WAIT: Duration = Duration::from_secs(4);
 /// and between two attempts.
 const ROOM_RETRY: Duration = Duration::from_millis(100);
+/// How long it waits at its start for a reservation that needs the memory of views.
+const YIELD_WAIT: Duration = Duration::from_secs(2);
+
+/// What lasts as long as the views of a search: the named sessions that some blocks are from, and its own record.
+type Guard = (Vec<InUse>, Option<Ticket>);
 
 /// A search under way.
 pub(super) struct Search<'a> {
@@ -50,6 +55,8 @@ pub(super) struct Search<'a> {
     pub(super) is_shed: bool,
     /// The next block exists, but there was no room for it.
     pub(super) is_full: bool,
+    /// It has waited for that in vain already, to be admitted.
+    pub(super) was_kept_out: bool,
     /// How many have been found.
     pub(super) len: usize,
     /// Those blocks, pinned, if they are fetched.
@@ -71,8 +78,8 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let (parts, missed, sessions) = self.fetch(query, None, purpose, deadline).await?;
-        Ok(View { missed: missed.blocks, shed: missed.is_shed, ..engine.view(parts, sessions)? })
+        let (parts, missed, guard) = self.fetch(query, None, purpose, deadline).await?;
+        Ok(View { missed: missed.blocks, shed: missed.is_shed, ..engine.view(parts, guard)? })
     }
 
     /// The first view of what [`Self::resolve`] would give in one.
@@ -86,7 +93,7 @@ impl Prefixes {
         let wanted = query.keys.len() as u32;
         let fetch = async move |feed| {
             let fetched = self.fetch(&query, Some(&feed), purpose, deadline).await;
-            feed.end(fetched.map(|(_, missed, sessions)| (missed, sessions)));
+            feed.end(fetched.map(|(_, missed, guard)| (missed, guard)));
         };
         engine.stream(wanted, fetch).await
     }
@@ -95,18 +102,24 @@ impl Prefixes {
         self.search(query, false, None, Purpose::Turn, deadline).await.len as u32
     }
 
-    /// The blocks, how many were missed, and the named sessions that some are from.
+    /// The blocks, and how many were missed.
     async fn fetch(
         &self,
         query: &Query,
         feed: Option<&Feed>,
         purpose: Purpose,
         deadline: Instant,
-    ) -> Result<(Vec<Part>, Missed, Vec<InUse>)> {
-        let Search { len, parts, sessions, is_shed, is_full, .. } =
+    ) -> Result<(Vec<Part>, Missed, Guard)> {
+        let memory = self.store.memory();
+        if memory.holds_views_back() {
+            let now = Instant::now();
+            let until = now + YIELD_WAIT.min(deadline.saturating_duration_since(now) / 4);
+            Box::pin(memory.yield_to_reservations(until)).await;
+        }
+        let Search { len, parts, sessions, followed, is_shed, is_full, .. } =
             self.search(query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
-        self.store.memory().touch_read(chunks());
+        memory.touch_read(chunks());
         if is_full && len < query.keys.len() {
             return Err(Error::Full(format!("there is no room here for more than {len} of these blocks")));
         }
@@ -114,7 +127,9 @@ impl Prefixes {
             let found = Found { chunks: chunks().collect(), last_block: last.end - 1 };
             self.recent.borrow_mut().insert(KeyId::of(&query.namespace, missed.as_bytes()), found);
         }
-        Ok((parts, Missed::new((query.keys.len() - len) as u32, is_shed), sessions))
+        let bytes = parts.iter().map(|(chunk, _)| u64::from(chunk.bytes())).sum();
+        let record = (bytes > 0 && !followed.has_ticket()).then(|| memory.note_view(bytes));
+        Ok((parts, Missed::new((query.keys.len() - len) as u32, is_shed), (sessions, record)))
     }
 
     /// Whatever has been found by `deadline` is still a prefix.
@@ -136,6 +151,7 @@ impl Prefixes {
             purpose,
             is_shed: false,
             is_full: false,
+            was_kept_out: false,
             len: 0,
             parts,
             sessions,
@@ -158,7 +174,7 @@ impl Search<'_> {
             self.follow_leads().await;
             // What could not fit even alone cannot be had, however long it waits.
             self.is_full &= !self.is_done() && !self.fills_its_room();
-            if !self.is_full {
+            if !self.is_full || self.was_kept_out {
                 return;
             }
             let now = Instant::now();

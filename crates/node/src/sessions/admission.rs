@@ -7,17 +7,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tensorkeel_core::{Result, SessionId};
+use tensorkeel_protocol::copies::SessionCopy;
 use tensorkeel_protocol::residency::Demand;
 use tokio::time::Instant;
 
 use super::Sessions;
 use super::holdings::{Holdings, InUse, is_resident};
 use crate::engines::{Place, Places};
-use crate::store::{Purpose, Ticket};
+use crate::store::{Cached, Purpose, Ticket};
 
 /// The longest wait for others' fetches,
 const FETCH_WAIT: Duration = Duration::from_secs(4);
-/// and for their views.
+/// and for their views, if the caller has a limit. Any other waits for half of its time.
 const VIEW_WAIT: Duration = Duration::from_secs(2);
 /// One that has waited for fetches still waits this long for views.
 const LEAST_VIEW_WAIT: Duration = Duration::from_millis(500);
@@ -39,27 +40,56 @@ pub(crate) struct Fetching {
 
 impl Sessions {
     /// Queues a search by keys that will fetch from `chain`. The ticket lasts while the use does.
-    pub(crate) fn enter_search(&self, chain: &SessionId) -> (Fetching, InUse) {
-        (self.holdings.enter(chain, u32::MAX), InUse::new(&self.holdings, chain))
+    ///
+    /// Later chains may take it on to so many `blocks`, which count as being like those of this one.
+    pub(crate) fn enter_search(&self, chain: &SessionId, blocks: u32) -> (Fetching, InUse) {
+        let further = |copy: &SessionCopy<Cached>| {
+            let len = copy.handle().len;
+            copy.listed_bytes() / u64::from(len.max(1)) * u64::from(blocks.saturating_sub(len))
+        };
+        let further_bytes = self.holdings.with_copy(chain, further).unwrap_or(0);
+        (self.holdings.enter_with(chain, u32::MAX, further_bytes), InUse::new(&self.holdings, chain))
     }
 
-    /// Waits until that search may fetch.
+    /// Waits until that search may fetch, which may be never: the caller must bound this by `deadline`.
     ///
-    /// It cannot be refused, so one whose time is up goes on. That overfills memory, so without a limit it first waits
-    /// for half of its time.
-    pub(crate) async fn admit_search(&self, call: &Fetching, purpose: Purpose, deadline: Instant) -> Purpose {
-        if purpose == Purpose::Turn {
-            let now = Instant::now();
-            Box::pin(call.shared.ticket.wait(now + deadline.saturating_duration_since(now) / 2)).await;
+    /// One with a limit goes on when its time is up, and fetches what is still worth it. Any other would overfill
+    /// memory, so after half of its time it goes first instead. It is `None` if views have kept it out to the end.
+    pub(crate) async fn admit_search(
+        &self,
+        call: &Fetching,
+        purpose: Purpose,
+        deadline: Instant,
+    ) -> Option<Purpose> {
+        let ticket = &call.shared.ticket;
+        if purpose != Purpose::Turn || !ticket.is_waiting() {
+            return Some(self.holdings.admit(call, purpose, deadline).await.unwrap_or(purpose));
         }
-        self.holdings.admit(call, purpose, deadline).await.unwrap_or(purpose)
+        let began = Instant::now();
+        let eighths = |count: u32| began + deadline.saturating_duration_since(began) / 8 * count;
+        Box::pin(ticket.wait(eighths(4))).await;
+        ticket.mark_overdue();
+        Box::pin(ticket.wait(eighths(5))).await;
+        if ticket.time_out().is_err() {
+            Box::pin(ticket.wait(eighths(7))).await;
+            if ticket.is_waiting() && ticket.is_held_by_views() {
+                return None;
+            }
+            Box::pin(ticket.wait(deadline)).await;
+        }
+        // Fetches that outlast its timeout are no different from its own doing so.
+        if ticket.is_waiting() { std::future::pending().await } else { Some(purpose) }
     }
 }
 
 impl Holdings {
     /// Queues a call that will gather the first `blocks` blocks of the local copy.
     pub(super) fn enter(self: &Rc<Self>, session: &SessionId, blocks: u32) -> Fetching {
-        let (mut demand, mut at_stake) = (Demand { bytes: 0, absent_bytes: 0 }, 0);
+        self.enter_with(session, blocks, 0)
+    }
+
+    fn enter_with(self: &Rc<Self>, session: &SessionId, blocks: u32, further_bytes: u64) -> Fetching {
+        let (mut demand, mut at_stake) = (Demand { bytes: further_bytes, absent_bytes: 0 }, 0);
         self.with_copy(session, |copy| {
             for (chunk, held) in copy.prefix(blocks).zip(copy.chunks()) {
                 demand.bytes += u64::from(chunk.bytes);
@@ -126,7 +156,11 @@ impl Holdings {
             Box::pin(ticket.wait(until)).await;
             ticket.pass_fetches();
         }
-        Box::pin(ticket.wait(within(VIEW_WAIT.max(began.elapsed() + LEAST_VIEW_WAIT)))).await;
+        let limit = match purpose {
+            Purpose::Turn => Duration::MAX,
+            _ => VIEW_WAIT.max(began.elapsed() + LEAST_VIEW_WAIT),
+        };
+        Box::pin(ticket.wait(within(limit))).await;
         ticket.time_out().map(|()| purpose)
     }
 }

@@ -13,6 +13,7 @@
 //! quarter of memory, since the requests of one conversation all put the same blocks, and then wait for each other.
 //!
 //! A ticket lapses if its view is kept, so an engine that releases nothing holds others up only once.
+//! Fetches that would not fit beside such views go one at a time.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -32,6 +33,8 @@ const BRIEF_DIVISOR: u64 = 32;
 const LAPSE: Duration = Duration::from_secs(1);
 /// but no later than this after its fetch.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
+/// An engine that has held a view for this long is not expected to release it soon.
+const USUAL_HOLD: Duration = Duration::from_secs(2);
 
 /// Puts rank above every session, and so in the order of their arrival.
 const PUT_RANK: Reverse<u64> = Reverse(u64::MAX);
@@ -40,9 +43,15 @@ const PUT_RANK: Reverse<u64> = Reverse(u64::MAX);
 pub struct Admission {
     capacity_bytes: u64,
     /// The largest first.
-    waiting: BTreeMap<TicketId, (Time, Demand)>,
+    waiting: BTreeMap<TicketId, Waiting>,
     admitted: BTreeMap<TicketId, Admitted>,
     admitted_bytes: u64,
+    /// The sizes of those that have lapsed, and may still be pinned.
+    lapsed: BTreeMap<TicketId, u64>,
+    /// All that was pinned when one of them last lapsed although memory was short. They may share blocks, so it bounds their sum.
+    pub(super) pinned_bytes: u64,
+    /// Those without a ticket, the oldest first.
+    views: BTreeMap<u64, (Time, u64)>,
     last_id: u64,
     last_departure: Time,
     /// What the last poll gave, unless something has changed since. Every waiter polls, and only the first has to work.
@@ -64,6 +73,16 @@ pub struct Demand {
     pub absent_bytes: u64,
 }
 
+#[derive(Clone, Copy)]
+struct Waiting {
+    since: Time,
+    demand: Demand,
+    /// It has much to fetch, and still waits for others' fetches.
+    is_behind_fetches: bool,
+    /// It goes before the turns that are not.
+    is_overdue: bool,
+}
+
 struct Admitted {
     demand: Demand,
     /// When its fetch ended.
@@ -78,6 +97,9 @@ impl Admission {
             waiting,
             admitted,
             admitted_bytes: 0,
+            lapsed: BTreeMap::new(),
+            pinned_bytes: 0,
+            views: BTreeMap::new(),
             last_id: 0,
             last_departure,
             polled: None,
@@ -96,7 +118,7 @@ impl Admission {
         {
             self.admit(id, demand);
         } else {
-            self.waiting.insert(id, (now, demand));
+            self.wait(now, id, demand);
             self.poll(now);
         }
         id
@@ -109,9 +131,33 @@ impl Admission {
         }
         (self.last_id, self.polled) = (self.last_id + 1, None);
         let id = TicketId(PUT_RANK, self.last_id);
-        self.waiting.insert(id, (now, Demand { bytes, absent_bytes: 0 }));
+        self.wait(now, id, Demand { bytes, absent_bytes: 0 });
         self.poll(now);
         Some(id)
+    }
+
+    fn wait(&mut self, since: Time, id: TicketId, demand: Demand) {
+        let is_behind_fetches = self.is_fetching(&demand);
+        self.waiting.insert(id, Waiting { since, demand, is_behind_fetches, is_overdue: false });
+    }
+
+    /// A view of `bytes` has been given without a ticket, since all of it was here. It lasts until it [leaves](Self::leave).
+    ///
+    /// It keeps nobody out, since many such views are of the same blocks.
+    pub fn note_view(&mut self, now: Time, bytes: u64) -> TicketId {
+        self.last_id += 1;
+        self.views.insert(self.last_id, (now, bytes));
+        TicketId(Reverse(bytes), self.last_id)
+    }
+
+    /// What turns pin that will probably end soon. The largest is left out, since it may be the asker's own.
+    pub(super) fn passing_bytes(&self, now: Time) -> u64 {
+        let is_recent = |since: Time| now.since(since) < USUAL_HOLD;
+        let turns = self.admitted.iter().filter(|(id, it)| !id.is_put() && it.fetched.is_none_or(is_recent));
+        let views = self.views.values().rev().take_while(|(since, _)| is_recent(*since));
+        let sizes = turns.map(|(_, it)| it.demand.bytes).chain(views.map(|(_, bytes)| *bytes));
+        let (sum, largest) = sizes.fold((0, 0), |(sum, largest), bytes| (sum + bytes, bytes.max(largest)));
+        sum - largest
     }
 
     /// Whether it has yet to be let in.
@@ -121,8 +167,9 @@ impl Admission {
 
     /// What the turns that wait ahead of it will fetch, if it has to wait for them.
     pub fn absent_bytes_ahead(&self, id: TicketId) -> Option<u64> {
-        self.waiting.get(&id).filter(|(_, demand)| self.is_fetching(demand))?;
-        Some(self.waiting.range(..id).map(|(_, (_, demand))| demand.absent_bytes).sum())
+        self.waiting.get(&id).filter(|it| it.is_behind_fetches)?;
+        let ahead = self.waiting.range(..id).filter(|(_, it)| it.is_behind_fetches);
+        Some(ahead.map(|(_, it)| it.demand.absent_bytes).sum())
     }
 
     /// Whether it is views more than fetches that keep turns waiting. A miss would then save no time, since the blocks
@@ -133,26 +180,32 @@ impl Admission {
 
     /// How much it stands for, until it lapses or leaves.
     pub fn bytes(&self, id: TicketId) -> Option<u64> {
-        let waiting = || self.waiting.get(&id).map(|(_, demand)| demand.bytes);
+        let waiting = || self.waiting.get(&id).map(|it| it.demand.bytes);
         self.admitted.get(&id).map(|it| it.demand.bytes).or_else(waiting)
     }
 
     /// It waits for others' fetches no longer, only for memory.
     pub fn pass_fetches(&mut self, id: TicketId) {
         self.polled = None;
-        self.waiting.entry(id).and_modify(|(_, demand)| demand.absent_bytes = 0);
+        self.waiting.entry(id).and_modify(|it| it.is_behind_fetches = false);
+    }
+
+    /// It has waited for so long that it goes before larger turns, in the order of arrival.
+    pub fn mark_overdue(&mut self, id: TicketId) {
+        self.polled = None;
+        self.waiting.entry(id).and_modify(|it| (it.is_behind_fetches, it.is_overdue) = (false, true));
     }
 
     /// Its time is up. It is let in regardless if no turn has ended meanwhile, since a retry would fare no better.
     pub fn time_out(&mut self, id: TicketId) {
-        if self.waiting.get(&id).is_some_and(|(since, _)| self.last_departure <= *since) {
+        if self.waiting.get(&id).is_some_and(|it| self.last_departure <= it.since) {
             self.polled = None;
             self.promote(id);
         }
     }
 
     fn promote(&mut self, id: TicketId) {
-        if let Some((_, demand)) = self.waiting.remove(&id) {
+        if let Some(Waiting { demand, .. }) = self.waiting.remove(&id) {
             self.admit(id, demand);
         }
     }
@@ -172,8 +225,14 @@ impl Admission {
 
     /// It pins nothing any more, or has gone without being let in.
     pub fn leave(&mut self, now: Time, id: TicketId) {
+        if self.views.remove(&id.1).is_some() {
+            return;
+        }
         self.polled = None;
         self.waiting.remove(&id);
+        if self.lapsed.remove(&id).is_some() && self.lapsed.is_empty() {
+            self.pinned_bytes = 0;
+        }
         if let Some(Admitted { demand, .. }) = self.admitted.remove(&id) {
             (self.admitted_bytes, self.last_departure) = (self.admitted_bytes - demand.bytes, now);
         }
@@ -191,8 +250,10 @@ impl Admission {
         }
         let shortage = self.last_shortage;
         let lapse = |it: &Admitted| it.lapse(shortage);
-        let lapsed = self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now));
-        self.admitted_bytes -= lapsed.map(|(_, it)| it.demand.bytes).sum::<u64>();
+        for (id, it) in self.admitted.extract_if(.., |_, it| lapse(it).is_some_and(|lapse| lapse <= now)) {
+            self.admitted_bytes -= it.demand.bytes;
+            self.lapsed.insert(id, it.demand.bytes);
+        }
 
         if self.admit_puts() {
             self.admit_turns();
@@ -205,7 +266,7 @@ impl Admission {
         if self.polled.is_some_and(|due| due.is_none_or(|due| now < due)) {
             return None;
         }
-        let waiting_bytes: u64 = self.waiting.values().map(|(_, demand)| demand.absent_bytes).sum();
+        let waiting_bytes: u64 = self.waiting.values().map(|it| it.demand.absent_bytes).sum();
         let is_due = |it: &Admitted| it.lapse(self.last_shortage).is_some_and(|lapse| lapse <= now);
         (waiting_bytes > 0 && self.admitted.values().any(is_due)).then(|| {
             let fetching = self.admitted.values().filter(|it| it.fetched.is_none());
@@ -216,7 +277,7 @@ impl Admission {
 
     /// Returns whether turns may follow. They may not while a put waits for their memory.
     fn admit_puts(&mut self) -> bool {
-        while let Some((&id, &(_, Demand { bytes, .. }))) = self.waiting.first_key_value()
+        while let Some((&id, &Waiting { demand: Demand { bytes, .. }, .. })) = self.waiting.first_key_value()
             && id.is_put()
         {
             let puts = self.admitted.iter().take_while(|(id, _)| id.is_put());
@@ -234,24 +295,31 @@ impl Admission {
 
     fn admit_turns(&mut self) {
         let mut fetching_bytes = self.fetching_bytes();
-        let waiting =
-            self.waiting.iter().filter(|(id, _)| !id.is_put()).map(|(id, (_, demand))| (*id, *demand));
-        let (fetches, others): (Vec<_>, Vec<_>) = waiting.partition(|(_, demand)| self.is_fetching(demand));
+        let waiting = self.waiting.iter().filter(|(id, _)| !id.is_put()).map(|(id, it)| (*id, *it));
+        let (fetches, mut others): (Vec<_>, Vec<_>) = waiting.partition(|(_, it)| it.is_behind_fetches);
+        others.sort_by_key(|(id, it)| if it.is_overdue { id.1 } else { u64::MAX });
+        // A fetch needs memory that views have left, however old they are. One that is alone may try regardless.
+        let kept_bytes = self.pinned_bytes.min(self.lapsed.values().sum());
+        let fits = |this: &Self, id, demand: Demand| {
+            let is_bound = this.is_fetching(&demand) && !this.admitted.is_empty();
+            this.fits(this.admitted_bytes + if is_bound { kept_bytes } else { 0 }, id, demand.bytes)
+        };
         let mut all_fit = true;
-        for (id, Demand { bytes, .. }) in others {
-            if self.fits(self.admitted_bytes, id, bytes) {
+        for (id, Waiting { demand: demand @ Demand { bytes, .. }, is_overdue, .. }) in others {
+            if fits(self, id, demand) {
                 self.promote(id);
-            } else if self.fits(self.admitted_bytes - fetching_bytes, id, bytes) {
+                fetching_bytes += if self.is_fetching(&demand) { bytes } else { 0 };
+            } else if !is_overdue && self.fits(self.admitted_bytes - fetching_bytes, id, bytes) {
                 // It waits for a fetch to end, which is too long to hold up smaller turns.
                 all_fit = false;
             } else {
                 return;
             }
         }
-        for (id, Demand { bytes, .. }) in fetches {
+        for (id, Waiting { demand: demand @ Demand { bytes, .. }, .. }) in fetches {
             let has_share =
                 fetching_bytes == 0 || fetching_bytes + bytes <= self.capacity_bytes / FETCHING_DIVISOR;
-            if !(all_fit && has_share && self.fits(self.admitted_bytes, id, bytes)) {
+            if !(all_fit && has_share && fits(self, id, demand)) {
                 return;
             }
             self.promote(id);
@@ -378,6 +446,18 @@ mod tests {
         admission.time_out(second);
 
         assert_eq!([first, second].map(|id| admission.is_waiting(id)), [false, true]);
+    }
+
+    #[test]
+    fn a_turn_that_is_overdue_goes_before_larger_ones() {
+        let mut admission = Admission::new(80);
+        let [first, small, large] = [70, 20, 60].map(|bytes| enter(&mut admission, absent(bytes)));
+        admission.mark_overdue(small);
+
+        admission.leave(START, first);
+        admission.poll(START);
+
+        assert_eq!([small, large].map(|id| admission.is_waiting(id)), [false, true]);
     }
 
     #[test]

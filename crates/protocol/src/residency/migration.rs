@@ -61,7 +61,7 @@ pub(super) struct Migration {
     growing: Vec<Arc<SessionId>>,
     /// The sessions that have just been moved here, and when.
     arrived: VecDeque<(SessionId, Time)>,
-    /// When a move from or to this node last ended.
+    /// When a move from or to this node last ended, or a round last found that a turn's view keeps a session here.
     last_move: Option<Time>,
     /// A turn waited for the last round. One that works ahead leaves the peers more room, and so may give up sooner.
     was_awaited: bool,
@@ -78,6 +78,8 @@ struct Candidate {
     bytes: u64,
     last_use: u64,
     is_pinned: bool,
+    /// Some of it could be evicted.
+    is_exposed: bool,
     is_chain: bool,
 }
 
@@ -101,6 +103,11 @@ impl Migration {
             rounds: 0,
             refused: Vec::new(),
         }
+    }
+
+    /// Whether any session is on its way out. Its transfer pins it.
+    pub(super) fn is_moving(&self) -> bool {
+        !self.moving.is_empty()
     }
 
     pub(super) fn watermark_bytes(&self) -> u64 {
@@ -198,6 +205,15 @@ impl Migration {
         let is_passed_over =
             |it: &&Candidate| is_growing(&it.session) && could_move(it) && most >= it.bytes + margin;
         self.growing = idle.iter().chain(&busy).filter(is_passed_over).map(|it| it.session.clone()).collect();
+        // What a turn has just appended is not in its view. It can move with the rest once that is released.
+        let is_in_a_turn = |it: &Candidate| it.is_pinned && it.is_exposed && !it.is_chain;
+        if is_awaited
+            && self.peers_have_capacity
+            && !only_chains
+            && idle.iter().chain(&busy).any(|it| is_in_a_turn(it) && most >= it.bytes + margin)
+        {
+            self.last_move = self.last_move.max(Some(began));
+        }
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
         busy.retain(|it| is_awaited && self.moving.is_empty() && self.peers_have_capacity && may_move(it));
         idle.retain(may_move);
@@ -290,6 +306,7 @@ fn candidates<P: Payload, T>(
                 known.bytes += bytes;
                 known.last_use = known.last_use.max(last_use);
                 known.is_pinned |= is_pinned;
+                known.is_exposed |= !is_pinned;
             }
             MAX_CANDIDATES.. if seen_bytes >= enough_bytes => break,
             _ => {
@@ -299,6 +316,7 @@ fn candidates<P: Payload, T>(
                     bytes,
                     last_use,
                     is_pinned,
+                    is_exposed: !is_pinned,
                     is_chain,
                 })));
             }

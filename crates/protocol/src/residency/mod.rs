@@ -37,6 +37,8 @@ const WRITE_WAIT: Duration = Duration::from_secs(3);
 const VIEW_LIFETIMES: u32 = 5;
 /// For compaction before sessions are moved too, and for memory that a transfer holds for a moment.
 const BRIEF_WAIT: Duration = Duration::from_millis(200);
+/// For memory that other turns have only just pinned, or that is on its way to another node.
+const PASSING_WAIT: Duration = Duration::from_secs(4);
 /// For compaction, if no session can move.
 const COMPACTION_WAIT: Duration = Duration::from_secs(1);
 /// Evictions are the rule once only copies of this fraction of the memory have gone, with no gap of [`CALM`].
@@ -130,6 +132,8 @@ struct Waiter<R> {
     wait: (Wait, Time),
     /// Compaction goes on for it, whatever else it waits for.
     compacts: bool,
+    /// `since` is when its wait for turns ended.
+    is_renewed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,6 +141,8 @@ enum Wait {
     Compaction,
     Migration,
     Release,
+    /// For turns in flight to end.
+    Turns,
 }
 
 enum Attempt<G> {
@@ -178,8 +184,10 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// in do not fit beside what is pinned: they would be refused, and so would the appends that end the other turns.
     pub fn admission_at(&mut self, now: Time) -> &mut Admission {
         if let Some(bytes) = self.admission.needed_after_lapse(now)
-            && !self.could_grant(&Claim { bytes, is_urgent: true, ..Claim::default() })
+            && let (lacking @ 1.., _) =
+                self.unreachable_bytes(&Claim { bytes, is_urgent: true, ..Claim::default() })
         {
+            self.admission.pinned_bytes = self.allocator.capacity_bytes().saturating_sub(bytes - lacking);
             self.admission.last_shortage = now;
         }
         &mut self.admission
@@ -193,7 +201,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     /// The same for a caller who has been waiting `since` earlier. The limits on its waits count from then.
     pub fn reserve_since(&mut self, now: Time, since: Time, request: A::Request, claim: Claim) {
         let evicted_bytes = self.evicted_bytes;
-        self.serve(now, Waiter { request, claim, since, wait: (Wait::Release, now), compacts: false });
+        let wait = (Wait::Release, now);
+        self.serve(now, Waiter { request, claim, since, wait, compacts: false, is_renewed: false });
         if self.evicted_bytes > evicted_bytes {
             self.serve_waiters(now);
         }
@@ -300,6 +309,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         self.waiters.iter().map(due).chain(next_round).min()
     }
 
+    /// Whether views that need no ticket should wait. They would pin again what a reservation waits to see released.
+    pub fn holds_views_back(&self) -> bool {
+        self.waits_for(Wait::Turns)
+    }
+
     /// How much this node could take without evicting more than spares and replicas.
     pub fn available_bytes(&self) -> u64 {
         let awaited: u64 = self.waiters.iter().map(|waiter| waiter.claim.bytes).sum();
@@ -344,6 +358,10 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     fn serve(&mut self, now: Time, mut waiter: Waiter<A::Request>) {
+        // What those turns have released may be only copies, and nothing has been tried yet to spare them.
+        if waiter.wait.0 == Wait::Turns && !waiter.is_renewed && self.could_grant(&waiter.claim) {
+            (waiter.since, waiter.is_renewed) = (now, true);
+        }
         let attempt = self.attempt(now, &waiter);
         if waiter.claim.is_urgent && !matches!(attempt, Attempt::Granted(_)) {
             self.admission.last_shortage = now;
@@ -375,11 +393,11 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         // A request that cannot be met must not cost anybody their blocks.
         if let (lacking @ 1.., leaving) = self.unreachable_bytes(claim) {
             let will_come = leaving + self.leaving_bytes(now) >= lacking;
-            return self.wait_or_refuse(
-                now,
-                claim,
-                *since + if will_come { self.release_wait } else { BRIEF_WAIT },
-            );
+            let until = *since + if will_come { self.release_wait } else { BRIEF_WAIT };
+            return match self.wait_or_refuse(now, claim, until) {
+                Attempt::Refused => self.wait_for_passing(now, claim, *since, lacking),
+                waits => waits,
+            };
         }
         let (mut cursor, mut may_lose, mut may_lose_sessions) = (claim.cursor(), false, false);
         loop {
@@ -483,6 +501,19 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         match claim.is_urgent && now < until && claim.bytes <= self.allocator.capacity_bytes() {
             true => Attempt::Waits(Wait::Release, until),
             false => Attempt::Refused,
+        }
+    }
+
+    /// A claim that lacks only what will soon be unpinned goes on waiting. Whether that is still so is asked now and then.
+    fn wait_for_passing(&self, now: Time, claim: &Claim, since: Time, lacking: u64) -> Attempt<A::Grant> {
+        let reason = match self.admission.passing_bytes(now) >= lacking {
+            true => Wait::Turns,
+            false if self.migration.is_moving() => Wait::Release,
+            false => return Attempt::Refused,
+        };
+        match self.wait_or_refuse(now, claim, (now + BRIEF_WAIT).min(since + PASSING_WAIT)) {
+            Attempt::Waits(_, until) => Attempt::Waits(reason, until),
+            refused => refused,
         }
     }
 

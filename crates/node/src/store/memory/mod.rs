@@ -51,6 +51,7 @@ pub struct Memory {
     acted: Notify,
     unannounced: Notify,
     admission_changed: Notify,
+    views_may_follow: Notify,
     verifying: tokio::sync::Mutex<()>,
     damaged_chunks: Cell<u64>,
     /// What weights that are in use take.
@@ -128,6 +129,7 @@ impl Memory {
             damaged_chunks: Cell::new(0),
             held_weight_bytes: Cell::new(0),
             admission_changed,
+            views_may_follow: Notify::new(),
             audit: OnceCell::new(),
         })
     }
@@ -250,6 +252,9 @@ impl Memory {
         IS_DECIDING.set(false);
         while let Some((request, grant)) = residency.poll_outcome() {
             drop(request.reply.send(grant.ok_or(request.obstacle.get())));
+        }
+        if due.is_some() && !residency.holds_views_back() {
+            self.views_may_follow.notify_waiters();
         }
         if residency.has_actions() {
             self.acted.notify_one();

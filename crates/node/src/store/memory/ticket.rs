@@ -24,6 +24,21 @@ impl Memory {
         }
     }
 
+    /// See [`Admission::note_view`].
+    pub(crate) fn note_view(self: &Rc<Self>, bytes: u64) -> Ticket {
+        let id = self.residency.borrow_mut().admission.note_view(self.clock.now(), bytes);
+        Ticket { memory: self.clone(), id }
+    }
+
+    /// Waits while [views are held back](super::Residency::holds_views_back), but no longer than `until`.
+    pub(crate) async fn yield_to_reservations(&self, until: Instant) {
+        while self.holds_views_back() && timeout_at(until, self.views_may_follow.notified()).await.is_ok() {}
+    }
+
+    pub(crate) fn holds_views_back(&self) -> bool {
+        self.residency.borrow().holds_views_back()
+    }
+
     /// Waits until a put of `bytes` may reserve them, but for no more than half of its time.
     ///
     /// See [`Admission::enter_put`].
@@ -82,6 +97,11 @@ impl Ticket {
     /// See [`Admission::pass_fetches`].
     pub(crate) fn pass_fetches(&self) {
         self.memory.change_admission(|it, _| it.pass_fetches(self.id));
+    }
+
+    /// See [`Admission::mark_overdue`].
+    pub(crate) fn mark_overdue(&self) {
+        self.memory.change_admission(|it, _| it.mark_overdue(self.id));
     }
 
     /// Ends its wait, with `Full` unless it is let in. See [`Admission::time_out`].
