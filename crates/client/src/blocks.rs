@@ -63,7 +63,22 @@ impl Blocks {
         Self::of_parts(connection.clone(), namespace.clone(), view, vec![self.clone()])
     }
 
-    fn first_spans(&self, mut len: u32) -> Vec<Span> {
+    /// No blocks and no pin, with these missed.
+    pub(crate) fn none(&self, missed: u32) -> Self {
+        // No pin has this id, so its release does nothing.
+        let view = View {
+            pin: PinId(0),
+            spans: Vec::new(),
+            bytes: 0,
+            missed,
+            arriving: 0,
+            shed: false,
+            ..self.0.view
+        };
+        Self::new(self.0.connection.clone(), self.0.namespace.clone(), view)
+    }
+
+    pub(crate) fn first_spans(&self, mut len: u32) -> Vec<Span> {
         Vec::from_iter(self.0.view.spans.iter().map_while(|&span| {
             let blocks = span.blocks.min(len);
             len -= blocks;

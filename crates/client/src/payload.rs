@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, Request, Response,
+    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
 
@@ -32,6 +32,8 @@ pub(crate) struct Unsent {
     /// The first blocks lie in these views, and must keep the versions that they have there.
     originals: Vec<Blocks>,
     copies: usize,
+    /// They are not copied, and `blocks` has only those that follow.
+    are_in_place: bool,
 }
 
 impl Unsent {
@@ -41,12 +43,24 @@ impl Unsent {
             return Err(Error::Invalid(format!("a call has at most {MAX_CALL_BLOCKS} blocks, not {count}")));
         }
         let lens = blocks.iter().map(|(_, data)| BlockInfo::check_len(data.len()).map(|len| len as usize));
-        Ok(Self { bytes: lens.sum::<Result<_>>()?, namespace, blocks, originals: Vec::new(), copies: 0 })
+        Ok(Self {
+            bytes: lens.sum::<Result<_>>()?,
+            namespace,
+            blocks,
+            originals: Vec::new(),
+            copies: 0,
+            are_in_place: false,
+        })
     }
 
     /// Notes that the first `copies` blocks are the first of `originals`.
     pub(crate) fn copied_from(self, originals: Vec<Blocks>, copies: usize) -> Self {
         Self { originals, copies, ..self }
+    }
+
+    /// Has the first `count` blocks of `views` precede these. They stay where they are, and so need no memory.
+    pub(crate) fn after(self, views: Vec<Blocks>, count: usize) -> Self {
+        Self { originals: views, copies: count, are_in_place: true, ..self }
     }
 
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.
@@ -60,12 +74,25 @@ impl Unsent {
         wrap: impl FnOnce(NewBlocks) -> Request,
     ) -> Result<(Vec<Version>, Response)> {
         let (originals, copies) = (std::mem::take(&mut self.originals), self.copies);
-        let (new, draft) = if self.bytes <= MAX_INLINE_BYTES {
+        let (are_in_place, namespace) = (self.are_in_place, self.namespace.clone());
+        if are_in_place && originals.iter().any(|view| !Arc::ptr_eq(view.pin().0, &connection)) {
+            return Err(Error::Miss("the node has restarted since blocks were found by their keys".into()));
+        }
+        let (mut new, draft) = if self.bytes <= MAX_INLINE_BYTES && !are_in_place {
             (self.inline(), None)
         } else {
             let draft = Draft::reserve(connection.clone(), self, session, deadline).await?;
             (deadline.bound("copying blocks", draft.fill()).await?, Some(draft))
         };
+        if let Some(draft) = draft.as_ref().filter(|_| are_in_place) {
+            let views = originals.clone();
+            let hashing = tokio::task::spawn_blocking(move || describe(&namespace, &views, copies));
+            let (spans, blocks) = deadline.bound("checking blocks", outcome_of(hashing)).await??;
+            new = NewBlocks {
+                blocks: [blocks, new.blocks].concat(),
+                payload: Payload::Pinned(spans, draft.id),
+            };
+        }
         let versions = Vec::from_iter(new.blocks.iter().map(|block| block.version));
         if let Some((view, position)) = first_changed(&originals, &versions[..copies]) {
             // Once the node has dropped it, the next resolve ends before it.
@@ -142,12 +169,7 @@ impl Draft {
             let spawn = |draft: Arc<Self>| tokio::task::spawn_blocking(move || draft.write_blocks());
             let writers: Vec<_> = std::iter::repeat_n(self.clone(), threads).map(spawn).collect();
             for writer in writers {
-                match writer.await.map_err(tokio::task::JoinError::try_into_panic) {
-                    Ok(()) => {}
-                    Err(Ok(panic)) => std::panic::resume_unwind(panic),
-                    // The runtime is stopping, and will drop this task too.
-                    Err(Err(_)) => std::future::pending().await,
-                }
+                outcome_of(writer).await;
             }
         }
         let blocks = self.source.blocks.iter().zip(&self.versions).map(|((key, data), version)| BlockInfo {
@@ -179,6 +201,31 @@ impl Drop for Draft {
             self.connection.wire.post(Request::Discard(self.id));
         }
     }
+}
+
+async fn outcome_of<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(outcome) => outcome,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is stopping, and will drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+type Described = (Vec<(PinId, Span)>, Vec<BlockInfo>);
+
+/// Where the first `count` blocks of `views` lie, and the versions that their bytes have now.
+fn describe(namespace: &Namespace, views: &[Blocks], count: usize) -> Result<Described> {
+    let (mut spans, mut blocks) = (Vec::new(), Vec::new());
+    for view in views {
+        let left = count - blocks.len();
+        spans.extend(view.first_spans(left as u32).into_iter().map(|span| (view.pin().1, span)));
+        for block in view.iter().take(left) {
+            let version = Version::of(namespace, block.key(), block.data());
+            blocks.push(BlockInfo { key: Key::new(block.key())?, len: block.data().len() as u32, version });
+        }
+    }
+    Ok((spans, blocks))
 }
 
 /// The first block of `views` that has not the next of `versions`.

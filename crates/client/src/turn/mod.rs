@@ -260,8 +260,17 @@ impl Turn {
         let rejoining = blocks.len();
         blocks.extend_from_slice(new);
         let found = self.state.lock().by_keys.as_ref().map(|(_, found)| found.clone()).unwrap_or_default();
-        let unsent = Unsent::new(self.id.namespace.clone(), blocks)?.copied_from(found, rejoining);
-        let append = session.send(Position::Replacing(at - rejoining as u32), unsent);
+        let unsent = |blocks| Unsent::new(self.id.namespace.clone(), blocks);
+        let send = |unsent| session.send(Position::Replacing(at - rejoining as u32), unsent);
+        let append = async {
+            match send(unsent(blocks)?.copied_from(found.clone(), rejoining)).await {
+                // The originals are pinned, so there may never be room for their copies.
+                Err(Error::Full(_)) if rejoining > 0 => {
+                    Box::pin(send(unsent(new.to_vec())?.after(found, rejoining))).await
+                }
+                outcome => outcome,
+            }
+        };
         let committed = self.cache.unless_down(self.id.slot(), append).await?;
         Ok(committed.map(|committed| committed.accept().split_off(rejoining)))
     }

@@ -1,7 +1,7 @@
 //! A turn's context in batches, each as soon as it is local.
 
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
-use tensorkeel_core::{Key, Result};
+use tensorkeel_core::{Error, Key, Result};
 use tokio::time::Instant;
 
 use super::{State, Turn};
@@ -23,7 +23,8 @@ enum Source {
     Session(Stream),
     /// The turn has fallen back. What copies of its session have comes in one batch.
     Copies,
-    Keys(Stream),
+    /// If the session has given blocks, also an empty batch with which to end if there is no room for more.
+    Keys(Stream, Option<Blocks>),
     Ended,
 }
 
@@ -66,10 +67,17 @@ impl TurnStream {
                 let listed = self.turn.resolve_stale(&self.keys[..]).await?;
                 self.agreeing_part(&listed)?
             }
-            Source::Keys(mut stream) => {
+            Source::Keys(mut stream, last) => {
                 stream.set_timeout(left);
-                let Some(found) = stream.next().await? else { return Ok(None) };
-                self.source = Source::Keys(stream);
+                let found = match (stream.next().await, &last) {
+                    // The session's own blocks may be what takes the room, and then no repeat would fare better.
+                    (Err(Error::Full(_)), Some(last)) => {
+                        return Ok(Some(last.none(self.keys.len() as u32 - self.given)));
+                    }
+                    (found, _) => found?,
+                };
+                let Some(found) = found else { return Ok(None) };
+                self.source = Source::Keys(stream, last);
                 let mut state = self.turn.state.lock();
                 let is_stale = state.session.is_none();
                 if !is_stale {
@@ -91,7 +99,8 @@ impl TurnStream {
         let keys = &self.keys[self.given as usize..];
         let Some(agreed) = self.turn.switch_to_keys(listed, keys) else { return Ok(listed.clone()) };
         let rest = &keys[agreed as usize..];
-        self.source = Source::Keys(self.turn.cache.stream(rest, None)?);
+        let last = (self.given + listed.len() > 0).then(|| listed.none(0));
+        self.source = Source::Keys(self.turn.cache.stream(rest, None)?, last);
         Ok(listed.cut(agreed, 0, rest.len() as u32, listed.stale()))
     }
 }

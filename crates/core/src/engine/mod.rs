@@ -168,7 +168,7 @@ impl Request {
             _ => return None,
         };
         match new.payload {
-            Payload::Draft(draft) => Some(draft),
+            Payload::Draft(draft) | Payload::Pinned(_, draft) => Some(draft),
             Payload::Inline(_) => None,
         }
     }
@@ -236,6 +236,8 @@ pub enum Payload {
     Inline(Bytes),
     /// Already in the arena. The call uses up the draft, whatever its outcome.
     Draft(DraftId),
+    /// The first blocks lie in these views of the caller, which has checked them. The others are in the draft.
+    Pinned(Vec<(PinId, Span)>, DraftId),
 }
 
 /// Consecutive blocks in shared memory, pinned until [`Request::Release`] or the engine's death.

@@ -8,10 +8,11 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::FutureExt;
 use tensorkeel_core::engine::{
-    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, View,
+    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span, View,
 };
 use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::account::{Charge, Permit};
@@ -143,12 +144,64 @@ impl Engine {
         session: Option<&SessionId>,
         deadline: Instant,
     ) -> Result<Vec<Chunk>> {
-        let mut draft = self.draft_of(namespace, &new, session, deadline).await?;
+        let pinned = self.pinned_parts(namespace, &new)?;
+        let rest = &new.blocks[pinned.iter().map(|(_, blocks)| blocks.len()).sum()..];
+        let mut draft = self.draft_of(namespace, rest, &new.payload, session, deadline).await?;
         let mut chunks = Vec::new();
-        for blocks in split_into_chunks(&new.blocks) {
+        for (chunk, blocks) in pinned {
+            chunks.push(Box::pin(self.part_of(namespace, chunk, blocks, session, deadline)).await?);
+        }
+        for blocks in split_into_chunks(rest) {
             chunks.push(self.memory.seal(draft.take_front(blocks.len()), namespace, blocks).await?);
         }
         Ok(chunks)
+    }
+
+    /// The first blocks of `new`, as far as they lie in this engine's views.
+    fn pinned_parts(&self, namespace: &Namespace, new: &NewBlocks) -> Result<Vec<(Chunk, Range<usize>)>> {
+        let Payload::Pinned(spans, _) = &new.payload else { return Ok(Vec::new()) };
+        check_lens(&Vec::from_iter(new.blocks.iter().map(|block| block.len)))?;
+        let (grants, mut rest, mut chunks) = (self.grants.borrow(), &new.blocks[..], HashMap::default());
+        let part = |&(pin, Span { manifest, first, blocks }): &(PinId, Span)| {
+            let pinned = &grants.pins.get(&pin)?.chunks;
+            let by_manifest = chunks.entry(pin).or_insert_with(|| {
+                HashMap::from_iter(pinned.iter().map(|chunk| (chunk.span(0, 0).manifest, chunk)))
+            });
+            let chunk: &Chunk = by_manifest.get(&manifest)?;
+            let (infos, range) = (chunk.infos(), first as usize..first as usize + blocks as usize);
+            let is_same = blocks > 0 && infos.get(range.clone())? == rest.split_off(..range.len())?;
+            (is_same && chunk.is_laid_out_as(namespace, &infos)).then(|| (chunk.clone(), range))
+        };
+        let parts: Option<Vec<_>> = spans.iter().map(part).collect();
+        parts.ok_or_else(|| Error::Invalid("the blocks are not in the views that were named".into()))
+    }
+
+    /// These blocks of `chunk` as a chunk. They are copied unless they are all of it.
+    async fn part_of(
+        &self,
+        namespace: &Namespace,
+        chunk: Chunk,
+        blocks: Range<usize>,
+        session: Option<&SessionId>,
+        deadline: Instant,
+    ) -> Result<Chunk> {
+        if chunk.is_damaged() {
+            return Err(Error::Miss(
+                "a block that was found by its key shares its chunk with a rotten one".into(),
+            ));
+        }
+        if blocks.len() == chunk.len() {
+            return Ok(chunk);
+        }
+        let infos = &chunk.infos()[blocks.clone()];
+        let lens = Vec::from_iter(infos.iter().map(|block| block.len));
+        let bytes = lens.iter().copied().map(u64::from).sum();
+        let _allowance = self.memory.allow(namespace, bytes, &Need::of_call(session, deadline))?;
+        let mut draft = self.new_draft(&lens, session, deadline).await?;
+        draft.blocks_mut().zip(blocks).for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at)));
+        // There may be many such parts, and this is the control thread.
+        yield_now().await;
+        self.memory.seal(draft, namespace, infos).await
     }
 
     /// Hashes the chunk of a view that has this manifest, and quarantines it unless it is sound.
@@ -223,18 +276,19 @@ impl Engine {
     async fn draft_of(
         &self,
         namespace: &Namespace,
-        new: &NewBlocks,
+        blocks: &[BlockInfo],
+        payload: &Payload,
         session: Option<&SessionId>,
         deadline: Instant,
     ) -> Result<Draft> {
-        let lens: Vec<u32> = new.blocks.iter().map(|block| block.len).collect();
-        let draft = match &new.payload {
-            Payload::Draft(id) => self.take_draft(*id, &lens)?,
+        let lens: Vec<u32> = blocks.iter().map(|block| block.len).collect();
+        let draft = match payload {
+            Payload::Draft(id) | Payload::Pinned(_, id) => self.take_draft(*id, &lens)?,
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
                 // First, so that other namespaces lose nothing to a call that its quota refuses.
                 self.memory.allow(namespace, bytes.len() as u64, &Need::of_call(session, deadline))?;
-                copy_in(self.new_draft(&lens, session, deadline).await?, namespace, &new.blocks, bytes)?
+                copy_in(self.new_draft(&lens, session, deadline).await?, namespace, blocks, bytes)?
             }
         };
         self.memory.allow(
