@@ -15,7 +15,7 @@ use crate::chunk::WeakChunk;
 use crate::extents::Extents;
 use crate::prefault::{MAX_THREADS, prefault};
 use crate::region::{Access, Region};
-use crate::space::{GRANULE_BYTES, Space};
+use crate::space::{GRANULE_BYTES, Space, footprint};
 use crate::tenancy::lock_all;
 use crate::{Chunk, Draft, Extent, Full};
 
@@ -93,6 +93,15 @@ impl Arena {
     pub fn reserve(&self, lens: &[u32]) -> Result<Draft, Full> {
         let places = self.0.state.lock().space.place(lens)?;
         Ok(Draft::new(self.0.clone(), places))
+    }
+
+    /// Whether there would be holes for the largest of these blocks, were the [places](Chunk::places) `vacated` free.
+    ///
+    /// `vacated` must not use the arena, nor drop a chunk.
+    pub fn would_hold(&self, lens: &[u32], vacated: impl Iterator<Item = Range<u64>>) -> bool {
+        let Some(largest) = lens.iter().copied().map(footprint).max() else { return true };
+        let count = lens.iter().filter(|len| footprint(**len) == largest).count();
+        self.0.state.lock().space.arena.would_hold(largest, count as u64, vacated)
     }
 
     /// Sets aside `len` bytes, to be filled in chunks of `chunk_bytes`, which is a power of two.

@@ -1,6 +1,7 @@
 //! Sealed blocks, shared by counting references.
 
 use std::collections::btree_map;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, Weak};
 use std::{fmt, ptr};
@@ -104,6 +105,12 @@ impl Chunk {
     /// Where a block lies in the arena's file.
     pub fn offset(&self, block: usize) -> u64 {
         self.entry(block).place().offset
+    }
+
+    /// What each block occupies of the arena.
+    pub fn places(&self) -> impl Iterator<Item = Range<u64>> {
+        let places = self.0.manifest().entries().iter().map(Entry::place);
+        places.map(|place| place.offset..place.offset + crate::footprint(place.len))
     }
 
     /// Everything about the blocks except their bytes.

@@ -4,6 +4,7 @@
 //! back on its own. Both operations take logarithmic time in the number of holes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// The unit of [`Placement::Paged`].
 pub(crate) const PAGE_BYTES: u64 = 4096;
@@ -57,6 +58,29 @@ impl Extents {
     /// How much of what is free lies in holes that are shorter than `len`. It takes time for each of those.
     pub(crate) fn bytes_in_holes_under(&self, len: u64) -> u64 {
         self.by_len.range(..(len, 0)).map(|&(hole_len, _)| hole_len).sum()
+    }
+
+    /// Whether `count` allocations of `len` would fit if `ranges` were given back too. It reads only as many as it needs.
+    pub(crate) fn would_hold(
+        &self,
+        len: u64,
+        count: u64,
+        mut ranges: impl Iterator<Item = Range<u64>>,
+    ) -> bool {
+        let mut places: u64 =
+            self.by_len.range((len, 0)..).take(count as usize).map(|(hole, _)| hole / len).sum();
+        // The holes that they would make, as ends by their starts.
+        let mut joined = BTreeMap::<u64, u64>::new();
+        while places < count {
+            let Some(Range { start, end }) = ranges.next() else { return false };
+            let made = joined.range(..start).next_back().filter(|(_, to)| **to == start);
+            let free = || self.by_start.range(..start).next_back().filter(|&(hole, len)| hole + len == start);
+            let from = made.or_else(free).map_or(start, |(from, _)| *from);
+            let to = joined.remove(&end).unwrap_or_else(|| end + self.by_start.get(&end).unwrap_or(&0));
+            joined.insert(from, to);
+            places += (to - from) / len - (start - from) / len - (to - end) / len;
+        }
+        true
     }
 
     /// Allocates from the smallest hole that is large enough, and the lowest of those.
@@ -192,6 +216,26 @@ mod tests {
                 prop_assert_eq!(extents.by_len.len(), extents.by_start.len());
                 prop_assert_eq!(extents.free_bytes(), extents.by_start.values().sum::<u64>());
             }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn it_foresees_what_would_fit(
+            pieces in prop::collection::vec((1..8u64, 0..3u8, any::<u8>()), 1..60),
+            (len, count) in (1..20u64, 1..5u64),
+        ) {
+            let mut extents = Extents::new(pieces.iter().map(|(len, ..)| len).sum());
+            let take = |&(len, fate, order)| (order, fate, extents.take(len, Placement::Low).unwrap(), len);
+            let mut taken = Vec::from_iter(pieces.iter().map(take));
+            taken.sort_unstable();
+            let with = |fate| taken.iter().filter(move |it| it.1 == fate).map(|&(.., start, len)| start..start + len);
+            with(0).for_each(|range| extents.give_back(range.start, range.end - range.start));
+
+            let foreseen = extents.would_hold(len, count, with(1));
+
+            with(1).for_each(|range| extents.give_back(range.start, range.end - range.start));
+            prop_assert_eq!(foreseen, (0..count).all(|_| extents.take(len, Placement::Low).is_some()));
         }
     }
 

@@ -84,6 +84,11 @@ pub(crate) struct Counts {
 impl Sessions {
     pub(crate) fn start(me: NodeId, clock: Clock, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
+        let listed = holdings.clone();
+        holdings.store.memory().list_with(move |session, show| {
+            listed
+                .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
+        });
         let (doubts, owed_links, freezes) = Default::default();
         let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, freezes });
         let sessions = this.clone();

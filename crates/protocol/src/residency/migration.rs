@@ -110,6 +110,11 @@ impl Migration {
         !self.moving.is_empty()
     }
 
+    /// Whether sessions are moving, or have moved and others may follow at once.
+    pub(super) fn is_under_way(&self) -> bool {
+        self.is_moving() || self.is_surveying || self.has_progressed
+    }
+
     pub(super) fn watermark_bytes(&self) -> u64 {
         self.capacity_bytes / WATERMARK_DIVISOR
     }

@@ -17,6 +17,7 @@ mod table;
 mod tests;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ use crate::Time;
 
 /// The longest wait for sessions to move away.
 const MIGRATION_WAIT: Duration = Duration::from_secs(4);
+/// After this much of it, later reservations leave what the moves free.
+const MOVES_OVERDUE: Duration = Duration::from_secs(1);
 /// The longest wait for chunks to be written. Drives take them many times faster than an engine could recompute them.
 const WRITE_WAIT: Duration = Duration::from_secs(3);
 /// A view that has outlasted its session by this many times the wait for a release is not waited for.
@@ -82,6 +85,10 @@ pub trait Allocator {
     fn free_bytes(&self) -> u64;
     /// Reserves all that `request` asks for, or nothing.
     fn allocate(&self, request: &Self::Request) -> Option<Self::Grant>;
+    /// Whether `request` might find holes that are large enough, were the [places](Payload::places) `vacated` free too.
+    fn would_hold(&self, _request: &Self::Request, _vacated: impl Iterator<Item = Range<u64>>) -> bool {
+        true
+    }
     /// Whether anybody still waits for `request`. No only copy is evicted otherwise.
     fn is_awaited(&self, request: &Self::Request) -> bool;
 }
@@ -95,6 +102,8 @@ pub struct Claim {
     pub is_urgent: bool,
     /// This session is not evicted for it, since its next blocks are of no use without the others.
     pub session: Option<SessionId>,
+    /// Nor are these, in order. That session lists them, but another may use them last.
+    pub shared: Vec<EntryId>,
     /// A refusal must not come later.
     pub refuse_by: Option<Time>,
 }
@@ -385,6 +394,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         if let Some(until) = self.yields_until(now, waiter) {
             return Attempt::Waits(Wait::Compaction, until);
         }
+        if let Some(until) = self.leaves_moves_until(now, waiter) {
+            return Attempt::Waits(Wait::Release, until);
+        }
         if let Some(grant) = self.allocator.allocate(request) {
             return Attempt::Granted(grant);
         }
@@ -393,11 +405,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         // A request that cannot be met must not cost anybody their blocks.
         if let (lacking @ 1.., leaving) = self.unreachable_bytes(claim) {
             let will_come = leaving + self.leaving_bytes(now) >= lacking;
-            let until = *since + if will_come { self.release_wait } else { BRIEF_WAIT };
-            return match self.wait_or_refuse(now, claim, until) {
-                Attempt::Refused => self.wait_for_passing(now, claim, *since, lacking),
-                waits => waits,
-            };
+            let least = if will_come { self.release_wait } else { BRIEF_WAIT };
+            return self.wait_for_pins(now, claim, *since, least, lacking);
         }
         let (mut cursor, mut may_lose, mut may_lose_sessions) = (claim.cursor(), false, false);
         loop {
@@ -418,6 +427,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
                 let only_chains = !is_session && self.costs_only_chains(claim);
                 if let Some((reason, until)) = self.reason_to_wait(now, claim, *since, only_chains) {
                     return Attempt::Waits(reason, until);
+                }
+                if !may_lose && victim.is_some() && !self.has_gaps_for(request, claim) {
+                    return self.wait_for_pins(now, claim, *since, BRIEF_WAIT, claim.bytes);
                 }
                 (may_lose, may_lose_sessions) = (true, !only_chains);
             }
@@ -444,6 +456,21 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         let until = claim.refuse_by.map_or(until, |limit| limit.min(until));
         let is_enough = self.allocator.free_bytes() >= earlier.claim.bytes.saturating_add(claim.bytes);
         (now < until && !is_enough).then_some(until)
+    }
+
+    /// The same for what moves free for an earlier and larger one. That would otherwise use up its wait, and evict.
+    ///
+    /// It goes on once nothing moves, since its own view may be what keeps a session here.
+    fn leaves_moves_until(
+        &self,
+        now: Time,
+        Waiter { claim, since, .. }: &Waiter<A::Request>,
+    ) -> Option<Time> {
+        let mut overdue = self.waiters.iter().take_while(|earlier| earlier.since + MOVES_OVERDUE <= now);
+        let earlier = overdue.find(|it| it.wait.0 == Wait::Migration && it.claim.bytes > claim.bytes)?;
+        let until = earlier.wait.1.min(*since + if claim.is_urgent { MIGRATION_WAIT } else { BRIEF_WAIT });
+        let until = claim.refuse_by.map_or(until, |limit| limit.min(until));
+        (now < until && self.migration.is_under_way()).then_some(until)
     }
 
     /// What may yet spare the only copies that `claim` would evict next.
@@ -504,8 +531,18 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
     }
 
-    /// A claim that lacks only what will soon be unpinned goes on waiting. Whether that is still so is asked now and then.
-    fn wait_for_passing(&self, now: Time, claim: &Claim, since: Time, lacking: u64) -> Attempt<A::Grant> {
+    /// Waits for `least`, and beyond that while all that `claim` is `lacking` will probably soon be unpinned.
+    fn wait_for_pins(
+        &self,
+        now: Time,
+        claim: &Claim,
+        since: Time,
+        least: Duration,
+        lacking: u64,
+    ) -> Attempt<A::Grant> {
+        if let waits @ Attempt::Waits(..) = self.wait_or_refuse(now, claim, since + least) {
+            return waits;
+        }
         let reason = match self.admission.passing_bytes(now) >= lacking {
             true => Wait::Turns,
             false if self.migration.is_moving() => Wait::Release,
@@ -525,12 +562,25 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             && let Some(id) = self.table.next(&mut cursor)
         {
             let entry = self.table.get(id);
-            match claim.may_evict(entry) {
+            match claim.may_evict(id, entry) {
                 true => lacking = lacking.saturating_sub(entry.bytes()),
                 false => leaving += if entry.is_leaving() { entry.bytes() } else { 0 },
             }
         }
         (lacking, leaving)
+    }
+
+    /// Whether what cannot be evicted for `claim` leaves gaps that are large enough for `request`.
+    fn has_gaps_for(&mut self, request: &A::Request, claim: &Claim) -> bool {
+        let (table, mut cursor, mut is_known) = (&mut self.table, claim.cursor(), true);
+        let places = std::iter::from_fn(|| {
+            let id = table.next(&mut cursor)?;
+            let payload = table.get(id).payload().filter(|_| claim.may_evict(id, table.get(id)));
+            let places = payload.map_or(Some(Vec::new()), P::places);
+            is_known &= places.is_some();
+            places
+        });
+        self.allocator.would_hold(request, places.flatten()) || !is_known
     }
 
     /// Whether evicting all that has been written, or never will be, is not enough for `claim`.
@@ -580,7 +630,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     fn next_victim(&mut self, cursor: &mut Cursor, claim: &Claim) -> Option<EntryId> {
         loop {
             let id = self.table.next(cursor)?;
-            if claim.may_evict(self.table.get(id)) {
+            if claim.may_evict(id, self.table.get(id)) {
                 return Some(id);
             }
         }
@@ -636,8 +686,8 @@ impl Claim {
     }
 
     /// Evicting what is pinned would free nothing.
-    fn may_evict<P: Payload, T>(&self, entry: &Entry<P, T>) -> bool {
+    fn may_evict<P: Payload, T>(&self, id: EntryId, entry: &Entry<P, T>) -> bool {
         let is_own = || self.session.is_some() && entry.session().map(|own| &**own) == self.session.as_ref();
-        !entry.is_pinned() && !is_own()
+        !entry.is_pinned() && !is_own() && self.shared.binary_search(&id).is_err()
     }
 }

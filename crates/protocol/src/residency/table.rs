@@ -7,7 +7,7 @@
 //! A use only writes a number. An entry is filed again when a search for victims comes upon it.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use tensorkeel_core::SessionId;
@@ -35,6 +35,10 @@ pub trait Payload {
     fn bytes(&self) -> u64;
     /// Whether somebody else holds it too, such as an engine's view or a transfer.
     fn is_pinned(&self) -> bool;
+    /// Where it lies, if that is known.
+    fn places(&self) -> Option<Vec<Range<u64>>> {
+        None
+    }
     /// Moves it so as to join holes, unless it is pinned. Returns how many bytes were copied.
     fn compact(&mut self) -> u64;
     /// A handle that tells when the last pin has gone.

@@ -15,6 +15,8 @@ use crate::{Interleaving, Promise, Violation};
 /// The longest waits that the documents allow.
 const URGENT_WAIT: Duration = Duration::from_secs(5);
 const BACKGROUND_WAIT: Duration = Duration::from_millis(200);
+/// Once a reservation has waited this long, later and smaller ones may leave it the memory that is free.
+const OVERDUE: Duration = Duration::from_secs(1);
 /// For how long before a reservation a peer must have had capacity, and a session must have been idle, to count.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A peer with a tenth of its memory available takes a session of this size.
@@ -114,7 +116,11 @@ impl Fleet {
             node.arena.watch(false);
             let fits = node.arena.reserve(&lens).is_ok();
             node.arena.watch(true);
-            Promise::Progress.require(!fits || node.poll_at <= Some(now + STEP), || {
+            let is_ahead = |it: &Waiter| {
+                it.claim.is_urgent && it.claim.bytes > waiter.claim.bytes && it.since + OVERDUE <= now
+            };
+            let yields = node.waiters.range(..number).any(|(_, earlier)| is_ahead(earlier));
+            Promise::Progress.require(!fits || yields || node.poll_at <= Some(now + STEP), || {
                 format!("{number} sleeps on {index}, and would fit")
             })?;
         }

@@ -131,6 +131,7 @@ impl Fleet {
             is_urgent: true,
             session: Some(session.clone()),
             refuse_by: Some(self.now + timeout / 2),
+            ..Claim::default()
         };
         self.nodes[home].touch(self.now, &session, Use::Session);
         let number = self.reserve(home, claim, chunks, Purpose::Append(session))?;

@@ -196,6 +196,14 @@ impl Cached {
         self.memory.residency.borrow().table.get(self.entry).references() > 1
     }
 
+    /// Its entry, unless `session` has used it last and nothing else refers to it.
+    pub(super) fn unless_only_of(&self, session: &SessionId) -> Option<EntryId> {
+        let residency = self.memory.residency.borrow();
+        let entry = residency.table.get(self.entry);
+        (entry.references() > 1 || entry.session().is_none_or(|last| **last != *session))
+            .then_some(self.entry)
+    }
+
     /// Whether the hints of its keys lead to the chain that has this reference.
     pub(crate) fn is_announced(&self) -> bool {
         self.is_announced.get()

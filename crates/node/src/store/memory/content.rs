@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -91,6 +92,10 @@ impl Payload for Content {
             Self::Weights(shard) => Arc::strong_count(&shard.0) > 1,
             _ => self.chunk().is_some_and(Chunk::is_shared),
         }
+    }
+
+    fn places(&self) -> Option<Vec<Range<u64>>> {
+        self.chunk().map(|chunk| chunk.places().collect())
     }
 
     fn compact(&mut self) -> u64 {

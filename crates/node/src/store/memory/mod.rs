@@ -11,6 +11,7 @@ mod watch;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,9 +58,11 @@ pub struct Memory {
     /// What weights that are in use take.
     pub(crate) held_weight_bytes: Cell<u64>,
     audit: OnceCell<Audit>,
+    lister: OnceCell<Lister>,
 }
 
 type Audit = Box<dyn Fn(u64) -> LocalBoxFuture<'static, ()>>;
+type Lister = Box<dyn Fn(&SessionId, &mut dyn FnMut(&Cached))>;
 
 /// Who needs memory, and so what may be evicted for it.
 #[derive(Debug, Clone, Default)]
@@ -131,12 +134,18 @@ impl Memory {
             admission_changed,
             views_may_follow: Notify::new(),
             audit: OnceCell::new(),
+            lister: OnceCell::new(),
         })
     }
 
     /// A reservation that may evict no only copy first awaits `audit` of its size, which may call [`Self::set_on_disk`].
     pub(crate) fn audit_with(&self, audit: impl Fn(u64) -> LocalBoxFuture<'static, ()> + 'static) {
         self.audit.get_or_init(|| Box::new(audit));
+    }
+
+    /// `lister` shows what a session refers to, none of which is evicted for that session's next blocks.
+    pub(crate) fn list_with(&self, lister: impl Fn(&SessionId, &mut dyn FnMut(&Cached)) + 'static) {
+        self.lister.get_or_init(|| Box::new(lister));
     }
 
     /// The memory itself.
@@ -240,7 +249,12 @@ impl Memory {
         // Half of the caller's time is left, so that the refusal still reaches it.
         let halfway = |deadline: Instant| deadline - deadline.saturating_duration_since(Instant::now()) / 2;
         let refuse_by = need.deadline.map(|deadline| self.clock.time(halfway(deadline)));
-        Claim { bytes, is_urgent: need.is_urgent, session: need.session.cloned(), refuse_by }
+        let mut shared = Vec::new();
+        if let Some((session, list)) = need.session.zip(self.lister.get()) {
+            list(session, &mut |cached| shared.extend(cached.unless_only_of(session)));
+        }
+        shared.sort_unstable();
+        Claim { bytes, is_urgent: need.is_urgent, session: need.session.cloned(), shared, refuse_by }
     }
 
     /// Gives residency an input, and carries out what follows.
@@ -311,6 +325,14 @@ impl Allocator for ArenaAllocator {
             }
         };
         grant.map_err(|full| request.obstacle.set(full)).ok()
+    }
+
+    fn would_hold(&self, request: &Request, vacated: impl Iterator<Item = Range<u64>>) -> bool {
+        match &request.shape {
+            Shape::Blocks(lens) => self.0.would_hold(lens, vacated),
+            // They are placed in pieces.
+            Shape::Extents(..) => true,
+        }
     }
 
     fn is_awaited(&self, request: &Request) -> bool {
