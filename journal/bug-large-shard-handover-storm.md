@@ -12,4 +12,4 @@ A fifth of the simulator's seeds use tiny pieces.
 
 **Cost:** three new messages, a new verdict, and a count in the saved directory. A shard is unavailable while three copies of its state travel, and a stop waits up to 3 s to share large checkpoints.
 Nothing splits a shard for its size. One session's list still travels whole, in a fork and in a reply.
-A takeover was promised within half a second, so that it takes seconds is a known issue: `large-shard-takeover-takes-seconds`.
+A takeover was promised within half a second, so that it takes seconds was [a bug of its own](bug-large-shard-takeover-takes-seconds.md).

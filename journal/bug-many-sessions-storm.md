@@ -9,4 +9,4 @@
 **Test:** `a_walk_over_many_copies_lets_other_tasks_run_and_misses_none`. The storm itself takes minutes to set up, and has no test. By hand, the same cluster was then quiet within 3 s of the restart.
 
 **Cost:** none. Staging a shard, and the sweeps for orphans and chains, still pass over all its sessions at once. With a million, its takeover took 15 s there, during which the other shards changed hands about six times each.
-`known_issues/crowded-shard-unseats-others.py` shows that.
+That was [fixed later](bug-crowded-shard-unseats-others.md).

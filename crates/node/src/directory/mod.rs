@@ -8,6 +8,7 @@ mod checkpoints;
 mod handovers;
 mod peek;
 mod timeouts;
+mod walk;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
@@ -27,6 +28,7 @@ pub(crate) use self::checkpoint_file::CheckpointFile;
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::peek::Peek;
 use self::timeouts::Refusals;
+pub(crate) use self::walk::walk;
 use crate::clock::Clock;
 use crate::history::History;
 

@@ -25,7 +25,7 @@ use super::key_index::KeyIndex;
 use super::key_ranges::KeyRanges;
 use super::message::{Place, Question};
 use super::peers::Peers;
-use crate::directory::Directory;
+use crate::directory::{Directory, walk};
 use crate::store::Store;
 
 /// A node's shards are taken over together, but by several others.
@@ -168,7 +168,7 @@ impl DiskKeys {
     async fn read_rounds(self: Rc<Self>) {
         while !self.due.borrow().is_empty() {
             sleep(DELAY).await;
-            let (round, mut chains) = (self.due.take(), self.chains());
+            let (round, mut chains) = (self.due.take(), self.chains().await);
             let is_taken_over =
                 |id: &SessionId| id.as_chain().is_some_and(|it| round.taken_over.contains(it));
             chains.retain(|(id, _)| !round.lost.is_empty() || is_taken_over(id));
@@ -192,16 +192,16 @@ impl DiskKeys {
                 if self.unread.borrow().is_empty() {
                     break;
                 }
-                let chunks = self.still_unread();
+                let chunks = self.still_unread().await;
                 self.read(|_, _| true, chunks.into_iter()).await;
             }
         }
     }
 
     /// The chunks that could not be read. It forgets those that its shards no longer list.
-    fn still_unread(&self) -> Vec<Listed> {
+    async fn still_unread(&self) -> Vec<Listed> {
         let (before, mut chunks) = (self.unread.take(), Vec::new());
-        for chain in self.chains() {
+        for chain in self.chains().await {
             if let Some(unread) = chain.0.as_chain().and_then(|head| before.get(&head)) {
                 chunks.extend(on_disk(&chain).filter(|(.., chunk)| unread.contains(&chunk.id)));
             }
@@ -213,12 +213,11 @@ impl DiskKeys {
     }
 
     /// The chains of the shards that this node owns.
-    fn chains(&self) -> Vec<(SessionId, Arc<Session>)> {
-        let machine = self.directory.machine();
-        let owned = machine.topology().shards().filter(|shard| shard.owner == self.peers.me());
-        let sessions = owned.filter_map(|shard| machine.state_of(shard)).flat_map(|state| state.sessions());
-        let chains = sessions.filter(|(id, _)| id.as_chain().is_some());
-        chains.map(|(id, chain)| (id.clone(), chain.clone())).collect()
+    async fn chains(&self) -> Vec<(SessionId, Arc<Session>)> {
+        let (states, mut chains) = (self.directory.owned_states(), Vec::new());
+        let sessions = states.iter().flat_map(|(_, state)| state.sessions());
+        walk(sessions, |(id, chain)| chains.extend(id.as_chain().map(|_| (id.clone(), chain.clone())))).await;
+        chains
     }
 
     /// Announces the keys of `chunks` that are `wanted`, by key and chain, and notes the chunks that could not be read.

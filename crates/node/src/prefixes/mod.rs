@@ -102,7 +102,7 @@ impl Prefixes {
             forwarding.clone(),
         );
         spawn_local(announcer.clone().announce_inherited(store.memory().clone()));
-        spawn_local(sweep::sweep(links.id(), directory.clone(), key_index.clone()));
+        spawn_local(sweep::sweep(directory.clone(), key_index.clone()));
         let index_entries = IndexEntries::new(directory.clone(), peers.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();
         let generations = Generations::of(directory.machine().topology().shards());

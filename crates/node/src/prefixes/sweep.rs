@@ -8,14 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardId, Stamp};
+use tensorkeel_core::{KeyId, Namespace, SessionId, ShardId, Stamp};
 use tensorkeel_protocol::state::{Command, Link, LinkOp, ShardState};
 use tensorkeel_transport::Channel;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::key_index::{Chains, KeyIndex};
-use crate::directory::{Directory, Peek};
+use crate::directory::{Directory, Peek, walk};
 
 /// A node rests this long for each owner that it has asked, each chain and each hint, within bounds.
 const PAUSE_PER_OWNER: Duration = Duration::from_millis(100);
@@ -31,8 +31,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// A chain's incarnation, if it exists, and when that was so.
 type Standing = (Option<Stamp>, Stamp);
 
-/// Sweeps for the shards and hints that `me` keeps.
-pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -> impl Future<Output = ()> {
+/// Sweeps for the shards and hints that this node keeps.
+pub(super) fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>) -> impl Future<Output = ()> {
     let standing = |state: &ShardState, chain: &SessionId, ()| {
         (state.session(chain).map(|chain| chain.incarnation), state.stamp())
     };
@@ -43,11 +43,13 @@ pub(super) fn sweep(me: NodeId, directory: Rc<Directory>, index: Rc<KeyIndex>) -
             // Nodes that started together should not all ask together.
             sleep(pause.mul_f64(0.5 + rand::random::<f64>())).await;
             index.hand_over().await;
-            let (mut chains, links) = (index.chains().await, owned_links(me, &directory));
-            let linked: HashSet<_> = links.iter().map(|(.., link)| link.chain).collect();
-            for (_, namespace, _, link) in &links {
+            let (mut chains, links) = (index.chains().await, owned_links(&directory).await);
+            let mut linked = HashSet::<_>::default();
+            walk(&links, |(_, namespace, _, link)| {
+                linked.insert(link.chain);
                 chains.entry(namespace.clone()).or_default().insert(link.chain);
-            }
+            })
+            .await;
             let count = chains.values().map(|chains| chains.len()).sum();
             let owners = directory.machine().topology().members().len().min(count);
             let work = [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, count), (PAUSE_PER_HINT, index.len())];
@@ -94,25 +96,30 @@ async fn by_owner<'a>(
     groups.into_values().flatten()
 }
 
-fn owned_links(me: NodeId, directory: &Directory) -> Vec<(ShardId, Namespace, KeyId, Link)> {
-    let machine = directory.machine();
-    let owned = machine.topology().shards().filter(|config| config.owner == me);
-    let states = owned.filter_map(|config| Some((config.shard, machine.state_of(config)?)));
-    let links = states.flat_map(|(shard, state)| {
-        state.links().iter().map(move |(namespace, key, link)| (shard, namespace.clone(), key, link))
-    });
-    links.collect()
+async fn owned_links(directory: &Directory) -> Vec<(ShardId, Namespace, KeyId, Link)> {
+    let mut links = Vec::new();
+    for (shard, state) in directory.owned_states() {
+        walk(state.links().iter(), |(namespace, key, link)| {
+            links.push((shard, namespace.clone(), key, link))
+        })
+        .await;
+    }
+    links
 }
 
 async fn remove_links(
     directory: &Rc<Directory>,
-    mut links: Vec<(ShardId, Namespace, KeyId, Link)>,
+    all: Vec<(ShardId, Namespace, KeyId, Link)>,
     standings: &HashMap<(Namespace, KeyId), Standing>,
 ) {
-    links.retain(|(_, namespace, _, link)| {
+    let mut links = Vec::new();
+    walk(all, |(shard, namespace, key, link)| {
         let standing = standings.get(&(namespace.clone(), link.chain));
-        standing.is_some_and(|&(incarnation, as_of)| link.is_dangling(incarnation, as_of))
-    });
+        if standing.is_some_and(|&(incarnation, as_of)| link.is_dangling(incarnation, as_of)) {
+            links.push((shard, namespace, key, link));
+        }
+    })
+    .await;
     let groups = links.chunk_by(|one, other| (one.0, &one.1) == (other.0, &other.1));
     for batch in groups.flat_map(|group| group.chunks(MAX_REMOVALS)) {
         let op = LinkOp::Remove(batch.iter().map(|&(.., key, link)| (key, link)).collect());

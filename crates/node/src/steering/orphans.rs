@@ -17,7 +17,7 @@ use tensorkeel_protocol::state::{Session, prefix};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::directory::{Directory, News};
+use crate::directory::{Directory, News, walk};
 use crate::sessions::Sessions;
 use crate::steering::orders::{Order, Orders};
 use crate::store::Store;
@@ -53,11 +53,11 @@ impl Orphans {
         loop {
             let has_changed = timeout(pause, changed.notified()).await.is_ok();
             let (mut chains, mut next_end) = (0, Duration::MAX);
-            let before = std::mem::take(&mut first_seen);
+            let mut before = std::mem::take(&mut first_seen);
             let mut due = Vec::new();
-            for (id, session) in self.find() {
+            walk(self.find().await, |(id, session)| {
                 let orphan = (id.clone(), session.epoch);
-                let since = before.get(&orphan).copied().unwrap_or_else(Instant::now);
+                let since = before.remove(&orphan).unwrap_or_else(Instant::now);
                 first_seen.insert(orphan, since);
                 let is_in_memory_only =
                     id.as_chain().is_some() && session.chunks.iter().all(|chunk| chunk.stripe.is_none());
@@ -69,7 +69,9 @@ impl Orphans {
                 next_end = next_end.min(left);
                 let is_due = is_in_memory_only || left.is_zero() || since.elapsed() >= self.grace;
                 due.extend(is_due.then_some((id, session, since)));
-            }
+            })
+            .await;
+            walk(before, drop).await;
             let is_unsettled = has_changed || chains > 0;
             pause = longest_pause.min(next_end.max(MIN_PAUSE)).min(if is_unsettled {
                 MIN_PAUSE + PAUSE_PER_CHAIN * chains
@@ -82,14 +84,15 @@ impl Orphans {
         }
     }
 
-    fn find(&self) -> Vec<(SessionId, Arc<Session>)> {
-        let directory = self.directory.machine();
-        let topology = directory.topology();
-        let owned = topology.shards().filter(|config| config.owner == self.me);
-        let sessions =
-            owned.filter_map(|config| directory.state_of(config)).flat_map(|state| state.sessions());
-        let orphans = sessions.filter(|(_, session)| topology.is_proved_dead(session.home));
-        orphans.map(|(id, session)| (id.clone(), session.clone())).collect()
+    async fn find(&self) -> Vec<(SessionId, Arc<Session>)> {
+        let (states, mut orphans) = (self.directory.owned_states(), Vec::new());
+        walk(states.iter().flat_map(|(_, state)| state.sessions()), |(id, session)| {
+            if self.directory.machine().topology().is_proved_dead(session.home) {
+                orphans.push((id.clone(), session.clone()));
+            }
+        })
+        .await;
+        orphans
     }
 
     async fn judge(&self, id: &SessionId, session: &Session, since: Instant) {

@@ -3,6 +3,9 @@
 //! Seal the owner, or else every backup; take the longest state as the cut; stage it on the new members; swap
 //! the record. Every quorum of the old group then has a sealed member before the new token is issued, so a
 //! write with the old token is either in the cut or never visible. That rests on no clock.
+//!
+//! A large state does not travel between members of the old group: they exchange only their last entries. It is staged
+//! on the owner and one backup, and the other may begin bare. A cut takes the owner or both backups, so it has them all.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +15,9 @@ use tensorkeel_core::{ConfigId, NodeId, ShardConfig, ShardId, Slot, Swap, Token}
 
 use super::Topology;
 use super::message::{Message, Outbox, ReplicaId};
+use super::needs::Situation;
 use super::recovery::Recovery;
+use super::tail::Tail;
 use super::transfers::Subject;
 use crate::state::ShardState;
 use crate::{Safeguard, Time};
@@ -41,6 +46,10 @@ pub(super) struct Handover {
     pub(super) old: Option<ShardConfig>,
     pub(super) plan: Plan,
     phase: Phase,
+    /// The last entries of the longest state, if that is large.
+    tail: Tail,
+    /// Another member of the old group that has shown a large state to this handover.
+    pub(super) veteran: Option<NodeId>,
     /// When the phase began, or last sent its state.
     since: Time,
 }
@@ -71,7 +80,7 @@ impl Handover {
             (Plan::Found(_, generation), None) => Phase::Cut(ShardState::empty(generation)),
             (_, None) => unreachable!("only a founding has no old configuration"),
         };
-        Self { me, shard, old, plan, phase, since: now }
+        Self { me, shard, old, plan, phase, tail: Tail::default(), veteran: None, since: now }
     }
 
     /// For how long it has tried in vain to seal the old group, if that may go on for ever.
@@ -109,13 +118,19 @@ impl Handover {
         }
     }
 
-    /// Asks for the seals that are still missing.
-    pub(super) fn ask_for_seals(&self, owner_gone: bool, topology: &Topology, out: &mut Outbox) {
+    /// Asks for the seals that are still missing. This node `has` so many entries of a large state.
+    pub(super) fn ask_for_seals(
+        &self,
+        owner_gone: bool,
+        has: Option<u64>,
+        topology: &Topology,
+        out: &mut Outbox,
+    ) {
         let (Phase::Sealing { sealed, recovery, .. }, Some(old)) = (&self.phase, &self.old) else { return };
         if self.plan == Plan::Recover {
             return recovery.ask(old, topology, out);
         }
-        let seal = Message::Seal { replica: old.into(), owner_gone };
+        let seal = Message::Seal { replica: old.into(), owner_gone, has };
         if self.plan != Plan::TakeOver {
             out.send(old.owner, seal.clone());
         }
@@ -133,6 +148,7 @@ impl Handover {
         from: NodeId,
         replica: ReplicaId,
         seal: Option<(NodeId, ShardState)>,
+        has: Option<u64>,
         topology: &Topology,
         out: &mut Outbox,
     ) {
@@ -146,6 +162,9 @@ impl Handover {
             recovery.answered(from.key, seal.is_some());
         }
         let Some((member, state)) = seal.filter(|(member, _)| sealed.insert(*member)) else { return };
+        if from == member && from != self.me && state.size() > out.transfers.large_size() {
+            self.veteran = Some(from);
+        }
         let is_longer = |other: &ShardState| other.index() > state.index() && Safeguard::LongestCut.is_on();
         let state = longest.take().filter(is_longer).unwrap_or(state);
         let has_backups = old.backups.iter().all(|backup| sealed.contains(backup));
@@ -154,8 +173,15 @@ impl Handover {
         } else {
             *longest = Some(state);
             if self.plan != Plan::Recover {
-                self.ask_for_seals(false, topology, out);
+                self.ask_for_seals(false, has, topology, out);
             }
+        }
+    }
+
+    /// Comes before [`Self::sealed`], with the last entries of that state.
+    pub(super) fn keep_tail(&mut self, replica: ReplicaId, tail: Tail) {
+        if self.is_sealing(replica) && tail.end() >= self.tail.end() {
+            self.tail = tail;
         }
     }
 
@@ -181,6 +207,23 @@ impl Handover {
         }
     }
 
+    /// The group's backups. If none of them has the large state, a veteran keeps its seat until the first has caught up.
+    pub(super) fn choose_backups(&self, situation: &Situation) -> SmallVec<[NodeId; 2]> {
+        let mut backups = SmallVec::from_slice(&situation.group.backups);
+        let member = |node: NodeId| situation.topology.member(node.key).filter(|it| it.id == node);
+        if let (Some(old), Some(veteran), [first, second]) =
+            (&self.old, self.veteran.and_then(member), &mut backups[..])
+            && self.plan != Plan::Split
+            && old.members().all(|it| it != *first && it != *second)
+            && [self.me, *first].into_iter().all(|it| member(it).is_some_and(|it| it.host != veteran.host))
+            && !veteran.draining
+            && situation.may_answer(veteran.id)
+        {
+            *second = veteran.id;
+        }
+        backups
+    }
+
     /// Stages the cut on this node and `backups`, under an id that nothing else has been staged under.
     pub(super) fn stage(&mut self, now: Time, id: ConfigId, backups: &[NodeId], out: &mut Outbox) {
         let (Phase::Cut(cut) | Phase::Staging { cut, .. }) = &self.phase else { return };
@@ -201,12 +244,33 @@ impl Handover {
         for config in new {
             let (subject, mut part) = (Subject::Stage(config.clone()), (new.len() == 1).then(|| cut.clone()));
             for node in config.members().filter(|node| awaited.contains(&(*node, config.into()))) {
-                if !out.transfers.is_sending(node, &subject) {
+                if out.transfers.is_sending(node, &subject) {
+                    continue;
+                }
+                let is_large = new.len() == 1 && cut.size() > out.transfers.large_size();
+                if let Some(old) = self.old.as_ref().filter(|_| is_large && node != self.me) {
+                    out.send(node, Message::StageFrom(config.clone(), old.into(), Box::new(Tail::at(cut))));
+                } else {
                     let part = part.get_or_insert_with(|| cut.part_for(config));
                     out.send(node, Message::Stage(config.clone(), Box::new(part.clone())));
                 }
             }
         }
+    }
+
+    /// `node` cannot stage `replica` from what it has, which is so many entries of the old configuration.
+    pub(super) fn lacks(&self, node: NodeId, replica: ReplicaId, has: Option<u64>, out: &mut Outbox) {
+        let (Phase::Staging { cut, new, .. }, Some(old)) = (&self.phase, &self.old) else { return };
+        let ([config], true) = (&new[..], self.awaits(node, replica)) else { return };
+        // This follows from the two configurations alone, so no order of messages leaves both backups bare.
+        let veteran = config.backups.iter().find(|backup| old.members().any(|it| it == **backup));
+        let needs_cut = veteran.or(config.backups.first()) == Some(&node);
+        let message = match has.filter(|has| *has < cut.index()).and_then(|has| self.tail.since(has, cut)) {
+            Some(more) => Message::StageFrom(config.clone(), old.into(), Box::new(more)),
+            None if needs_cut => Message::Stage(config.clone(), Box::new(cut.clone())),
+            None => Message::StageBare(config.clone()),
+        };
+        out.send(node, message);
     }
 
     /// Returns whether that was the last confirmation.

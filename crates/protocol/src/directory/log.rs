@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use tensorkeel_core::{NodeId, ShardConfig, Slot};
 
 use super::message::{Message, Outbox};
+use super::tail::Tail;
 use crate::state::{Command, Entry, ShardState};
 use crate::{Safeguard, Time};
 
@@ -36,6 +37,8 @@ pub(super) struct Log {
     /// The entries after the first `start`, each with the time at which it was logged.
     entries: VecDeque<(Time, Arc<Entry>)>,
     start: u64,
+    /// How many entries its configuration began with.
+    cut: u64,
     /// The first comes first.
     followers: SmallVec<[Follower; 2]>,
     /// The least that the first is waited for.
@@ -47,6 +50,8 @@ pub(super) struct Log {
     pub(super) requests: u64,
     /// The slots of some recent requests about sessions.
     samples: VecDeque<Slot>,
+    /// What it has applied last.
+    tail: Tail,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -60,12 +65,25 @@ struct Follower {
 }
 
 impl Log {
-    pub(super) fn new(config: &ShardConfig, state: &ShardState, hedge: Duration) -> Self {
+    pub(super) fn new(config: &ShardConfig, state: &ShardState, hedge: Duration, large_size: usize) -> Self {
         let start = state.index();
-        let follower = |&node| Follower { node, has: start, sent: start, stood_at: None, caught_up_at: None };
+        // A backup may have begun bare. Each is prodded, even on an idle shard, until it shows that it has the cut.
+        let has = if state.size() > large_size { 0 } else { start };
+        let follower = |&node| Follower { node, has, sent: start, stood_at: None, caught_up_at: None };
         let followers = config.backups.iter().map(follower).collect();
-        let (entries, commit_time, samples) = Default::default();
-        Self { entries, start, followers, hedge, commit_time, fenced: false, requests: 0, samples }
+        let (entries, commit_time, samples, tail) = Default::default();
+        Self {
+            entries,
+            start,
+            cut: start,
+            followers,
+            hedge,
+            commit_time,
+            fenced: false,
+            requests: 0,
+            samples,
+            tail,
+        }
     }
 
     /// The share of recent requests that concern one name.
@@ -76,6 +94,11 @@ impl Log {
 
     pub(super) fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    /// The backups that may still be bare.
+    pub(super) fn bare_backups(&self) -> impl Iterator<Item = NodeId> {
+        self.followers.iter().filter(|it| it.has < self.cut).map(|it| it.node)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -93,8 +116,13 @@ impl Log {
         let needs_backup =
             if entry.command.is_read() { Safeguard::ConfirmReads } else { Safeguard::CommitBeforeReply };
         self.count(&entry);
+        // A batch of these would not fit into a tail.
+        let large_size = out.transfers.large_size();
+        let is_heavy = entry.size() > large_size / (2 * BATCH as usize) && state.size() > large_size;
         self.entries.push_back((now, Arc::new(entry)));
-        if !self.followers.is_empty() {
+        if is_heavy {
+            self.hedge(config, out);
+        } else if !self.followers.is_empty() {
             self.send(config, 0, self.end(), out);
         }
         if self.followers.is_empty() || !needs_backup.is_on() {
@@ -175,10 +203,13 @@ impl Log {
 
     /// Adopts the uncommitted entries: a backup that is not sealed may yet accept them. Nobody is answered,
     /// because they count only if the successor takes this cut.
-    pub(super) fn seal(&self, state: &mut ShardState) {
+    pub(super) fn seal(&mut self, state: &mut ShardState, large_size: usize) -> Tail {
+        let mut tail = std::mem::take(&mut self.tail);
         for entry in self.between(state.index(), self.end()) {
             state.apply(entry, &mut |_, _| {});
+            tail.record(entry, state, large_size);
         }
+        tail
     }
 
     fn count(&mut self, entry: &Entry) {
@@ -192,10 +223,13 @@ impl Log {
     }
 
     fn commit(&mut self, config: &ShardConfig, state: &mut ShardState, through: u64, out: &mut Outbox) {
+        let mut tail = std::mem::take(&mut self.tail);
         for entry in self.between(state.index(), through.clamp(state.index(), self.end())) {
             let reply = state.apply(entry, &mut |holder, notice| out.send(holder, Message::Notice(notice)));
             out.send(entry.from, Message::Reply { id: entry.id, token: config.token, reply });
+            tail.record(entry, state, out.transfers.large_size());
         }
+        self.tail = tail;
         self.trim(state);
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{NodeId, ShardConfig, ShardId, Slot, Swap, Token};
 
 use super::Checkpoint;
+use super::tail::Tail;
 use super::transfers::{Part, TransferId, Transfers};
 use crate::state::{Command, Entry, Notice, Reply, RequestId, ShardState};
 
@@ -89,6 +90,8 @@ pub enum Message {
         replica: ReplicaId,
         /// The owner's process is known to be gone, so its lease need not run out.
         owner_gone: bool,
+        /// How many entries the sender has, if it has a large replica of the same configuration.
+        has: Option<u64>,
     },
     /// The final state of a sealed replica.
     Sealed(ReplicaId, Box<ShardState>),
@@ -110,6 +113,15 @@ pub enum Message {
     Received(TransferId, Option<u64>),
     /// From a successor: this replica's state is on its way, so neither replace it nor help a rival.
     Working(ReplicaId),
+
+    /// In place of `Sealed`: the final state is no more than what the successor has, and these entries.
+    SealedWith(ReplicaId, Box<Tail>),
+    /// In place of `Stage`: the cut is your replica of this former configuration, and these entries.
+    StageFrom(ShardConfig, ReplicaId, Box<Tail>),
+    /// That is not enough to stage this replica. The sender has so many entries of the former one, if any.
+    Lacks(ReplicaId, Option<u64>),
+    /// In place of `Stage`, while the other backup gets the cut: begin with nothing, and catch up once it is issued.
+    StageBare(ShardConfig),
 }
 
 /// What a directory needs its driver to do.

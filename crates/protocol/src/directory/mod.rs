@@ -15,6 +15,7 @@ mod replica;
 mod replicas;
 mod requester;
 mod succession;
+mod tail;
 mod topology;
 mod transfers;
 
@@ -34,6 +35,7 @@ use replicas::Replicas;
 pub use requester::Doubt;
 use requester::Requester;
 use succession::Succession;
+pub use tail::Tail;
 use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 pub use topology::Topology;
 pub use transfers::{Part, Subject, TransferId};
@@ -200,7 +202,7 @@ impl Directory {
         self.next_tick = now + self.tick_interval();
         self.renew_leases(now);
         self.tick_transfers();
-        self.replicas.tick(now, &self.leases, &mut self.out);
+        self.replicas.tick(now, &self.leases, &self.topology, &mut self.out);
         self.requester.tick(now, &self.topology, &mut self.out);
         self.succession.tick(situation!(self, now), &mut self.out);
         self.deliver_to_self(now);
@@ -296,6 +298,7 @@ impl Directory {
         self.topology.is_complete()
             && !self.topology.shards().flat_map(ShardConfig::members).any(is_former_life)
             && self.topology.shards().all(has_its_group)
+            && !self.replicas.issued(&self.topology).any(|replica| replica.is_bare)
             && self.checkpoints.issued(&self.topology).next().is_none()
             && self.succession.is_idle(situation)
     }
@@ -345,16 +348,16 @@ impl Directory {
         })
     }
 
-    /// What this node has applied of `config`, if it is in that group.
+    /// What this node has applied of `config`, if it is in that group and has its contents.
     pub fn state_of(&self, config: &ShardConfig) -> Option<&ShardState> {
-        self.replicas.get(config.into()).map(|replica| &replica.state)
+        self.replicas.get(config.into()).filter(|replica| !replica.is_bare).map(|replica| &replica.state)
     }
 
     /// The committed state of the shard of `slot`, if this node is in its group. It may be a moment behind.
     ///
     /// An owner that has sealed has none: it has applied entries that no backup had, and a rival's cut may lack them.
     pub fn state_at(&self, slot: Slot) -> Option<&ShardState> {
-        let replica = self.replicas.get(self.topology.shard_at(slot)?.into())?;
+        let replica = self.replicas.get(self.topology.shard_at(slot)?.into()).filter(|it| !it.is_bare)?;
         let is_sealed_owner =
             replica.config.owner == self.settings.me && matches!(replica.role, Role::Sealed { .. });
         (!is_sealed_owner || !Safeguard::SealedOwnersDoNotAnswer.is_on()).then_some(&replica.state)
@@ -425,6 +428,14 @@ impl Directory {
                     &mut self.out,
                 );
             }
+            Message::SealedWith(replica, more) => {
+                // If this node has more, that stands in for the sender's state. Its own seal gives no less.
+                let own = self.replicas.get(replica).and_then(|own| own.with(&more, &self.out.transfers));
+                if let Some((state, tail)) = own {
+                    self.succession.keep_tail(replica, tail);
+                    self.route(now, from, Message::Sealed(replica, Box::new(state)));
+                }
+            }
             Message::Saved(replica, checkpoint) => {
                 let seal = checkpoint.map(|checkpoint| (checkpoint.member, checkpoint.state));
                 self.succession.sealed(situation!(self, now), from, replica, seal, &mut self.out);
@@ -439,7 +450,18 @@ impl Directory {
                 self.leases.grant(now, from);
                 self.replicas.stage(config, *state, &self.topology, &mut self.out);
             }
-            Message::Stage(config, _) => self.route(now, from, Message::Locate(config.shard.0)),
+            Message::StageFrom(config, former, more) if !self.topology.is_obsolete(&config) => {
+                self.leases.grant(now, from);
+                self.replicas.stage_from(config, (former, &more), &self.topology, &mut self.out);
+            }
+            Message::StageBare(config) if !self.topology.is_obsolete(&config) => {
+                self.leases.grant(now, from);
+                self.replicas.stage_bare(config, &self.topology, &mut self.out);
+            }
+            Message::Lacks(replica, has) => self.succession.lacks(from, replica, has, &mut self.out),
+            Message::Stage(config, _) | Message::StageFrom(config, ..) | Message::StageBare(config) => {
+                self.route(now, from, Message::Locate(config.shard.0))
+            }
             Message::Staged(replica) => self.succession.staged(from, replica, &mut self.out),
             Message::Part(id, index, part) => self.take_part(now, from, (id, index, part)),
             Message::Received(id, parts) => {
@@ -497,7 +519,7 @@ impl Directory {
     fn learn(&mut self, now: Time, configs: &[ShardConfig]) {
         for config in configs {
             if self.topology.learn_config(config) {
-                self.replicas.drop_obsolete(&self.topology);
+                self.replicas.drop_obsolete(&self.topology, self.out.transfers.large_size());
                 self.checkpoints.drop_obsolete(&self.topology);
                 self.succession.issued(config, &mut self.out);
                 self.requester.issued(now, &self.topology, config, &mut self.out);
@@ -509,6 +531,7 @@ impl Directory {
     fn renew_leases(&mut self, now: Time) {
         let me = self.settings.me;
         let mut backups = Group::choose(now, me, &self.topology, &self.leases).probed;
+        backups.extend(self.succession.veterans());
         let mut owners = Vec::new();
         for config in self.replicas.issued(&self.topology).map(|replica| &replica.config) {
             if config.owner == me { backups.extend(&config.backups) } else { owners.push(config.owner) }

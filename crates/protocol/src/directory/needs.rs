@@ -9,6 +9,7 @@ use super::checkpoint::Checkpoints;
 use super::group::Group;
 use super::handover::Plan;
 use super::lease::{Health, Leases};
+use super::log::Log;
 use super::recovery::has_lost_its_group;
 use super::replica::{Replica, Role};
 use super::replicas::Replicas;
@@ -95,6 +96,11 @@ impl Situation<'_> {
         matches!(self.leases.health(self.now, peer), Health::Alive(_))
     }
 
+    /// Whether `peer` answers, or has not had the time to.
+    pub(super) fn may_answer(&self, peer: NodeId) -> bool {
+        matches!(self.leases.health(self.now, peer), Health::Alive(_) | Health::Unknown)
+    }
+
     /// Whether this node is about to end, perhaps with all the others. It would only gather their shards.
     pub(super) fn is_stopping(&self) -> bool {
         let is_undecided = |me: &Member| me.id == self.settings.me && me.stopping && !me.draining;
@@ -115,9 +121,8 @@ impl Situation<'_> {
         // Members act in the order of their seats, a term apart, so that they seldom race.
         let seat = config.members().position(|node| node == self.settings.me)? as u32;
         match &replica.role {
-            Role::Owner(log) => {
-                (self.may_regroup() && (log.fenced || self.has_better_group(config))).then_some(Plan::Replace)
-            }
+            Role::Owner(log) => (self.may_regroup() && (log.fenced || self.has_better_group(config, log)))
+                .then_some(Plan::Replace),
             Role::Backup => {
                 let lapsed = self.leases.lapsed_for(self.now, config.owner)?;
                 (lapsed >= self.terms(seat - 1)).then_some(Plan::TakeOver)
@@ -135,7 +140,7 @@ impl Situation<'_> {
                 && self.group.others_silent_for >= self.terms(SOLITUDE_TERMS)
     }
 
-    fn has_better_group(&self, config: &ShardConfig) -> bool {
+    fn has_better_group(&self, config: &ShardConfig, log: &Log) -> bool {
         if config.backups == self.group.backups || !self.group.decided {
             return false;
         }
@@ -143,7 +148,11 @@ impl Situation<'_> {
         let stays = |backup: NodeId| self.topology.member(backup.key).is_some_and(|member| !member.draining);
         let working =
             config.backups.iter().filter(|backup| self.answers(**backup) && stays(**backup)).count();
-        working < self.group.backups.len() || self.group.steady_for >= self.terms(STEADY_TERMS)
+        // Once it has caught up, the next handover can build on it.
+        let is_catching_up =
+            log.bare_backups().any(|it| self.answers(it) && self.group.backups.contains(&it));
+        working < self.group.backups.len()
+            || self.group.steady_for >= self.terms(STEADY_TERMS) && !is_catching_up
     }
 
     /// The first shards are equal ranges, dealt around the ring.

@@ -24,7 +24,8 @@ pub(super) struct Recovery {
 impl Recovery {
     /// Asks the others' present lives. An owner that may still be serving is left alone.
     pub(super) fn ask(&self, old: &ShardConfig, topology: &Topology, out: &mut Outbox) {
-        let seal = Message::Seal { replica: old.into(), owner_gone: topology.is_proved_dead(old.owner) };
+        let seal =
+            Message::Seal { replica: old.into(), owner_gone: topology.is_proved_dead(old.owner), has: None };
         for member in self.unanswered(old, topology).filter(|member| member.id != old.owner) {
             out.send(member.id, seal.clone());
         }

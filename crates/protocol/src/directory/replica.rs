@@ -13,6 +13,8 @@ use super::Topology;
 use super::lease::{Health, Leases};
 use super::log::Log;
 use super::message::{Message, Outbox, ReplicaId};
+use super::tail::Tail;
+use super::transfers::Transfers;
 use crate::state::{Entry, ShardState};
 use crate::{Safeguard, Time};
 
@@ -24,7 +26,11 @@ pub(super) struct Replica {
     pub(super) config: ShardConfig,
     pub(super) state: ShardState,
     pub(super) role: Role,
-    /// The processes that its cut listed, and whose nodes were not known to be members when it was staged.
+    /// A backup that was staged without the cut, and has not caught up. Its state says nothing about the shard.
+    pub(super) is_bare: bool,
+    /// What it has applied last. An owner's log has that until it is sealed.
+    tail: Tail,
+    /// The processes that its cut may list, and whose nodes were not known to be members when it was staged.
     pub(super) strangers: BTreeSet<NodeId>,
     /// The successor that has last said that it is at work, and when.
     pub(super) successor: Option<(NodeId, Time)>,
@@ -47,14 +53,24 @@ impl Replica {
         state: ShardState,
         hedge: Duration,
         topology: &Topology,
+        large_size: usize,
     ) -> Self {
         let role = if config.owner == me {
-            Role::Owner(Box::new(Log::new(&config, &state, hedge)))
+            Role::Owner(Box::new(Log::new(&config, &state, hedge, large_size)))
         } else {
             Role::Backup
         };
         let strangers = state.processes().filter(|node| topology.member(node.key).is_none()).collect();
-        Self { config, state, role, strangers, successor: None, ahead: None }
+        Self {
+            config,
+            state,
+            role,
+            is_bare: false,
+            tail: Tail::default(),
+            strangers,
+            successor: None,
+            ahead: None,
+        }
     }
 
     /// Logs `entry` if this is an owner with a lease and with room. Returns whether it did.
@@ -83,6 +99,7 @@ impl Replica {
             (Role::Backup, Some(known)) => {
                 for entry in entries.iter().skip(known as usize) {
                     self.state.apply(entry, &mut |_, _| {});
+                    self.tail.record(entry, &self.state, out.transfers.large_size());
                 }
                 Message::Replicated(self.id(), self.state.index())
             }
@@ -99,7 +116,7 @@ impl Replica {
 
     pub(super) fn catch_up(&mut self, state: ShardState) {
         if self.role == Role::Backup && state.index() > self.state.index() {
-            self.state = state;
+            (self.state, self.is_bare) = (state, false);
             if let Some((after, entries)) = self.ahead.take()
                 && let Some(known) = self.state.index().checked_sub(after)
             {
@@ -137,18 +154,29 @@ impl Replica {
     }
 
     /// Seals and reads in one step, so that nothing can be accepted in between.
-    pub(super) fn seal(&mut self, now: Time) -> ShardState {
-        match &self.role {
+    pub(super) fn seal(&mut self, now: Time, large_size: usize) -> ShardState {
+        match &mut self.role {
             Role::Sealed { .. } => {}
             _ if !Safeguard::SealBeforeSwap.is_on() => {}
             Role::Backup if !Safeguard::SealWhatIsRead.is_on() => {}
             Role::Backup => self.role = Role::Sealed { since: now },
             Role::Owner(log) => {
-                log.seal(&mut self.state);
+                self.tail = log.seal(&mut self.state, large_size);
                 self.role = Role::Sealed { since: now };
             }
         }
         self.state.clone()
+    }
+
+    /// What another replica of its configuration, with `has` entries, lacks of it, if that is at hand.
+    pub(super) fn since(&self, has: u64) -> Option<Tail> {
+        self.tail.since(has, &self.state)
+    }
+
+    /// Its state and its tail as they would be with `more`, if that leaves no gap.
+    pub(super) fn with(&self, more: &Tail, transfers: &Transfers) -> Option<(ShardState, Tail)> {
+        let (mut state, mut tail) = (self.state.clone(), self.tail.clone());
+        more.extend(&mut state, &mut tail, transfers).filter(|()| !self.is_bare).map(|()| (state, tail))
     }
 
     pub(super) fn tick(&mut self, now: Time, leases: &Leases, out: &mut Outbox) {

@@ -8,9 +8,13 @@ use tensorkeel_core::{NodeId, ShardConfig};
 use super::lease::Leases;
 use super::message::{Message, Outbox, ReplicaId};
 use super::replica::{Replica, Role};
+use super::tail::Tail;
 use super::{Checkpoint, Settings, Topology};
 use crate::state::{Entry, ShardState};
 use crate::{Safeguard, Time};
+
+/// How much of the states that are no longer needed is freed with each tick.
+const DISCARDS_PER_TICK: usize = 16;
 
 /// Keyed by configuration and not by epoch: rival successors stage different cuts for one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -19,6 +23,8 @@ pub(super) struct Replicas {
     catch_up_pace: Duration,
     hedge: Duration,
     replicas: BTreeMap<ReplicaId, Replica>,
+    /// Freeing one of these at once could outlast a lease.
+    discarded: Vec<ShardState>,
     /// The logs that wait for their first backup, and until when.
     hedges: BTreeMap<ReplicaId, Time>,
     /// All are sealed for good, and one that came now would be in no checkpoint.
@@ -34,6 +40,7 @@ impl Replicas {
             catch_up_pace: lease,
             hedge,
             replicas: BTreeMap::new(),
+            discarded: Vec::new(),
             hedges: BTreeMap::new(),
             stopped: false,
             requests: 0,
@@ -53,8 +60,37 @@ impl Replicas {
         self.replicas.values().filter(|replica| topology.shard(replica.config.shard) == Some(&replica.config))
     }
 
-    pub(super) fn drop_obsolete(&mut self, topology: &Topology) {
-        self.replicas.retain(|_, replica| !topology.is_obsolete(&replica.config));
+    pub(super) fn drop_obsolete(&mut self, topology: &Topology, large_size: usize) {
+        let obsolete = self.replicas.extract_if(.., |_, replica| topology.is_obsolete(&replica.config));
+        self.discarded.extend(obsolete.map(|(_, replica)| replica.state).filter(|it| it.size() > large_size));
+    }
+
+    /// Stages `config` on the replica `former` and `more`, or else tells its owner what is here.
+    pub(super) fn stage_from(
+        &mut self,
+        config: ShardConfig,
+        (former, more): (ReplicaId, &Tail),
+        topology: &Topology,
+        out: &mut Outbox,
+    ) {
+        if self.get((&config).into()).is_some() {
+            return out.send(config.owner, Message::Staged((&config).into()));
+        }
+        // A former owner may have entries that are not in the cut.
+        let former = self.get(former).filter(|it| !it.is_bare && it.state.index() <= more.end());
+        match former.and_then(|former| former.with(more, &out.transfers)) {
+            Some((state, _)) => self.stage(config, state, topology, out),
+            None => {
+                out.send(config.owner, Message::Lacks((&config).into(), former.map(|it| it.state.index())))
+            }
+        }
+    }
+
+    /// Stages a backup that has applied nothing. To the rest of the protocol it has only fallen behind.
+    pub(super) fn stage_bare(&mut self, config: ShardConfig, topology: &Topology, out: &mut Outbox) {
+        let (id, state) = (ReplicaId::from(&config), ShardState::empty(config.token.generation));
+        self.stage(config, state, topology, out);
+        self.replicas.entry(id).and_modify(|replica| replica.is_bare = replica.state.index() == 0);
     }
 
     pub(super) fn stage(
@@ -78,10 +114,11 @@ impl Replicas {
         if !Safeguard::StageOnce.is_on() {
             self.replicas.remove(&id);
         }
+        let large_size = out.transfers.large_size();
         // A late duplicate must not rewind or unseal the replica.
         self.replicas
             .entry(id)
-            .or_insert_with(|| Replica::stage(self.me, config, state, self.hedge, topology));
+            .or_insert_with(|| Replica::stage(self.me, config, state, self.hedge, topology, large_size));
     }
 
     /// Seals every replica. That includes the staged ones, whose swap may yet land.
@@ -95,7 +132,7 @@ impl Replicas {
             config: replica.config.clone(),
             member: if Safeguard::CheckpointNamesMember.is_on() { self.me } else { replica.config.owner },
             state: match Safeguard::SealBeforeCheckpoint.is_on() {
-                true => replica.seal(now),
+                true => replica.seal(now, usize::MAX),
                 false => replica.state.clone(),
             },
         };
@@ -143,7 +180,7 @@ impl Replicas {
             Message::Behind(_) => replica.behind(now, self.catch_up_pace, from, out),
             Message::Fenced(_) => replica.fenced(),
             Message::Working(_) => replica.wait_for(now, from),
-            Message::Seal { owner_gone, .. } => {
+            Message::Seal { owner_gone, has, .. } => {
                 let is_rival = |(other, heard)| other != from && now.since(heard) < leases.term();
                 if from != self.me && replica.successor.is_some_and(is_rival) {
                     return;
@@ -153,15 +190,25 @@ impl Replicas {
                     && !owner_gone
                     && leases.lapsed_for(now, replica.config.owner).is_none();
                 if !honours_lease {
-                    out.send(from, Message::Sealed(id, Box::new(replica.seal(now))));
+                    let state = replica.seal(now, out.transfers.large_size());
+                    let answer = match has.and_then(|has| replica.since(has)) {
+                        Some(more) => Message::SealedWith(id, Box::new(more)),
+                        None => Message::Sealed(id, Box::new(state)),
+                    };
+                    out.send(from, answer);
                 }
             }
             _ => {}
         }
     }
 
-    pub(super) fn tick(&mut self, now: Time, leases: &Leases, out: &mut Outbox) {
-        self.replicas.values_mut().for_each(|replica| replica.tick(now, leases, out));
+    pub(super) fn tick(&mut self, now: Time, leases: &Leases, topology: &Topology, out: &mut Outbox) {
+        // To address a replica is to say that its configuration has been issued.
+        let is_issued = |it: &&mut Replica| topology.shard(it.config.shard) == Some(&it.config);
+        self.replicas.values_mut().filter(is_issued).for_each(|replica| replica.tick(now, leases, out));
+        for _ in 0..DISCARDS_PER_TICK {
+            self.discarded.pop_if(|state| !state.discard_some());
+        }
     }
 
     pub(super) fn next_hedge(&self) -> Option<Time> {

@@ -11,6 +11,7 @@ use super::handover::{Handover, Plan};
 use super::message::{Action, Message, Outbox, ReplicaId};
 use super::needs::{Situation, Vacancies};
 use super::recovery::RECOVERY_TERMS;
+use super::tail::Tail;
 use crate::state::ShardState;
 use crate::{Safeguard, Time};
 
@@ -64,6 +65,11 @@ impl Succession {
     /// Whether `node` has yet to confirm that it has staged `replica`.
     pub(super) fn awaits(&self, node: NodeId, replica: ReplicaId) -> bool {
         self.handovers.values().any(|handover| handover.awaits(node, replica))
+    }
+
+    /// Those that a handover may keep as backups, although they are not of this node's group.
+    pub(super) fn veterans(&self) -> impl Iterator<Item = NodeId> {
+        self.handovers.values().filter_map(|handover| handover.veteran)
     }
 
     pub(super) fn wish(&mut self, shard: ShardId, plan: Plan) {
@@ -136,9 +142,18 @@ impl Succession {
         out: &mut Outbox,
     ) {
         if let Some(handover) = self.handovers.get_mut(&replica.shard) {
-            handover.sealed(from, replica, seal, situation.topology, out);
+            let has = large_replica(handover, situation, out);
+            handover.sealed(from, replica, seal, has, situation.topology, out);
             self.stage_cuts(situation, out);
         }
+    }
+
+    pub(super) fn keep_tail(&mut self, replica: ReplicaId, tail: Tail) {
+        self.handovers.entry(replica.shard).and_modify(|handover| handover.keep_tail(replica, tail));
+    }
+
+    pub(super) fn lacks(&self, from: NodeId, replica: ReplicaId, has: Option<u64>, out: &mut Outbox) {
+        self.handovers.get(&replica.shard).into_iter().for_each(|it| it.lacks(from, replica, has, out));
     }
 
     pub(super) fn staged(&mut self, from: NodeId, replica: ReplicaId, out: &mut Outbox) {
@@ -171,9 +186,12 @@ impl Succession {
         let timeout = situation.settings.lease * RECOVERY_TERMS;
         for handover in self.handovers.values_mut() {
             handover.give_up_if_lost(situation.leases.awake(situation.now), timeout, situation.topology);
-            if handover.needs_members(|node| situation.answers(node)) && !situation.group.is_cut_off {
+            let answers = |node| {
+                situation.answers(node) || handover.veteran == Some(node) && situation.may_answer(node)
+            };
+            if handover.needs_members(answers) && !situation.group.is_cut_off {
                 self.last_id = ConfigId(self.last_id.0.wrapping_add(1));
-                handover.stage(situation.now, self.last_id, &situation.group.backups, out);
+                handover.stage(situation.now, self.last_id, &handover.choose_backups(situation), out);
             }
         }
     }
@@ -198,5 +216,11 @@ fn first_config_id(me: NodeId) -> ConfigId {
 
 fn ask_for_seals(handover: &Handover, situation: &Situation, out: &mut Outbox) {
     let owner_gone = handover.old.as_ref().is_some_and(|old| situation.leases.owner_is_gone(old.owner));
-    handover.ask_for_seals(owner_gone, situation.topology, out);
+    handover.ask_for_seals(owner_gone, large_replica(handover, situation, out), situation.topology, out);
+}
+
+/// How many entries this node has of the old configuration, if its state is large.
+fn large_replica(handover: &Handover, situation: &Situation, out: &Outbox) -> Option<u64> {
+    let state = &situation.replicas.get(handover.old.as_ref()?.into())?.state;
+    (state.size() > out.transfers.large_size()).then(|| state.index())
 }

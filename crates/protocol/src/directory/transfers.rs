@@ -86,6 +86,11 @@ impl Transfers {
         Self { piece_size: PIECE_SIZE, last_id, outgoing, incoming }
     }
 
+    /// A larger state takes more than one round trip, so a handover builds on what the members have.
+    pub(super) fn large_size(&self) -> usize {
+        self.piece_size.saturating_mul(WINDOW)
+    }
+
     /// Sends `message`, in pieces if it has a large state.
     pub(super) fn send(&mut self, to: NodeId, message: Message, actions: &mut Actions) {
         let Some((subject, state)) = Subject::of(&message).filter(|(_, it)| it.size() > self.piece_size)

@@ -14,11 +14,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, ShardConfig, Slot, Stamp};
 
+use super::shared_map::SharedMap;
 use crate::Safeguard;
 
 /// The links of one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Links(Arc<BTreeMap<Namespace, BTreeMap<KeyId, Link>>>);
+pub struct Links(Arc<BTreeMap<Namespace, SharedMap<KeyId, Link>>>);
 
 /// Says that a put was about to be appended to a chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,21 +60,22 @@ impl Links {
         let first = last.map_or(Unbounded, |(namespace, _)| Included(namespace));
         self.0.range::<Namespace, _>((first, Unbounded)).flat_map(move |(namespace, links)| {
             let from = last.filter(|(it, _)| it == namespace).map_or(Unbounded, |(_, key)| Excluded(*key));
-            links.range((from, Unbounded)).map(move |(key, link)| (namespace, *key, *link))
+            links.iter_from(from).map(move |(key, link)| (namespace, *key, *link))
         })
     }
 
     /// Those whose keys fall in `slot`.
     pub(super) fn in_slot(&self, slot: Slot) -> Vec<(Namespace, Link)> {
-        let keys = KeyId::in_slot(slot, 0)..=KeyId::in_slot(slot, u32::MAX);
+        let (first, last) = (KeyId::in_slot(slot, 0), KeyId::in_slot(slot, u32::MAX));
         let links = self.0.iter().flat_map(|(namespace, links)| {
-            links.range(keys.clone()).map(move |(_, link)| (namespace.clone(), *link))
+            let links = links.iter_from(Included(first)).take_while(move |(key, _)| **key <= last);
+            links.map(move |(_, link)| (namespace.clone(), *link))
         });
         links.collect()
     }
 
     pub(super) fn len(&self) -> usize {
-        self.0.values().map(BTreeMap::len).sum()
+        self.0.values().map(SharedMap::len).sum()
     }
 
     pub(super) fn insert(&mut self, namespace: &Namespace, key: KeyId, link: Link) {
@@ -81,13 +83,22 @@ impl Links {
     }
 
     pub(super) fn remove(&mut self, namespace: &Namespace, key: KeyId, link: Link) {
-        if (self.get(namespace, key) == Some(link) || !Safeguard::RemovalsNameLinks.is_on())
-            && Arc::make_mut(&mut self.0)
-                .get_mut(namespace)
-                .is_some_and(|links| links.remove(&key).is_some() && links.is_empty())
-        {
-            Arc::make_mut(&mut self.0).remove(namespace);
+        if self.get(namespace, key).is_some_and(|old| old == link || !Safeguard::RemovalsNameLinks.is_on()) {
+            let all = Arc::make_mut(&mut self.0);
+            let links = all.get_mut(namespace).expect("it has a link");
+            links.remove(&key);
+            if links.len() == 0 {
+                all.remove(namespace);
+            }
         }
+    }
+
+    pub(super) fn drop_leaf(&mut self) -> bool {
+        let Some(mut last) = Arc::make_mut(&mut self.0).last_entry() else { return false };
+        if !last.get_mut().drop_leaf() {
+            last.remove();
+        }
+        true
     }
 
     pub(super) fn part_for(&self, config: &ShardConfig) -> Self {

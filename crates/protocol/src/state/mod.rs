@@ -9,6 +9,7 @@ mod pieces;
 mod receipts;
 mod session;
 mod sessions;
+mod shared_map;
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -75,11 +76,14 @@ impl ShardState {
         self.sessions.iter_from(after.map_or(Bound::Unbounded, Bound::Excluded))
     }
 
-    /// The processes that it lists as homes or holders, with repeats.
+    /// The latest life of each node that it may list as a home or a holder. It takes no pass over the sessions.
     pub(crate) fn processes(&self) -> impl Iterator<Item = NodeId> {
-        self.sessions
-            .iter()
-            .flat_map(|(_, session)| session.holders.iter().map(|holder| holder.node).chain([session.home]))
+        self.receipts.processes()
+    }
+
+    /// Frees a little of a state that is no longer needed. Returns whether there was anything left.
+    pub(crate) fn discard_some(&mut self) -> bool {
+        self.sessions.drop_leaf() || self.links.drop_leaf()
     }
 
     /// One session.
@@ -107,6 +111,7 @@ impl ShardState {
     pub fn apply(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Reply {
         self.stamp.index += 1;
         let verdict = if entry.command.is_read() {
+            self.receipts.note_reader(entry);
             self.execute(entry, notify)
         } else if let Some(earlier) = self.receipts.find(entry) {
             earlier

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, SessionId};
 
-use super::{Link, Session, ShardState};
+use super::{Command, Entry, Link, LinkOp, Session, SessionOp, ShardState};
 
 /// Sizes are counted in chunks. A session's record takes about as many bytes as so many of those, and a link's so many.
 const SESSION_SIZE: usize = 8;
@@ -46,6 +46,18 @@ impl ShardState {
     pub(crate) fn extend(&mut self, piece: Piece) {
         piece.sessions.into_iter().for_each(|(id, part)| self.sessions.extend(id, part));
         piece.links.into_iter().for_each(|(namespace, key, link)| self.links.insert(&namespace, key, link));
+    }
+}
+
+impl Entry {
+    /// As [`ShardState::size`].
+    pub(crate) fn size(&self) -> usize {
+        1 + match &self.command {
+            Command::Session(_, SessionOp::Reopen(chunks)) | Command::Branch(_, chunks, _) => chunks.len(),
+            Command::Session(_, op) => op.chunks().len(),
+            Command::Link(_, LinkOp::Remove(links)) => links.len() * LINK_SIZE,
+            _ => 0,
+        }
     }
 }
 

@@ -8,13 +8,17 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tensorkeel_core::{Incarnation, NodeKey};
+use tensorkeel_core::{Incarnation, NodeId, NodeKey};
 
-use super::{Entry, RequestId, Verdict};
+use super::{Command, Entry, RequestId, SessionOp, Verdict};
 use crate::Safeguard;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Receipts(BTreeMap<NodeKey, Account>);
+pub(super) struct Receipts {
+    accounts: BTreeMap<NodeKey, Account>,
+    /// The nodes that have become holders by a read, which leaves no verdict.
+    readers: BTreeMap<NodeKey, Incarnation>,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Account {
@@ -26,7 +30,7 @@ struct Account {
 impl Receipts {
     /// The verdict of `entry` if it must not be executed (again).
     pub(super) fn find(&self, entry: &Entry) -> Option<Verdict> {
-        let account = self.0.get(&entry.from.key).filter(|_| Safeguard::Receipts.is_on())?;
+        let account = self.accounts.get(&entry.from.key).filter(|_| Safeguard::Receipts.is_on())?;
         match entry.from.incarnation.cmp(&account.incarnation) {
             Ordering::Greater => None,
             Ordering::Less => Some(Verdict::Stale),
@@ -39,10 +43,25 @@ impl Receipts {
         }
     }
 
+    /// The latest life of each node that has written, and of each that has taken a copy.
+    pub(super) fn processes(&self) -> impl Iterator<Item = NodeId> {
+        let writers = self.accounts.iter().map(|(key, account)| (key, &account.incarnation));
+        writers.chain(&self.readers).map(|(&key, &incarnation)| NodeId { key, incarnation })
+    }
+
+    pub(super) fn note_reader(&mut self, Entry { from, command, .. }: &Entry) {
+        let has_written =
+            || self.accounts.get(&from.key).is_some_and(|it| it.incarnation >= from.incarnation);
+        if matches!(command, Command::Session(_, SessionOp::Read { hold: true })) && !has_written() {
+            let latest = self.readers.entry(from.key).or_insert(from.incarnation);
+            *latest = from.incarnation.max(*latest);
+        }
+    }
+
     pub(super) fn record(&mut self, entry: &Entry, verdict: Verdict) {
         let incarnation = entry.from.incarnation;
         let fresh = || Account { incarnation, floor: RequestId::default(), verdicts: SmallVec::new() };
-        let account = self.0.entry(entry.from.key).or_insert_with(fresh);
+        let account = self.accounts.entry(entry.from.key).or_insert_with(fresh);
         if account.incarnation != incarnation {
             *account = fresh();
         }

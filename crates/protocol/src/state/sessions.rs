@@ -1,12 +1,12 @@
 //! The rules by which a shard's sessions change.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
+use super::shared_map::SharedMap;
 use super::{Change, Holder, Move, Notice, Origin, Session, SessionOp, Verdict, prefix};
 use crate::Safeguard;
 use crate::lists::make_room;
@@ -14,7 +14,7 @@ use crate::lists::make_room;
 /// A shard's sessions. A name that is absent is dead, so a free leaves nothing behind.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Sessions {
-    by_id: Arc<BTreeMap<SessionId, Arc<Session>>>,
+    by_id: SharedMap<SessionId, Arc<Session>>,
     /// How many chunks they list together.
     chunks: usize,
 }
@@ -43,8 +43,13 @@ impl Sessions {
     }
 
     pub(super) fn retain(&mut self, keep: impl Fn(&SessionId) -> bool) {
-        Arc::make_mut(&mut self.by_id).retain(|id, _| keep(id));
-        self.chunks = self.by_id.values().map(|session| session.chunks.len()).sum();
+        let kept = self.by_id.iter().filter(|(id, _)| keep(id));
+        self.by_id = kept.map(|(id, session)| (id.clone(), session.clone())).collect();
+        self.chunks = self.by_id.iter().map(|(_, session)| session.chunks.len()).sum();
+    }
+
+    pub(super) fn drop_leaf(&mut self) -> bool {
+        self.by_id.drop_leaf()
     }
 
     pub(super) fn chunks(&self) -> usize {
@@ -55,21 +60,20 @@ impl Sessions {
         &self,
         from: Bound<SessionId>,
     ) -> impl Iterator<Item = (&SessionId, &Arc<Session>)> {
-        self.by_id.range((from, Bound::Unbounded))
+        self.by_id.iter_from(from)
     }
 
     /// Adds a session, or the next chunks of one.
     pub(super) fn extend(&mut self, id: SessionId, part: Session) {
         self.chunks = self.chunks.saturating_add(part.chunks.len());
-        let by_id = Arc::make_mut(&mut self.by_id);
-        match by_id.get_mut(&id) {
+        match self.by_id.get_mut(&id) {
             Some(session) => Arc::make_mut(session).chunks.extend(part.chunks),
-            None => _ = by_id.insert(id, Arc::new(part)),
+            None => self.by_id.insert(id, Arc::new(part)),
         }
     }
 
     pub(super) fn set_origin(&mut self, id: &SessionId, origin: Origin) {
-        if let Some(session) = Arc::make_mut(&mut self.by_id).get_mut(id) {
+        if let Some(session) = self.by_id.get_mut(id) {
             Arc::make_mut(session).origin = Some(origin);
         }
     }
@@ -83,7 +87,7 @@ impl Sessions {
         room: usize,
         notify: &mut dyn FnMut(NodeId, Notice),
     ) -> Verdict {
-        let Some(session) = Arc::make_mut(&mut self.by_id).get_mut(id) else {
+        let Some(session) = self.by_id.get_mut(id) else {
             let (chunks, attached_to) = match op {
                 SessionOp::Open if id.as_chain().is_none() => (Vec::new(), None),
                 SessionOp::Create(chunks) => (chunks.clone(), None),
@@ -100,7 +104,7 @@ impl Sessions {
         self.chunks = self.chunks.saturating_sub(session.chunks.len());
         let verdict = Edit { session: Arc::make_mut(session), now, from, room, notify }.apply(op);
         if verdict == Verdict::Applied && op.frees() {
-            Arc::make_mut(&mut self.by_id).remove(id);
+            self.by_id.remove(id);
         } else {
             self.chunks = self.chunks.saturating_add(session.chunks.len());
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tensorkeel_sim::{Barrier, Call, Crash, LEASE, Outcome, Weather};
+use tensorkeel_sim::{Barrier, Call, Crash, LEASE, Outcome, Sim, Weather, session};
 
 use crate::story::{LONG, Story};
 
@@ -10,7 +10,10 @@ const PIECES: u64 = 2000;
 
 impl Story {
     fn large() -> Self {
-        let mut story = Self::begin();
+        Self::enlarge(Self::begin())
+    }
+
+    fn enlarge(mut story: Self) -> Self {
         let chunks = Vec::from_iter((1..PIECES).map(|_| story.sim.new_chunk(1)));
         story.chunks.extend(&chunks);
         assert_eq!(story.call(story.home, Call::Append { dropping: 0, chunks }), Outcome::Done(Vec::new()));
@@ -30,20 +33,117 @@ impl Story {
         let (epoch, began) = (self.epoch(), self.sim.now());
         assert!(self.sim.run_until(LONG * 2, |sim| sim.config_of(&self.session).token.epoch > epoch));
         assert!(self.sim.now() - began > LEASE * 10);
-        assert_eq!((self.sim.group_of(&self.session).len(), self.sim.pieces_sent() / PIECES), (3, copies));
+        assert_eq!(self.sim.group_of(&self.session).len(), 3);
         self.sim.run_for(LONG);
+        assert_eq!(self.sim.pieces_sent() / PIECES, copies);
         assert_eq!(self.epoch(), epoch + 1);
         self.expect_all(self.bystander, Call::Read);
+    }
+
+    /// Crashes `node`, and requires that the shard has a new configuration before even one copy has travelled.
+    #[track_caller]
+    fn outlives(&mut self, node: usize) {
+        let (epoch, pieces) = (self.epoch(), self.sim.pieces_sent());
+        self.sim.crash(node, Crash::PowerLoss);
+        assert!(self.sim.run_until(LONG * 2, |sim| sim.config_of(&self.session).token.epoch > epoch));
+        assert_eq!((self.sim.group_of(&self.session).len(), self.sim.pieces_sent()), (3, pieces));
     }
 }
 
 #[test]
-fn a_takeover_fetches_the_state_once_and_sends_it_once_to_each_backup() {
-    let mut story = Story::large();
-    story.sim.crash(story.owner, Crash::PowerLoss);
+fn a_crash_of_any_member_stops_the_shard_for_no_copy_and_the_new_backup_gets_one_afterwards() {
+    for seat in 0..3 {
+        let mut story = Story::large();
+        story.sim.set_weather(Weather { jitter: Duration::from_millis(5), ..Weather::default() });
+        // The backup that gets these in a batch is left behind.
+        (0..3).for_each(|_| story.append(story.home));
 
-    story.changes_hands_with(3);
+        story.outlives(story.sim.group_of(&story.session)[seat]);
+
+        story.append(story.home);
+        story.expect_all(story.bystander, Call::Read);
+        assert!(story.sim.pieces_sent() < PIECES);
+        story.sim.run_for(LONG);
+        assert_eq!(story.sim.pieces_sent() / PIECES, 1);
+        story.end();
+    }
+}
+
+#[test]
+fn whichever_backup_is_behind_gets_only_the_entries_that_it_lacks() {
+    for seat in 0..2 {
+        let mut story = Story::large();
+        story.sim.set_weather(Weather::default());
+        story.sim.partition(Barrier::around(&[story.backups[seat]]), LEASE / 2);
+        (0..3).for_each(|_| story.append(story.home));
+        let applied = |seat: usize| story.sim.applied(story.backups[seat], &story.session);
+        assert!(applied(seat) < applied(1 - seat));
+
+        story.outlives(story.owner);
+
+        story.expect_all(story.bystander, Call::Read);
+        story.end();
+    }
+}
+
+#[test]
+fn a_successor_whose_backups_are_in_the_other_rack_keeps_a_former_one_until_the_first_has_caught_up() {
+    let mut story = Story::enlarge(Story::within(Sim::with_racks(6, 2, 0), session(0)));
+    let (epoch, racks) = (story.epoch(), |story: &Story| {
+        Vec::from_iter(story.sim.group_of(&story.session).iter().map(|node| (node + story.owner) % 2))
+    });
+
+    story.outlives(story.owner);
+
+    assert_eq!(racks(&story), [1, 0, 1]);
+    assert!(story.sim.run_until(LONG * 2, |sim| sim.config_of(&story.session).token.epoch == epoch + 2));
+    assert_eq!((racks(&story), story.sim.pieces_sent() / PIECES), (vec![1, 0, 0], 1));
+    story.expect_all(story.bystander, Call::Read);
     story.end();
+}
+
+#[test]
+fn a_second_crash_loses_nothing_while_the_new_backup_is_bare() {
+    for seat in 0..2 {
+        let mut story = Story::large();
+        story.outlives(story.owner);
+        story.append(story.home);
+        let (group, epoch) = (story.sim.group_of(&story.session), story.epoch());
+        assert_eq!(story.sim.applied(group[2], &story.session), None);
+
+        story.sim.crash(group[seat], Crash::PowerLoss);
+
+        assert!(story.sim.run_until(LONG * 2, |sim| sim.config_of(&story.session).token.epoch > epoch));
+        story.sim.run_for(LONG);
+        story.expect_all(story.bystander, Call::Read);
+        story.end();
+    }
+}
+
+#[test]
+fn an_outsider_fetches_the_state_once_and_sends_it_once_to_a_backup_that_lacks_it() {
+    let mut story = Story::large();
+    story.sim.adopt(story.home, &story.session);
+
+    story.changes_hands_with(2);
+    story.end();
+}
+
+/// Expected to fail: the README lists it as a known issue.
+#[test]
+#[should_panic(expected = "the shard stood still")]
+fn a_large_shard_answers_while_it_is_handed_to_an_outsider() {
+    let mut story = Story::large();
+    story.sim.adopt(story.bystander, &story.session);
+    story.sim.run_for(LEASE * 3);
+    let began = story.sim.now();
+
+    let outcome = story.try_append(story.home);
+
+    assert!(
+        matches!(outcome, Outcome::Done(_)) && story.sim.now() - began < LEASE * 4,
+        "the shard stood still"
+    );
 }
 
 #[test]
@@ -53,7 +153,7 @@ fn a_rival_is_sent_nothing_while_a_successor_is_at_work() {
     story.sim.run_for(LEASE * 3);
     story.sim.adopt(story.home, &story.session);
 
-    story.changes_hands_with(3);
+    story.changes_hands_with(1);
     story.end();
 }
 
@@ -77,12 +177,12 @@ fn a_backup_that_fell_behind_catches_up_with_a_busy_shard() {
 #[test]
 fn a_transfer_goes_on_where_its_link_broke() {
     let mut story = Story::large();
-    story.sim.crash(story.owner, Crash::Kill);
+    story.sim.adopt(story.bystander, &story.session);
     for _ in 0..3 {
         story.sim.run_for(LEASE * 4);
-        story.sim.reset_link(story.backups[0], story.backups[1]);
+        story.sim.reset_link(story.owner, story.bystander);
     }
 
-    story.changes_hands_with(3);
+    story.changes_hands_with(1);
     story.end();
 }

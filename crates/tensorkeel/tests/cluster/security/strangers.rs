@@ -117,7 +117,7 @@ async fn a_stranger_cannot_seal_a_shard() -> Result<()> {
             }
         });
         let shard = cluster.clients[0].map().await?.shards.remove(0);
-        let seal = Message::Seal { replica: (&shard).into(), owner_gone: true };
+        let seal = Message::Seal { replica: (&shard).into(), owner_gone: true, has: None };
         links.send(shard.owner, Channel::Directory, &seal);
         Ok(tokio::time::timeout(Duration::from_secs(60), outcomes.recv()).await? == Some(true))
     })
