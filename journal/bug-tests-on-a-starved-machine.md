@@ -10,5 +10,6 @@ Its 24 writers each wait for their last append, so that needs appends of under 6
 Its nodes now count each request 50 times, by a variable that only a build for tests reads. Its writers, limits and assertions are the same, and it passes beside the 45 busy loops.
 The real thresholds have a test of their own, `a_shard_with_all_requests_is_spread_over_three_hosts_only_if_they_are_many`, which needs no clock.
 
-**`saves::catalog::eighteen_models_of_2000_shards_fit_several_times_over`** got no answer from etcd within 6 s. By itself the whole test takes one second. It sends up to 576 transactions at once to one member,
-whose drive the builds shared. That etcd stood still is inferred, and the failure was not reproduced.
+**`saves::catalog::eighteen_models_of_2000_shards_fit_several_times_over`** got no answer from etcd within 6 s. By itself the whole test takes one second. It sends up to 100 transactions at once to one member,
+whose drive the builds shared. With etcd throttled to 10, 5 and 3% of a core it passes, and at 2% it fails with the same words. That etcd was so starved the first time is inferred.
+Repeats of unanswered requests add to that: at 3% the test cost etcd 1.8 s of CPU instead of 0.9. But letting only 16 calls repeat gave 1.65 s, and still failed at 2%, so that change was not kept.
