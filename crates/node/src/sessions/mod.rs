@@ -192,12 +192,8 @@ impl Sessions {
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
             let local =
-                self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), copy.is_current(&handle)));
-            let (listed, wanted) = match local {
-                Some((listed, true)) => (listed, listed),
-                Some((listed, false)) => (listed, listed.max(handle.len)),
-                None => (0, handle.len),
-            };
+                self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), copy.len_of(&handle)));
+            let (listed, wanted) = local.unwrap_or((0, handle.len));
             let gathered = self.holdings.gather(session, listed.min(limit), purpose);
             let prefix = gathered.wait_showing(session, at_least, deadline, &mut arrived).await?;
             Ok::<_, Error>((prefix, wanted.min(limit)))

@@ -13,6 +13,7 @@ pub struct SessionCopy<B> {
     incarnation: Stamp,
     epoch: Stamp,
     truncated_in: Stamp,
+    /// The last length that the session had in that epoch.
     truncator_len: u32,
     pub(super) as_of: Stamp,
     role: Role,
@@ -114,6 +115,16 @@ impl<B> SessionCopy<B> {
         }
     }
 
+    /// How many blocks `handle` has, as far as this node knows. Those beyond [`Self::blocks_of`] are missed.
+    pub fn len_of(&self, handle: &Handle) -> u32 {
+        let has_truncated = self.incarnation == handle.incarnation && self.truncated_in == handle.epoch;
+        match self.blocks_of(handle) {
+            listed if self.is_current(handle) => listed,
+            listed if has_truncated => listed.max(handle.len.min(self.truncator_len)),
+            listed => listed.max(handle.len),
+        }
+    }
+
     /// How many of its first blocks it was forked with.
     pub fn inherited(&self) -> u32 {
         self.inherited
@@ -207,7 +218,8 @@ impl<B> SessionCopy<B> {
         self.incarnation = session.incarnation;
         self.epoch = session.epoch;
         self.truncated_in = session.truncated_in;
-        self.truncator_len = session.truncator_len;
+        self.truncator_len =
+            if session.truncated_in == session.epoch { session.len } else { session.truncator_len };
         self.used = now;
         self.learn_sources(me, session);
         self.learn_standing(now, me, as_of, session);
@@ -221,16 +233,20 @@ impl<B> SessionCopy<B> {
     }
 
     pub(super) fn append(&mut self, now: Time, epoch: Stamp, at: u32, chunks: &[ChunkRef], bytes: Vec<B>) {
+        let end = at + chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
+        if self.epoch == epoch && self.truncated_in == epoch {
+            self.truncator_len = end;
+        }
         // A notice may have overtaken the reply and cut the copy short of `at`.
         if self.epoch != epoch || self.len < at {
             return;
         }
         // Such a notice may also have cut it exactly to `at`, which would hide that this append truncates.
         if at < self.len || self.role != Role::Home {
-            self.truncated_in = epoch;
+            (self.truncated_in, self.truncator_len) = (epoch, end);
             self.truncate(at);
         }
-        self.len += chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
+        self.len = end;
         make_room(&mut self.chunks, chunks.len());
         self.chunks
             .extend(chunks.iter().zip(bytes).map(|(&chunk, bytes)| Held { chunk, bytes: Some(bytes) }));
@@ -347,9 +363,13 @@ mod tests {
         assert_eq!(only_grown.blocks_of(&old), 6);
 
         append(&mut copy, 2, 1);
+        let mut cut_by_successor = copy.clone();
+        cut_by_successor.demote(stamp(2), 1, false);
+        assert_eq!((cut_by_successor.blocks_of(&old), cut_by_successor.len_of(&old)), (1, 3));
         (copy.epoch, copy.truncator_len) = (stamp(2), copy.len);
         append(&mut copy, 3, 3);
         assert_eq!(copy.blocks_of(&old), 3);
+        assert_eq!(copy.len_of(&old), 3);
 
         append(&mut copy, 1, 5);
         assert!(copy.blocks_of(&old) <= 1);

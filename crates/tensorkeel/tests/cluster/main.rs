@@ -41,6 +41,7 @@ mod sessions;
 mod sharing;
 mod shutdowns;
 mod spares;
+mod superseded;
 mod tight_memory;
 mod versions;
 mod web;
