@@ -92,6 +92,7 @@ impl Search<'_> {
                 (self.is_full, self.was_kept_out) = (true, true);
                 return false;
             };
+            self.prefixes.sessions.list_if_handed_over(&fetching, self.deadline).await;
             self.purpose = purpose;
             self.followed.admitted = Some(fetching);
             self.sessions.push(in_use);

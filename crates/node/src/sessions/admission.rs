@@ -35,7 +35,8 @@ pub(crate) struct Fetching {
     shared: Rc<SharedTicket>,
     /// How many blocks follow the first that is absent.
     at_stake: u32,
-    _in_use: InUse,
+    had_copy: bool,
+    in_use: InUse,
 }
 
 impl Sessions {
@@ -80,6 +81,13 @@ impl Sessions {
         // Fetches that outlast its timeout are no different from its own doing so.
         if ticket.is_waiting() { std::future::pending().await } else { Some(purpose) }
     }
+
+    /// A drain or a policy may have taken the copy of `call` away while that waited to be let in.
+    pub(crate) async fn list_if_handed_over(&self, call: &Fetching, deadline: Instant) {
+        if call.had_copy && self.role(&call.in_use.session).is_none() {
+            Box::pin(self.list_again(&call.in_use.session, deadline)).await;
+        }
+    }
 }
 
 impl Holdings {
@@ -90,7 +98,7 @@ impl Holdings {
 
     fn enter_with(self: &Rc<Self>, session: &SessionId, blocks: u32, further_bytes: u64) -> Fetching {
         let (mut demand, mut at_stake) = (Demand { bytes: further_bytes, absent_bytes: 0 }, 0);
-        self.with_copy(session, |copy| {
+        let copy = self.with_copy(session, |copy| {
             for (chunk, held) in copy.prefix(blocks).zip(copy.chunks()) {
                 demand.bytes += u64::from(chunk.bytes);
                 demand.absent_bytes += if is_resident(held) { 0 } else { chunk.bytes.into() };
@@ -100,7 +108,7 @@ impl Holdings {
         let in_use = InUse::new(self, session);
         let shared = in_use.ticket(demand);
         shared.fetching_calls.update(|calls| calls + 1);
-        Fetching { shared, at_stake, _in_use: in_use }
+        Fetching { shared, at_stake, had_copy: copy.is_some(), in_use }
     }
 
     /// Has that call take one of `places` if it will wait for any of the first `blocks` blocks, since it then holds a

@@ -71,7 +71,7 @@ pub(crate) enum Tiers {
 /// Keeps a session from ending its lifetime while it is being fetched or read.
 pub(crate) struct InUse {
     holdings: Rc<Holdings>,
-    session: SessionId,
+    pub(super) session: SessionId,
     /// An engine holds it, so the session has been idle only since its end.
     is_view: bool,
 }

@@ -189,6 +189,7 @@ impl Sessions {
         let _place =
             self.holdings.take_place(waits, &call, (session, at_least), &mut purpose, deadline).await?;
         let purpose = self.holdings.admit(&call, purpose, deadline).await?;
+        self.list_if_handed_over(&call, deadline).await;
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
             let local =

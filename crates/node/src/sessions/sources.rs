@@ -72,6 +72,11 @@ impl Sessions {
 
     /// Returns whether the directory answered in time.
     async fn ask_for_sources(&self, session: &SessionId, deadline: Instant) -> bool {
+        // The copy was handed over during the fetch.
+        if self.role(session).is_none() {
+            self.list_again(session, deadline).await;
+            return self.role(session).is_some();
+        }
         let Some(until) = self.wait_limit(session, deadline) else { return false };
         matches!(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await, Ok(Ok(true)))
     }

@@ -5,8 +5,11 @@ use std::time::Duration;
 use anyhow::Result;
 use tensorkeel_client::Error;
 use tensorkeel_cluster::ClusterOptions;
+use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
+
+const MIB: usize = 1 << 20;
 
 #[tokio::test]
 async fn a_handle_does_not_miss_what_its_own_unconfirmed_change_has_cut_off() -> Result<()> {
@@ -31,6 +34,50 @@ async fn a_handle_does_not_miss_what_its_own_unconfirmed_change_has_cut_off() ->
 
         let found = session.resolve().await?;
         assert_eq!((numbers(&found), found.missed()), (vec![20], 0));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_resolve_that_waits_to_be_let_in_follows_its_session_out_of_a_drain() -> Result<()> {
+    let shape = ClusterOptions { memory_bytes: 32 << 20, ..options(4) };
+    let (cluster, mut views) = (Fixture::without_spares(shape).await?, Vec::new());
+    let session = cluster.caches[0].open("waits").await?;
+    session.append(blocks(0..12, MIB / 4)).await?;
+    for number in 1..=8 {
+        let held = cluster.caches[0].open(&format!("held-{number}")).await?;
+        held.append(blocks(100 * number..100 * number + 13, MIB / 4)).await?;
+        views.push(held.resolve().await?);
+    }
+    // The new home has no room for it, so the drain finds a stand-in and drops the copy.
+    let ballast = cluster.caches[1].open("ballast").await?;
+    ballast.append(blocks(1000..1032, MIB)).await?;
+    let _pin = ballast.resolve().await?;
+    cluster.caches[1].open("waits").await?;
+
+    let mut waiting = Vec::new();
+    let resolve_on = async {
+        loop {
+            let session = session.clone();
+            waiting.push(tokio::spawn(async move { session.resolve().await.map(|found| found.missed()) }));
+            sleep(Duration::from_millis(250)).await;
+        }
+    };
+    let drain = async {
+        cluster.clients[0].set_draining("host-0", true).await?;
+        let has_left = async || Ok(cluster.clients[0].remains("host-0").await?.sessions == 0);
+        eventually("its sessions have left", has_left).await
+    };
+    tokio::select! {
+        biased;
+        () = resolve_on => {}
+        drained = drain => drained?,
+    }
+    drop(views);
+
+    for resolve in waiting {
+        let outcome = resolve.await?;
+        assert!(matches!(outcome, Ok(0) | Err(Error::Full(_) | Error::Unavailable(_))), "missed {outcome:?}");
     }
     Ok(())
 }
