@@ -57,6 +57,9 @@ pub(super) struct Route {
     pub(super) watched: Cell<bool>,
     pub(super) searching: Cell<bool>,
     pub(super) returning: Cell<bool>,
+    /// How often helpers have been asked about a refusal, since the peer last accepted or made a connection.
+    pub(super) refusals: Cell<u8>,
+    pub(super) doubting: Cell<bool>,
 }
 
 impl Route {
@@ -132,6 +135,7 @@ impl Peer {
 
     pub(super) fn start_receiving(&self, serial: Serial) {
         self.receiving.set(true);
+        self.route.refusals.set(0);
         self.newest_inbound.set(serial);
     }
 

@@ -1,7 +1,8 @@
 //! Notices that a link gets nowhere, takes it through a helper, and brings it back.
 //!
 //! The evidence is TCP's own: a connect that hangs, or bytes that stay unacknowledged. A peer that is paused or busy
-//! still acknowledges, and a dead one refuses, so neither causes a relay and nothing is sent to find out.
+//! still acknowledges, so that causes no relay and nothing is sent to find out.
+//! A dead one refuses, but so may a firewall. A refusal therefore stands only if a helper gets no further.
 //! A link is given up only once another way has been found. A change of way is a [`Down::Reset`] like any other.
 
 use std::cell::{Cell, RefCell};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::connection::{Connection, Path};
@@ -30,6 +31,10 @@ const SWEEP: Duration = Duration::from_millis(STALL.as_millis() as u64 / SWEEPS_
 /// A node that is cut off from everybody would otherwise search for everybody at once.
 const MAX_SEARCHES: usize = 32;
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
+/// How long news of a death waits for a helper that says nothing. It is well within a lease.
+const SECOND_OPINION: Duration = Duration::from_millis(STALL.as_millis() as u64 / 2);
+/// The longest pause between searches for a peer that goes on refusing.
+const SLOWEST_DOUBT: Duration = Duration::from_secs(4);
 /// The direct way is tried after this long, and then ever less often.
 const FIRST_RETURN: Duration = Duration::from_secs(1);
 const SLOWEST_RETURN: Duration = Duration::from_secs(16);
@@ -76,7 +81,7 @@ impl Links {
     }
 
     /// Connects to `peer` at `address`, or through a helper if that is slow and this is quicker.
-    pub(super) async fn find_path(&self, peer: &Peer, address: &str) -> io::Result<Path> {
+    pub(super) async fn find_path(&self, peer: &Rc<Peer>, address: &str) -> io::Result<Path> {
         let relayed = peer.route.via().is_some();
         if relayed && self.endpoint.is_cut_from(peer.id) {
             return self.search(peer).await;
@@ -105,8 +110,42 @@ impl Links {
             io::ErrorKind::HostUnreachable | io::ErrorKind::NetworkUnreachable => {
                 Box::pin(self.search(peer)).await
             }
+            io::ErrorKind::ConnectionRefused => Box::pin(self.doubt_refusal(peer)).await.ok_or(error),
             _ => Err(error),
         }
+    }
+
+    /// A way to a peer whose address has refused. Nearly always it is dead, and others wait to hear that.
+    ///
+    /// So only the first refusal waits, and only for one helper unless there was a relay. All are asked behind later ones.
+    async fn doubt_refusal(&self, peer: &Rc<Peer>) -> Option<Path> {
+        let route = &peer.route;
+        if route.via().is_some() {
+            return timeout(2 * STALL, self.search(peer)).await.ok()?.ok();
+        }
+        if route.refusals.get() == 0 {
+            route.refusals.set(1);
+            return timeout(SECOND_OPINION, self.search_among(peer, 1)).await.ok()?.ok();
+        }
+        if !route.doubting.replace(true) {
+            spawn_local(self.rc().search_behind_refusal(peer.clone()));
+        }
+        None
+    }
+
+    async fn search_behind_refusal(self: Rc<Self>, peer: Rc<Peer>) {
+        let route = &peer.route;
+        let pause = (STALL * (1 << route.refusals.get().saturating_sub(1).min(8))).min(SLOWEST_DOUBT);
+        sleep(pause).await;
+        if route.refusals.get() > 0 && self.endpoint.is_current(peer.id) {
+            route.refusals.update(|count| count.saturating_add(1));
+            if let Ok(path) = self.search(&peer).await
+                && route.refusals.get() > 0
+            {
+                self.relink(&peer, path);
+            }
+        }
+        route.doubting.set(false);
     }
 
     /// Records the way by which this node sends to `peer`, for streams too.
@@ -199,8 +238,14 @@ impl Links {
     }
 
     async fn search(&self, peer: &Peer) -> io::Result<Path> {
+        self.search_among(peer, usize::MAX).await
+    }
+
+    /// Asks no more than the `count` likeliest helpers.
+    async fn search_among(&self, peer: &Peer, count: usize) -> io::Result<Path> {
         let _search = Search::begin(&self.routes.searches).ok_or(io::ErrorKind::HostUnreachable)?;
-        let found = relay::through_any(&self.endpoint, &self.handshakes, self.helpers(peer), peer.id).await;
+        let helpers = self.helpers(peer).into_iter().take(count);
+        let found = relay::through_any(&self.endpoint, &self.handshakes, helpers, peer.id).await;
         found.map(|(socket, helper)| Path { socket, via: Some(helper) })
     }
 

@@ -148,10 +148,17 @@ impl Streams {
             match self.connect_directly(to, &address, if may_relay { STALL } else { timeout }) {
                 Ok(socket) => return Stream::call(endpoint.clone(), to, None, service, socket),
                 Err(error) if may_relay && error.kind() == io::ErrorKind::TimedOut => {}
+                // A firewall may refuse too. Mostly the peer is dead, so few are asked and not for long.
+                Err(error) if may_relay && error.kind() == io::ErrorKind::ConnectionRefused => {
+                    let around = self.connect_somehow(to, &address, None, &[to], timeout.min(2 * STALL));
+                    let (socket, via) = around.map_err(|_| error)?;
+                    return Stream::call(endpoint.clone(), to, via, service, socket);
+                }
                 Err(error) => return Err(error),
             }
         }
-        let (socket, via) = self.connect_somehow(to, &address, via, timeout.saturating_sub(STALL))?;
+        let (socket, via) =
+            self.connect_somehow(to, &address, via, &[to, endpoint.id], timeout.saturating_sub(STALL))?;
         Stream::call(endpoint.clone(), to, via, service, socket)
     }
 
@@ -168,16 +175,17 @@ impl Streams {
         Err(failure.unwrap_or(io::ErrorKind::AddrNotAvailable.into()))
     }
 
-    /// Races the direct way against the link's helper, if it has one, and the neighbours of both ends.
+    /// Races the direct way against the link's helper, if it has one, and the neighbours of `ends`.
     fn connect_somehow(
         &self,
         to: NodeId,
         address: &str,
         via: Option<NodeId>,
+        ends: &[NodeId],
         timeout: Duration,
     ) -> io::Result<(TcpStream, Option<NodeId>)> {
         let (endpoint, handshakes) = (&self.0.endpoint, Handshakes::default());
-        let near = [to, endpoint.id].into_iter().flat_map(|end| endpoint.neighbours(end, |id| id != to));
+        let near = ends.iter().flat_map(|&end| endpoint.neighbours(end, |id| id != to));
         let race = async {
             tokio::select! {
                 Ok(socket) = socket::connect(address), if via.is_none() => Ok((socket, None)),

@@ -1,7 +1,7 @@
 use std::os::fd::AsRawFd;
 
 use tensorkeel_core::engine::Partition;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::streams::{call, exchange, serve_bytes};
 use super::*;
@@ -47,6 +47,57 @@ fn a_link_that_cannot_be_made_goes_through_a_third_and_loses_nothing() {
         a.hears(b.id(), "answer").await;
         call(&a, b.id(), |stream| exchange(stream, 1_000_000)).await.unwrap();
         assert!(helper.links.sent_bytes() > 900_000 && helper.events.is_empty());
+    });
+}
+
+/// An address that refuses connections for as long as the socket lives, as a firewall that resets them does.
+fn refusing_address() -> (TcpSocket, String) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    (socket, address)
+}
+
+#[test]
+fn a_link_that_is_refused_on_the_way_goes_through_a_third() {
+    on_every_network(async |network| {
+        let ((a, mut b, _helper, _wire), (_socket, firewall)) =
+            (triangle(&network).await, refusing_address());
+        a.links.set_member(&member("b", firewall));
+
+        while timeout(Duration::from_millis(20), b.hears(a.id(), "around")).await.is_err() {
+            a.say(b.id(), "around");
+        }
+    });
+}
+
+#[test]
+fn a_stream_that_is_refused_on_the_way_goes_through_a_third() {
+    on_every_network(async |network| {
+        let ((a, b, helper, _wire), (_socket, firewall)) = (triangle(&network).await, refusing_address());
+        a.links.set_member(&member("b", firewall));
+        serve_bytes(&b);
+
+        // A helper that is slow leaves the refusal standing.
+        while call(&a, b.id(), |stream| exchange(stream, 1_000_000)).await.is_err() {}
+
+        assert!(helper.links.sent_bytes() > 900_000);
+    });
+}
+
+#[test]
+fn a_refusal_stands_if_no_third_gets_through() {
+    on_every_network(async |network| {
+        let ((mut a, _b, helper, _wire), (_socket, address)) = (triangle(&network).await, refusing_address());
+        let gone = member("gone", address);
+        [&a, &helper].iter().for_each(|node| node.links.set_member(&gone));
+
+        for _ in 0..3 {
+            a.say(gone.id, "anybody?");
+            assert_eq!(a.next().await, Event::Down(gone.id, Down::Refused));
+        }
+        let error = call(&a, gone.id, |stream| exchange(stream, 1)).await.unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionRefused);
     });
 }
 
