@@ -6,8 +6,8 @@
 
 **Fix.** A pooled stream that has been silent for over a second must answer a TCP keepalive probe within 240 ms. Otherwise the pooled
 streams to that peer and service are closed, and a new one is made. Callers see no error. A stream that is forgotten while in use, or within
-a second of that, still waits for its timeout: see `forgotten-busy-stream-stalls-a-read`. On a relay the probe reaches only the helper,
-which hangs up after 2 s if the other leg is forgotten.
+a second of that, is [another bug](bug-forgotten-busy-stream-stalls-a-read.md). On a relay the probe reaches only the helper,
+which hangs up after 3 s at most if the other leg is forgotten.
 
 **Test.** `pooled_streams_that_a_firewall_has_forgotten_are_not_used`, and `an_idle_connection_answers_every_probe`.
 

@@ -32,8 +32,8 @@ pub(crate) const STALL: Duration = Duration::from_millis(240);
 const HEAD_START: Duration = Duration::from_millis(40);
 /// How long a helper has to reach the callee. It allows for one lost SYN.
 const TIMEOUT: Duration = Duration::from_millis(1500);
-/// The ends cannot see a leg fail beyond the helper, so it hangs up on them soon.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// The ends cannot see a leg fail beyond the helper, so it hangs up on them soon. It allows for one lost probe.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How many connections a node carries or tries to make for others. Each has two threads.
 const MAX_CARRIED: usize = 128;
 const PIECE_BYTES: usize = 64 << 10;
@@ -175,7 +175,7 @@ fn blocking(leg: TcpStream) -> io::Result<std::net::TcpStream> {
     leg.set_nonblocking(false)?;
     let options = SockRef::from(&leg);
     options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
-    // Or an idle leg to a machine that has vanished would keep its place for ever.
-    options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+    // Or a silent leg that a firewall has forgotten would keep its place, and the other end waiting.
+    socket::set_probing(&leg, true)?;
     Ok(leg)
 }

@@ -14,6 +14,8 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The shortest silence after which the kernel will send a keepalive probe.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
+/// By then two probes have had the time to be answered.
+const FORGOTTEN_AFTER: Duration = Duration::from_millis(2250);
 const PROBE_POLL: Duration = Duration::from_micros(250);
 /// The least that TCP waits before it repeats a lost packet that nothing follows, as most here are.
 /// Linux's own 200 ms are meant for the Internet. A kernel that ticks at 100 Hz allows no less than this.
@@ -80,10 +82,7 @@ pub(crate) fn unacknowledged_for(socket: &TcpStream) -> Option<Duration> {
 
 /// Whether the peer's kernel has been heard just now, or answers a keepalive probe within `timeout`. It blocks.
 pub(crate) fn is_answered(socket: &std::net::TcpStream, timeout: Duration) -> bool {
-    let is_silent = || {
-        let silent_ms = info(socket).map_or(0, |info| info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv));
-        Duration::from_millis(silent_ms.into()) > PROBE_AFTER
-    };
+    let is_silent = || info(socket).is_some_and(|info| silence(&info) > PROBE_AFTER);
     if !is_silent() {
         return true;
     }
@@ -99,6 +98,27 @@ pub(crate) fn is_answered(socket: &std::net::TcpStream, timeout: Duration) -> bo
         std::thread::sleep(PROBE_POLL);
     }
     options.set_keepalive(false).is_ok()
+}
+
+/// Has the kernel probe the connection in each second of silence, or stop that.
+pub(crate) fn set_probing(socket: &impl AsFd, is_on: bool) -> io::Result<()> {
+    let (options, probes) = (SockRef::from(socket), TcpKeepalive::new().with_time(PROBE_AFTER));
+    if is_on {
+        options.set_tcp_keepalive(&probes.with_interval(PROBE_AFTER))
+    } else {
+        options.set_keepalive(false)
+    }
+}
+
+/// Whether the peer's kernel has left repeated packets or probes unanswered. That of a paused process answers.
+pub(crate) fn is_forgotten(socket: &std::net::TcpStream) -> bool {
+    info(socket).is_some_and(|info| {
+        info.tcpi_probes.max(info.tcpi_retransmits) >= 2 && silence(&info) >= FORGOTTEN_AFTER
+    })
+}
+
+fn silence(info: &libc::tcp_info) -> Duration {
+    Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into())
 }
 
 fn info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {

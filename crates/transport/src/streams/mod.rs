@@ -74,6 +74,11 @@ impl Service {
         self != Self::Saves
     }
 
+    /// Whether a broken exchange is simply begun again. A save is better off sitting out a fault of the network.
+    fn is_cheap_to_repeat(self) -> bool {
+        self != Self::Saves
+    }
+
     /// Copies of weights are deleted on the strength of a receipt, so nobody on the path may be able to forge one.
     fn never_leaves_tls(self) -> bool {
         self == Self::Saves
@@ -293,37 +298,75 @@ mod tests {
     use super::*;
     use crate::Listener;
 
-    #[tokio::test]
-    async fn pooled_streams_that_a_firewall_has_forgotten_are_not_used() {
+    /// Runs `story` on a thread, with a caller's streams and a callee that echoes a number after as many seconds.
+    async fn with_callee<T: Send + 'static>(story: impl FnOnce(Streams, NodeId) -> T + Send + 'static) -> T {
         let start = |name| {
             let listener = Listener::bind("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let member = Member::new(Name::new(name).unwrap(), Incarnation(1), address);
             (listener.start(&member, ClusterId(7), None).unwrap(), member)
         };
-        let story = async {
+        let scene = async {
             let ((a, caller), (b, callee)) = (start("a"), start("b"));
             a.links.set_member(&callee);
             b.links.set_member(&caller);
             b.streams.serve(Service::Chunks, |_, stream| {
-                let number: u8 = stream.receive(Urgency::Turn)?;
-                stream.send(&number, Urgency::Turn)
+                let seconds: u8 = stream.receive(Urgency::Turn)?;
+                std::thread::sleep(Duration::from_secs(seconds.into()));
+                stream.send(&seconds, Urgency::Turn)
             });
             let streams = a.streams.clone();
-            let call = move || {
-                streams.stock(callee.id, Service::Chunks, 3)?;
-                let drop_all = [SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
-                for (_, stream) in &*streams.0.pool.lock() {
-                    SockRef::from(&stream.wire.socket).attach_filter(&drop_all)?;
-                }
-                std::thread::sleep(Duration::from_millis(1100));
-
-                let mut stream = streams.connect(callee.id, Service::Chunks)?;
-                stream.send(&7_u8, Urgency::Turn)?;
-                stream.receive::<u8>(Urgency::Turn)
-            };
-            assert_eq!(spawn_blocking(call).await.unwrap().unwrap(), 7);
+            spawn_blocking(move || story(streams, callee.id)).await.unwrap()
         };
-        LocalSet::new().run_until(story).await;
+        LocalSet::new().run_until(scene).await
+    }
+
+    fn forget(stream: &Stream) -> io::Result<()> {
+        let drop_all = [SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
+        SockRef::from(&stream.wire.socket).attach_filter(&drop_all)
+    }
+
+    fn echo(stream: &mut Stream, seconds: u8) -> io::Result<u8> {
+        stream.send(&seconds, Urgency::Turn)?;
+        stream.receive(Urgency::Turn)
+    }
+
+    #[tokio::test]
+    async fn pooled_streams_that_a_firewall_has_forgotten_are_not_used() {
+        let story = |streams: Streams, callee| {
+            streams.stock(callee, Service::Chunks, 3)?;
+            streams.0.pool.lock().iter().try_for_each(|(_, stream)| forget(stream))?;
+            std::thread::sleep(Duration::from_millis(1100));
+
+            echo(&mut streams.connect(callee, Service::Chunks)?, 0)
+        };
+        assert_eq!(with_callee(story).await.unwrap(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_is_forgotten_in_use_breaks_before_its_timeout() {
+        let story = |has_asked: bool| {
+            with_callee(move |streams, callee| {
+                let mut stream = streams.connect(callee, Service::Chunks)?;
+                echo(&mut stream, 0)?;
+                if !has_asked {
+                    forget(&stream)?;
+                    return echo(&mut stream, 0);
+                }
+                // The question is acknowledged, so only a probe can tell.
+                stream.send(&4_u8, Urgency::Turn)?;
+                std::thread::sleep(Duration::from_millis(100));
+                forget(&stream)?;
+                stream.receive::<u8>(Urgency::Turn).and_then(|_| echo(&mut stream, 0))
+            })
+        };
+        let (before, after) = tokio::join!(story(false), story(true));
+        assert_eq!([before, after].map(|it| it.unwrap_err().kind()), [io::ErrorKind::ConnectionReset; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_callee_that_is_only_slow_is_waited_for() {
+        let story = |streams: Streams, callee| echo(&mut streams.connect(callee, Service::Chunks)?, 4);
+        assert_eq!(with_callee(story).await.unwrap(), 4);
     }
 }

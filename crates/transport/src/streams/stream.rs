@@ -23,11 +23,13 @@ use crate::endpoint::Endpoint;
 use crate::handshake::{self, Answer, Hello, Purpose, invalid_data};
 use crate::rdma::Setback;
 use crate::tls::{Admission, withdrawn};
-use crate::{MAX_MESSAGE_BYTES, Urgency};
+use crate::{MAX_MESSAGE_BYTES, Urgency, socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a stream that an injected partition has stalled looks again.
 const STALL_CHECK: Duration = Duration::from_millis(5);
+/// A read that waits looks at least this often at whether the network still carries its connection.
+const PATH_CHECK: Duration = Duration::from_millis(500);
 /// A message's buffer grows by this much at a time, so that a false length allocates little.
 const MESSAGE_STEP_BYTES: usize = 64 << 10;
 
@@ -168,7 +170,9 @@ impl Stream {
     /// Runs a step of the TLS greeting that waits for the callee.
     fn hear<T>(&self, step: impl FnOnce(&mut Sealed, &TcpStream) -> io::Result<T>) -> io::Result<T> {
         let sealed = self.sealed.as_ref().expect("a greeting over TLS keeps its session");
+        self.wire.socket.set_read_timeout(Some(self.timeout))?;
         let outcome = step(&mut sealed.borrow_mut(), &self.wire.socket);
+        self.wire.socket.set_read_timeout(Some(self.timeout / waits_in(self.timeout)))?;
         self.check_cancelled()?;
         self.stall_while(|| self.endpoint.is_deaf_to(self.neighbour()))?;
         outcome.map_err(as_timeout)
@@ -184,7 +188,7 @@ impl Stream {
     /// Time spent waiting for this node's own link rate does not count.
     pub fn set_timeout(&mut self, timeout: Duration) -> io::Result<()> {
         if timeout != self.timeout {
-            self.wire.socket.set_read_timeout(Some(timeout))?;
+            self.wire.socket.set_read_timeout(Some(timeout / waits_in(timeout)))?;
             self.wire.socket.set_write_timeout(Some(timeout))?;
             self.timeout = timeout;
         }
@@ -224,7 +228,7 @@ impl Stream {
             return outcome;
         }
         let len = buffer.len().min(self.endpoint.inbound.piece_bytes());
-        let outcome = self.transfer(|mut socket| match self.cipher() {
+        let outcome = self.await_bytes(|mut socket| match self.cipher() {
             Some(cipher) => cipher.borrow_mut().read(socket, &mut buffer[..len]),
             None => socket.read(&mut buffer[..len]),
         });
@@ -398,6 +402,29 @@ impl Stream {
         Some(Self { wire: Arc::new(wire), express: false, ..self })
     }
 
+    /// Repeats `read` until the timeout is up. A firewall may forget one connection while all the others work, so
+    /// nobody but the stream itself can notice that.
+    fn await_bytes(&self, mut read: impl FnMut(&TcpStream) -> io::Result<usize>) -> io::Result<usize> {
+        let (socket, mut is_probing) = (&self.wire.socket, false);
+        for _ in 0..waits_in(self.timeout) {
+            match self.transfer(&mut read) {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut && error.raw_os_error().is_none() => {}
+                Ok(count) if is_probing => return socket::set_probing(socket, false).map(|()| count),
+                outcome => return outcome,
+            }
+            if is_probing && socket::is_forgotten(socket) {
+                return Err(io::Error::new(
+                    io::ErrorKind::ConnectionReset,
+                    "the stream's packets go unanswered",
+                ));
+            }
+            if !is_probing && self.service.is_cheap_to_repeat() {
+                is_probing = socket::set_probing(socket, true).is_ok();
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
     /// Makes one system call that moves at least a byte.
     fn transfer(&self, mut call: impl FnMut(&TcpStream) -> io::Result<usize>) -> io::Result<usize> {
         loop {
@@ -449,6 +476,11 @@ fn purpose(service: Service, via: Option<NodeId>, is_framed: bool) -> Purpose {
         None if is_framed => Purpose::FramedStream(service),
         None => Purpose::Stream(service),
     }
+}
+
+/// Into how many equal waits a read's `timeout` is cut.
+fn waits_in(timeout: Duration) -> u32 {
+    u32::try_from(timeout.as_nanos().div_ceil(PATH_CHECK.as_nanos())).unwrap_or(u32::MAX).max(1)
 }
 
 /// A blocking socket reports its timeout as `WouldBlock`.
