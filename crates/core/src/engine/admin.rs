@@ -129,7 +129,11 @@ pub struct DiskStatus {
 impl NodeStatus {
     /// Why it is not ready, for a person.
     pub fn why_not_ready(&self) -> Option<&str> {
-        (!self.ready).then(|| self.refusal.as_deref().unwrap_or("some shard has no owner or lacks a backup"))
+        (!self.ready).then(|| {
+            self.refusal
+                .as_deref()
+                .unwrap_or("some shard has no owner or lacks a backup, or it hears no peer")
+        })
     }
 }
 

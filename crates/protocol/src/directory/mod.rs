@@ -286,7 +286,7 @@ impl Directory {
         &self.topology
     }
 
-    /// Whether every slot has an owner, and nothing that this node takes part in should change.
+    /// Whether every slot has an owner, this node is not isolated, and nothing that this node takes part in should change.
     ///
     /// That includes its former lives' groups. They are a member short, so the next restart could lose their shards.
     pub fn is_settled(&self, now: Time) -> bool {
@@ -299,6 +299,7 @@ impl Directory {
             && !self.topology.shards().flat_map(ShardConfig::members).any(is_former_life)
             && self.topology.shards().all(has_its_group)
             && !self.replicas.issued(&self.topology).any(|replica| replica.is_bare)
+            && !situation.is_isolated()
             && self.checkpoints.issued(&self.topology).next().is_none()
             && self.succession.is_idle(situation)
     }

@@ -101,6 +101,16 @@ impl Situation<'_> {
         matches!(self.leases.health(self.now, peer), Health::Alive(_) | Health::Unknown)
     }
 
+    /// Whether this node hears no other host although it needs one, or has no shard and hears none of the owners that it asks.
+    pub(super) fn is_isolated(&self) -> bool {
+        let owners = || self.topology.shards().map(|config| config.owner);
+        let asked = || owners().filter(|owner| self.group.probed.contains(owner));
+        self.group.is_cut_off
+            || !owners().any(|owner| owner == self.settings.me)
+                && asked().next().is_some()
+                && !asked().any(|owner| self.answers(owner))
+    }
+
     /// Whether this node is about to end, perhaps with all the others. It would only gather their shards.
     pub(super) fn is_stopping(&self) -> bool {
         let is_undecided = |me: &Member| me.id == self.settings.me && me.stopping && !me.draining;

@@ -210,6 +210,23 @@ fn an_owner_that_dies_without_the_store_is_replaced_when_that_returns() {
 }
 
 #[test]
+fn a_node_that_reaches_only_the_store_is_not_ready_once_it_has_lost_its_shards() {
+    for nodes in [2, 4] {
+        let mut sim = Sim::with_nodes(nodes, 0);
+
+        sim.partition(Barrier { hides_store: false, ..Barrier::around(&[0]) }, LONG);
+        sim.run_for(LONG / 2);
+
+        let owners = Vec::from_iter((0..64).map(|number| sim.group_of(&session(number))[0]));
+        for node in 0..nodes {
+            assert!(owners.contains(&node) || !sim.is_ready(node), "node {node} of {nodes}");
+        }
+        assert!(nodes == 2 || (1..nodes).all(|node| sim.is_ready(node)));
+        assert!(sim.run_until(LONG, |sim| (0..nodes).all(|node| sim.is_ready(node))));
+    }
+}
+
+#[test]
 fn a_node_is_not_ready_while_a_group_names_its_former_life() {
     let mut story = Story::begin();
     story.sim.crash(story.owner, Crash::PowerLoss);

@@ -21,7 +21,7 @@ const UNREACHABLE: &str =
     "check that it runs and has a leader, and check --etcd-endpoints, --etcd-certs and the firewall";
 const GONE_BACKWARDS: &str =
     "etcd has gone backwards: bring back its latest state, or use `tensorkeel metadata restore`";
-const UNSETTLED: &str = "start the missing members (a new cluster waits for --initial-hosts), or forget those that are gone for good";
+const UNSETTLED: &str = "start the missing members (a new cluster waits for --initial-hosts) and see that it reaches them, or forget those that are gone for good";
 const REFUSED: &str = "see that no other node has its name, and that it has its peers' release, their --certs and a clock at which those are valid; then restart it";
 
 pub(super) struct Node {
