@@ -111,6 +111,18 @@ impl Situation<'_> {
                 && !asked().any(|owner| self.answers(owner))
     }
 
+    /// Whether this node hears none of the other racks, and those are several. Its own is then the likelier to be cut off.
+    pub(super) fn hears_only_its_rack(&self) -> bool {
+        let rack = |node: &NodeId| self.topology.member(node.key).and_then(|member| member.rack.as_ref());
+        let Some(own) = rack(&self.settings.me) else { return false };
+        let is_elsewhere = |node| rack(node) != Some(own);
+        let staying = || self.topology.members().filter(|member| !member.draining);
+        let mut others = staying().filter_map(|member| member.rack.as_ref()).filter(|rack| *rack != own);
+        self.group.probed.iter().any(is_elsewhere)
+            && !self.group.backups.iter().any(is_elsewhere)
+            && others.next().is_some_and(|first| others.any(|rack| rack != first))
+    }
+
     /// Whether this node is about to end, perhaps with all the others. It would only gather their shards.
     pub(super) fn is_stopping(&self) -> bool {
         let is_undecided = |me: &Member| me.id == self.settings.me && me.stopping && !me.draining;

@@ -4,6 +4,7 @@
 //! intent has just shown that the store accepts writes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tensorkeel_core::{ConfigId, Digest, NodeId, ShardConfig, ShardId};
 
@@ -21,6 +22,8 @@ const MAX_HANDOVERS: usize = 32;
 const INTENT_TERMS: u32 = 16;
 /// Terms after which an attempt that got no seal is judged afresh.
 const TIMEOUT_TERMS: u32 = 4;
+/// Terms for which a rack that hears no other leaves its shards to the others, while the store works.
+const YIELD_TERMS: u32 = 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Succession {
@@ -31,6 +34,8 @@ pub(super) struct Succession {
     vacancies: Vacancies,
     topology_changed: bool,
     intent: Option<(Time, Vec<ShardId>)>,
+    /// For how long this node has left shards to other racks, and when it last saw that the store worked.
+    yielded: Option<(Duration, Time)>,
     swap_in_flight: bool,
     /// A handover has become ready since the last swap was sent.
     swap_is_due: bool,
@@ -47,6 +52,7 @@ impl Succession {
             vacancies: Vacancies::default(),
             topology_changed: true,
             intent: None,
+            yielded: None,
             swap_in_flight: false,
             swap_is_due: false,
             last_id: first_config_id(me),
@@ -102,6 +108,7 @@ impl Succession {
             ask_for_seals(handover, situation, out);
             handover.send_cut(now, term, out);
         }
+        self.yielded.take_if(|_| !situation.hears_only_its_rack());
         self.stage_cuts(situation, out);
         self.swap_is_due = true;
         self.send_swaps(out);
@@ -120,7 +127,10 @@ impl Succession {
         let is_fresh = (succeeded || !Safeguard::IntentBeforeSeal.is_on())
             && situation.now.since(sent) < situation.settings.lease * INTENT_TERMS;
         // The need may have passed while the store was answering.
-        let plans = self.startable(situation);
+        let mut plans = self.startable(situation);
+        if is_fresh && self.yields_to_other_racks(situation) {
+            plans.retain(|_, plan| !matches!(plan, Plan::TakeOver | Plan::Replace));
+        }
         for shard in shards {
             self.wishes.remove(&shard);
             if let Some(&plan) = plans.get(&shard).filter(|_| is_fresh) {
@@ -164,6 +174,14 @@ impl Succession {
     pub(super) fn swap_finished(&mut self, out: &mut Outbox) {
         self.swap_in_flight = false;
         self.send_swaps(out);
+    }
+
+    /// Call it when an intent has succeeded. The other racks can act only while the store works, so only that time counts.
+    fn yields_to_other_racks(&mut self, situation: &Situation) -> bool {
+        let (now, term) = (situation.now, situation.settings.lease);
+        let span = self.yielded.map_or(Duration::ZERO, |(span, last)| span + now.since(last).min(term));
+        self.yielded = situation.hears_only_its_rack().then_some((span, now));
+        self.yielded.is_some() && span < term * YIELD_TERMS
     }
 
     fn startable(&mut self, situation: &Situation) -> BTreeMap<ShardId, Plan> {

@@ -348,3 +348,33 @@ fn no_shard_is_lost_with_either_of_two_racks() {
         sim.wind_up(&sessions).unwrap();
     }
 }
+
+#[test]
+fn a_rack_that_reaches_only_the_store_leaves_every_shard_to_the_others_and_is_not_ready() {
+    for (rack, outage) in (0..3).flat_map(|rack| [(rack, 5 * LEASE), (rack, 20 * LEASE)]) {
+        let (mut sim, sessions) = (Sim::with_racks(9, 3, 0), Vec::from_iter((0..64).map(session)));
+        let inside = [rack, rack + 3, rack + 6];
+
+        // Both sides begin their race together.
+        sim.stop_store(outage);
+        sim.partition(Barrier { hides_store: false, ..Barrier::around(&inside) }, 2 * LONG);
+        sim.run_for(LONG);
+
+        for session in &sessions {
+            assert_eq!(sim.call((rack + 1) % 3, session, Call::Open), Outcome::Done(Vec::new()));
+        }
+        assert!((0..9).all(|node| sim.is_ready(node) != inside.contains(&node)));
+        sim.wind_up(&sessions).unwrap();
+    }
+}
+
+#[test]
+fn the_last_of_three_racks_goes_on_with_the_shards_that_it_owns() {
+    let mut sim = Sim::with_racks(9, 3, 0);
+    let session = (0..).map(session).find(|it| sim.group_of(it)[0].is_multiple_of(3)).unwrap();
+
+    (0..9_usize).filter(|node| !node.is_multiple_of(3)).for_each(|node| sim.crash(node, Crash::PowerLoss));
+    sim.run_for(LONG);
+
+    assert_eq!(sim.call(0, &session, Call::Open), Outcome::Done(Vec::new()));
+}
