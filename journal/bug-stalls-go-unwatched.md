@@ -14,6 +14,6 @@ In both records the stalls, of which there are several a second, cease some seco
 The judge thus knew of nobody who could have stalled. The load now begins once the record has every shard's token. `the_promises_hold_under_faults_and_a_doctored_record_fails` asserts that the first is seen before any call.
 
 **Still possible on a starved machine.** At a load of over 100 on 32 cores, the test failed once more: the finale's fill of an arena kept outlasting its 10 s while every node stood still for a second at a time.
-The watchers then still polled during the finale, which added to the guest's load, and no longer do. The limit is unchanged.
+The watchers then still polled during the finale, which added to the guest's load, and now stop after its first probes. The limit is unchanged.
 
 **Cost.** None to the system.

@@ -86,6 +86,19 @@ impl Story {
         self
     }
 
+    /// The same story, with everything taking `factor` times as long.
+    fn slowed(mut self, factor: u64) -> Self {
+        for call in &mut self.record.calls {
+            (call.start, call.end) = (call.start * factor, call.end * factor);
+            call.deadline = call.deadline.map(|deadline| deadline * factor);
+        }
+        for fault in &mut self.record.faults {
+            (fault.start, fault.end) = (fault.start * factor, fault.end * factor);
+            fault.in_force = fault.start..=fault.end;
+        }
+        self
+    }
+
     /// A story this short never shows progress, so that is left aside.
     #[track_caller]
     fn breaks(self, promises: &[Promise]) {
@@ -392,7 +405,7 @@ fn only_a_starved_process_excuses_a_call_from_the_share_that_must_succeed() {
         let open = Op::Open { session: S };
         let story = (1..=successes).fold(Story::default(), |story, epoch| story.open(0, epoch, 0));
         let fail = |story: Story, _| story.fault(fault, &[3]).call(0, open.clone(), answer.clone());
-        (0..20).fold(story, fail).says("calls of open")
+        (0..20).fold(story, fail).slowed(50_000).says("calls of open")
     };
     let refused = |why: &str| Answer::Refused(why.into());
 
@@ -409,6 +422,16 @@ fn only_a_starved_process_excuses_a_call_from_the_share_that_must_succeed() {
 }
 
 #[test]
+fn no_stall_excuses_a_call_that_was_refused_at_once() {
+    let refused = Answer::Refused("unavailable: not now".into());
+    let fail = |story: Story, _| {
+        story.fault(FaultKind::Stall, &[0]).call(0, Op::Open { session: S }, refused.clone())
+    };
+
+    assert!((0..20).fold(Story::begun(), fail).slowed(1000).says("1 of 21 calls of open"));
+}
+
+#[test]
 fn stalls_must_cover_most_of_a_call_and_count_once_where_they_overlap() {
     let fail = |story: Story, _| {
         let stalled = (0..5)
@@ -416,7 +439,7 @@ fn stalls_must_cover_most_of_a_call_and_count_once_where_they_overlap() {
         stalled.call(0, Op::Open { session: S }, unconfirmed()).overlapping(2)
     };
 
-    assert!((0..20).fold(Story::begun(), fail).says("1 of 21 calls of open"));
+    assert!((0..20).fold(Story::begun(), fail).slowed(10_000).says("1 of 21 calls of open"));
 }
 
 #[test]

@@ -11,6 +11,8 @@ const LATE: Micros = 1_000_000;
 /// In a shorter run, a kind of call may have been drawn too seldom to say anything.
 const THOROUGH_SECONDS: f64 = 15.0;
 const ENOUGH_CALLS: u64 = 20;
+/// No shorter stall is recorded. A call that ended sooner was refused, and did not wait for a processor.
+const LEAST_WAIT: Micros = 200_000;
 const KINDS: [&str; 19] = [
     "open",
     "append",
@@ -73,7 +75,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
     }
 }
 
-/// By kind, the calls that got no answer while a process was seen to be starved for over half of their time.
+/// By kind, the calls that waited in vain while a process was seen to be starved for over half of their time.
 fn starved_calls(record: &Record) -> BTreeMap<&'static str, u64> {
     use FaultKind::{CallerStall, Stall};
     let stalls = record.faults.iter().filter(|fault| matches!(fault.kind, Stall | CallerStall));
@@ -85,7 +87,7 @@ fn starved_calls(record: &Record) -> BTreeMap<&'static str, u64> {
             stalled += end.min(call.end).saturating_sub(start.max(counted_to));
             counted_to = counted_to.max(end);
         }
-        stalled * 2 > call.end - call.start
+        call.end - call.start >= LEAST_WAIT && stalled * 2 > call.end - call.start
     };
     let is_unanswered = |call: &&Call| match &call.answer {
         Answer::Refused(why) => why.starts_with("unavailable"),

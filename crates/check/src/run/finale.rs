@@ -17,13 +17,14 @@ const AT_ONCE: usize = 16;
 /// The time within which the documents have freed blocks leave the disks.
 const ERASURE: Duration = Duration::from_secs(120);
 
-pub(super) async fn finish(stage: &Stage) {
+/// Returns whether every node is ready. It takes turns, so stalls must be watched meanwhile.
+pub(super) async fn probe_hosts(stage: &Stage) -> bool {
     if !stage.demand(
         Promise::Progress,
         "every node to be ready",
         stage.cluster.wait_ready().await.map_err(Into::into),
     ) {
-        return;
+        return false;
     }
     join_all((0..HOSTS).map(async |host| {
         let works = async || {
@@ -34,6 +35,10 @@ pub(super) async fn finish(stage: &Stage) {
         stage.eventually(Promise::Progress, format!("host-{host} to serve without a miss"), works).await
     }))
     .await;
+    true
+}
+
+pub(super) async fn finish(stage: &Stage) {
     stage
         .eventually(Promise::Progress, "a publish and its rollout", async || roll_out_anew(stage).await)
         .await;

@@ -138,8 +138,11 @@ pub async fn run(options: Options) -> Result<Record> {
             stage.demand(Promise::Progress, "the client not to panic", Err(panic.into()));
         }
     }
+    let is_up =
+        stage.demand(Promise::Progress, "every process to run until it was killed, and to come back", faults)
+            && finale::probe_hosts(&stage).await;
     stalls.finish(&stage).await;
-    if stage.demand(Promise::Progress, "every process to run until it was killed, and to come back", faults) {
+    if is_up {
         finale::finish(&stage).await;
     }
     watcher.abort();

@@ -97,7 +97,7 @@ impl Stage {
         self.ending.load(Relaxed)
     }
 
-    /// The load's last call has ended.
+    /// The last turn has ended.
     pub(super) fn end(&self) {
         self.over.store(true, Relaxed);
     }

@@ -29,13 +29,13 @@ impl Watchers {
         Self(watchers)
     }
 
-    /// Call this after the load's last call. The finale takes no turn and is owed no hit. A stall that is under way is still noted.
+    /// Call this after the last turn. The rest of the finale is owed no hit. A stall that is under way is still noted.
     pub(super) async fn finish(mut self, stage: &Stage) {
         let outcome = match self.0.try_join_next() {
             Some(ended) => Err(anyhow!("a watcher had ended: {ended:?}")),
             None => Ok(()),
         };
-        stage.demand(Promise::Progress, "stalls to be watched for as long as the load made calls", outcome);
+        stage.demand(Promise::Progress, "stalls to be watched for as long as turns were taken", outcome);
         stage.end();
         while self.0.join_next().await.is_some() {}
     }

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
+use tensorkeel_check::record::Op;
 use tensorkeel_client::Error;
 
 use crate::command::tensorkeel;
@@ -22,6 +23,9 @@ async fn the_promises_hold_under_faults_and_a_doctored_record_fails() -> Result<
     assert_eq!(check(&["--again", path]).await?, (true, report));
     let saved = tensorkeel_check::Record::load(record.path())?;
     assert!(saved.calls.iter().all(|call| saved.tokens[0].seen <= call.start), "a call's group is unknown");
+    let watched = saved.demands.iter().find(|it| it.what.starts_with("stalls to be watched")).unwrap().at;
+    let mut turns = saved.calls.iter().filter(|call| matches!(call.op, Op::Turn { .. }));
+    assert!(turns.all(|call| call.end <= watched), "no stall could have excused a turn's fallback");
 
     // Every confirmed read now claims that its session has one more block.
     let lie = |line: &str| match line.contains(r#""Read""#) {
