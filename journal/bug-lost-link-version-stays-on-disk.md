@@ -9,5 +9,8 @@ Rounds do the same for copies that came by a move or as a standby. They replace 
 
 **Test.** `the_drives_do_not_give_a_version_whose_key_was_won_again_after_its_shard_was_lost` and `a_version_that_is_read_from_the_drives_after_its_shard_was_lost_wins_again` in `cluster/versions.rs`.
 
+**A sibling.** A move of the chain read the put from the drives without asking. A host that had given it up took it back for good, as it could from a holder that had not yet heard.
+No fetch now refers to a chunk that was given up, and a move leaves the drives alone while a put is in doubt: `a_move_does_not_bring_back_a_version_whose_key_was_won_again`.
+
 **Cost.** A change of the protocol, and four bytes of memory for each listed chunk. Each node looks through its chains every 3 s.
 For puts that are older than a loss of their key's shard, each new copy of the chain costs a round of lookups, and they are missed while that shard is down.

@@ -331,7 +331,7 @@ impl Sessions {
     }
 
     fn is_given_up(&self, chain: &SessionId, index: usize, chunk: &ChunkRef) -> bool {
-        self.holdings.given_up.borrow().get(chain).is_some_and(|all| all.contains(&(index, chunk.id)))
+        self.holdings.is_given_up(chain, index, chunk)
     }
 
     /// The puts in the copy of `chain` that have been neither given up nor [confirmed](Self::note_linked) since their loss.

@@ -232,7 +232,10 @@ impl Holdings {
                 if wanted(index, &chunk) {
                     let here = held.bytes.as_ref().and_then(Cached::get);
                     wants.extend(here.is_none().then(|| want(copy, chunk, end - chunk.blocks, tiers)));
-                    unreferenced.extend(held.bytes.is_none().then_some((index, chunk)));
+                    // A reference would have it served by key again.
+                    if held.bytes.is_none() && !self.is_given_up(session, index, &chunk) {
+                        unreferenced.push((index, chunk));
+                    }
                     parts.push((chunk, here));
                 }
             }
@@ -275,6 +278,10 @@ impl Holdings {
         if has_changed {
             self.with_copy(session, |copy| self.classify(session, copy));
         }
+    }
+
+    pub(super) fn is_given_up(&self, chain: &SessionId, index: usize, chunk: &ChunkRef) -> bool {
+        self.given_up.borrow().get(chain).is_some_and(|all| all.contains(&(index, chunk.id)))
     }
 
     pub(super) fn is_in_use(&self, session: &SessionId) -> bool {

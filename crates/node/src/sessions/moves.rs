@@ -173,7 +173,9 @@ impl Moves {
         let holdings = &self.sessions.holdings;
         let memory = holdings.store.memory();
         // A node that makes way for others hands over only what it has in memory.
-        let tiers = if handoff.is_some() { Tiers::Memory } else { Tiers::All };
+        // The drives also keep a put whose key may have been won again, so that waits for `prefixes` to ask.
+        let may_read = handoff.is_none() && self.sessions.unlinked(id).is_empty();
+        let tiers = if may_read { Tiers::All } else { Tiers::Memory };
         let may_come = |chunk: &&ChunkRef| tiers == Tiers::All || chunk.stripe.is_none();
         // What an open here is fetching already will get its memory as a turn does.
         let is_lacking = |chunk: &&ChunkRef| {

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
+use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_client::{Cache, Version};
 use tensorkeel_cluster::{ClusterOptions, Disk};
-use tensorkeel_core::{KeyId, NodeId, NodeKey, ShardConfig};
+use tensorkeel_core::{KeyId, NodeId, NodeKey, SessionId, ShardConfig};
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, options};
@@ -239,6 +240,30 @@ async fn the_drives_do_not_give_a_version_whose_key_was_won_again_after_its_shar
 
     assert_ne!(new, scene.versions);
     assert_eq!(scene.followed(&caches[1]).await?, new);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_does_not_bring_back_a_version_whose_key_was_won_again() -> Result<()> {
+    let (scene, caches) = Straddling::on_disk_and_unlinked().await?;
+    let (clients, second) = (&scene.cluster.clients, keys(scene.second.clone()));
+    let put = async || caches[0].put(signed(scene.second.clone(), 1)).await;
+    eventually("it is stored", async || Ok(put().await.is_ok())).await?;
+    assert_eq!(scene.followed(&caches[1]).await?, put().await?);
+    let head = KeyId::of(caches[0].namespace(), keys(scene.first.clone())[0].as_bytes());
+
+    // The first has given the earlier version up, and the second has never heard of it.
+    for host in (1..7).filter(|host| !scene.hosts.contains(host)).skip(1).take(2) {
+        let (session, to) = (SessionId::chain(caches[0].namespace(), head), clients[host].node());
+        let proposal = Proposal { action: Action::MoveSession { session, to }, reason: "test".into() };
+        eventually("it has moved", async || {
+            let decisions = clients[host].propose("test", vec![proposal.clone()]).await;
+            let earlier = scene.cluster.caches[host].resolve_exact(&second, &scene.versions).await?;
+            assert_eq!(earlier.len(), 0, "host {host} serves the earlier version");
+            Ok(decisions.is_ok_and(|it| it[0].error.is_none()))
+        })
+        .await?;
+    }
     Ok(())
 }
 
