@@ -13,6 +13,9 @@ A node notes the signature in `watermark.note` before it uses a token, from a sw
 **Cost.** Two or three more puts in each write, and a read in each request. A key of about 100 bytes for each process that has written, up to 2^20 of them. One `fdatasync` on each node for each batch of changes to the map.
 A takeover waits for one, for up to 100 ms. A node that has written to an old etcd now always refuses the one that was left, because that lacks its write.
 
+**A bug of this fix.** In `watermark` the signature at first took the place of the last shard record, which has the same shape. So a node with an older file demanded a key that nobody had written, and had the whole cluster refuse a healthy etcd.
+The old fields now keep their place: `the_last_shard_in_a_mark_from_before_signatures_is_not_taken_for_one`.
+
 **What no fix can reach.** A loss can be found only by somebody who remembers what was lost.
 
 - If no process that saw the write is left, and no disk took a note of it, then everything is exactly as if it had never been made. That needs each witness's disk to be wiped, rolled back, or unable to write.

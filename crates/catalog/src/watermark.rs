@@ -34,6 +34,9 @@ const URGENT_SAVE_INTERVAL: Duration = Duration::from_millis(100);
 /// etcd allows 128 operations in a request.
 const MODELS_PER_TXN: usize = 100;
 
+/// Fields of the file that signatures have replaced. They keep their place, since the first looks like a signature.
+type Retired = (Option<(i64, u32)>, i64);
+
 /// The furthest that a node has seen the store get.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Watermark {
@@ -71,7 +74,7 @@ impl Watermark {
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
-        let rest = encode(&(self.has_refused, &self.models, self.signature));
+        let rest = encode(&(self.has_refused, &self.models, Retired::default(), self.signature));
         let body = [line.as_bytes(), &rest].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::create(&draft)?;
@@ -91,12 +94,13 @@ impl Watermark {
         let end = file.iter().position(|&byte| byte == b'\n')?;
         let (cluster, revision) = str::from_utf8(&file[..end]).ok()?.split_once(' ')?;
         let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-        let (has_refused, models, signature) = if file.len() == end + 1 {
+        let (has_refused, models, _, signature): (_, _, Retired, _) = if file.len() == end + 1 {
             Default::default()
         } else {
             let (body, _) =
                 file.split_last_chunk().filter(|(body, digest)| Digest::of(body).0 == **digest)?;
-            postcard::from_bytes(body.get(end + 1..)?).ok()?
+            // The zeros stand in for the last fields, where a mark has none.
+            postcard::from_bytes(&[body.get(end + 1..)?, &[0, 0]].concat()).ok()?
         };
         Some(Self { cluster, revision: revision.parse().ok()?, has_refused, models, signature })
     }
@@ -345,10 +349,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_last_shard_in_a_mark_from_before_signatures_is_not_taken_for_one() {
+        let fields = encode(&(false, BTreeMap::<ModelName, Bytes>::new(), Some((40i64, 1u32 << 30))));
+        for latest_write in [Bytes::new(), encode(&41i64)] {
+            let body = [b"0000000700000001 42\n", &fields[..], &latest_write].concat();
+
+            let mark = Watermark::parse(&[&body[..], &Digest::of(&body).0].concat()).unwrap();
+
+            assert_eq!((mark.revision, mark.signature), (42, None));
+        }
+    }
+
+    #[test]
     fn a_mark_of_an_earlier_release_is_read_and_one_with_a_flipped_bit_is_not() {
         let (dir, old) = (tempfile::tempdir().unwrap(), Watermark::parse(b"0000000700000001 42\n").unwrap());
-        let mark =
-            Watermark { has_refused: true, models: [("m".parse().unwrap(), "x".into())].into(), ..old };
+        let models = [("m".parse().unwrap(), "x".into())].into();
+        let signature = Some(Signature { revision: 41, writer: 7 });
+        let mark = Watermark { has_refused: true, models, signature, ..old };
         mark.save(dir.path()).unwrap();
         let file = std::fs::read(dir.path().join(FILE_NAME)).unwrap();
         assert_eq!((mark.revision, Watermark::parse(&file)), (42, Some(mark)));
