@@ -9,6 +9,7 @@ The test was wrong, since it asserted its machine's speed. A third owner takes o
 Its 24 writers each wait for their last append, so that needs appends of under 60 ms. More load would not help where processors are what is short.
 Its nodes now count each request 50 times, by a variable that only a build for tests reads. Its writers, limits and assertions are the same, and it passes beside the 45 busy loops.
 The real thresholds have a test of their own, `a_shard_with_all_requests_is_spread_over_three_hosts_only_if_they_are_many`, which needs no clock.
+The weight would hide an owner that counted too few requests, so `each_append_counts_once_in_the_load_of_its_shard` checks the count itself, in the simulator.
 
 **`saves::catalog::eighteen_models_of_2000_shards_fit_several_times_over`** got no answer from etcd within 6 s. By itself the whole test takes one second. It sends up to 100 transactions at once to one member,
 whose drive the builds shared. With etcd throttled to 10, 5 and 3% of a core it passes, and at 2% it fails with the same words. That etcd was so starved the first time is inferred.

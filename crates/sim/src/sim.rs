@@ -238,6 +238,11 @@ impl Sim {
         Some(self.nodes[node].process.as_ref()?.host.directory.state_of(&self.config_of(session))?.index())
     }
 
+    /// How many requests the process of `node` has counted for the shards that it owns.
+    pub fn requests(&self, node: usize) -> Option<u64> {
+        Some(self.nodes[node].process.as_ref()?.host.directory.owned().map(|shard| shard.requests).sum())
+    }
+
     /// The record of `session`, as the running owner of its shard has it.
     pub fn listed(&self, session: &SessionId) -> Option<&Session> {
         let config = self.config_of(session);

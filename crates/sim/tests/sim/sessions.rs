@@ -211,3 +211,14 @@ fn an_old_handle_gives_no_new_blocks_when_a_notice_overtakes_the_reply_to_a_trun
 
     story.end();
 }
+
+#[test]
+fn each_append_counts_once_in_the_load_of_its_shard() {
+    let mut story = Story::begin();
+    let before = story.sim.requests(story.owner).unwrap();
+
+    (0..20).for_each(|_| story.append(story.home));
+
+    assert_eq!(story.sim.requests(story.owner), Some(before + 20));
+    story.end();
+}
