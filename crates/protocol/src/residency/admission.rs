@@ -451,7 +451,7 @@ mod tests {
     #[test]
     fn a_turn_that_is_overdue_goes_before_larger_ones() {
         let mut admission = Admission::new(80);
-        let [first, small, large] = [70, 20, 60].map(|bytes| enter(&mut admission, absent(bytes)));
+        let [first, small, large] = [70, 20, 60].map(|bytes| enter(&mut admission, local(bytes)));
         admission.mark_overdue(small);
 
         admission.leave(START, first);
