@@ -11,7 +11,8 @@ A reservation [waits for turns in flight](bug-put-starves-behind-local-hits.md).
 **Test.** `a_turn_that_is_overdue_goes_before_larger_ones`. Only the script shows the rest.
 
 **What remains.** After about a minute, half of the resolves miss before their timeout, probably because the drives are full. The puts of what was missed then take seconds, and others wait for their quarter of memory until they get `Full`.
-By reading, those puts are recovering their chains, which is a fetch. The script now runs for two minutes. `workday --load 2 --by-keys` was not run again, and keeps its row.
+By reading, those puts are recovering their chains, which is a fetch. The script now runs for two minutes.
+`workday --load 2 --by-keys` keeps its row. At an eighth of its size, unoptimised and at a load average of 260, one pair of runs side by side failed 11,437 turns before and 5,798 after. It was not run on a quiet machine.
 
 **Tried.** Overdue searches kept to the half of memory that fetches share. That refused resolves from the eighteenth second on.
 
