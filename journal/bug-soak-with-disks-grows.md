@@ -16,4 +16,8 @@
 **Test.** `the_buffers_of_a_burst_are_freed_and_the_one_in_steady_use_is_kept`. In the same soak the heap then went from 21,248 to 21,361 KiB in minutes 10 to 16.
 After that the machine was so starved that 24,101 turns fell back and one failed. Their chains tripled the directory's entries, and that soak **failed**, on the heap (6.9%) and five other figures. **So no whole soak has confirmed the fix.**
 
+**Still open.** A later soak on a loaded machine starved within three minutes at 64 hosts. One of 16 hosts, 4 of them struck, ran its 45 minutes on a release build of 45b7825.
+No turn of 864,153 failed and no block was wrong, but it **failed** on the heap alone: 19,255, 19,770 and 20,482 KiB by thirds, so 3.6%, and no sign of an end.
+Chunks, copies, entries and descriptors stood still. That is about 40 KiB a minute, half of what it was at 64 hosts. What grows was not traced. The table's last two rows are the first suspects.
+
 **Cost.** The first reads of a burst allocate their buffers anew.
