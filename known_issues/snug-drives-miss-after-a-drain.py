@@ -1,6 +1,6 @@
-"""With nearly full drives, the check misses blocks that it is owed, just after a drained host is wiped.
+"""On starved processors, a search by keys in the check ends early while a host is stopping.
 
-docs/semantics.md: "Once `tensorkeel drain` has returned, stopping that node costs no miss."
+docs/policies.md: "So a rolling restart, one host at a time, misses no block if the others have room."
 
 The two seeds have each shown that, though not in every run. docs/checks.md describes the check.
 """
