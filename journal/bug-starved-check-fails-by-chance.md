@@ -18,12 +18,13 @@ f5a7baf is starved alike: it made as few calls in the guest, and failed three of
 - After the faults, every host must now also complete a turn, its resolve, a `home`, a truncate and both kinds of stream, without a miss. Nothing demanded that before.
   These calls count towards the shares, as the finale's others always did, so a run of a few seconds no longer fails for a kind that works only at rest.
   Stalls are watched until those turns have ended. Otherwise one that fell back on a starved machine would have had no cause on record.
+- The load is also judged without the finale, which it never was: a kind fails if none of 40 or more calls succeeded, or if it gave none of 40 or more stored blocks.
 
 **Where it is weaker.** Stalls cover 90 to 99% of the guest's run, so there they excuse nearly every timeout, and often only the finale's moves and publish succeed.
-The finale's five successes also outweigh up to 44 other failures of their kind, and its 20 streamed keys up to 79 misses. So in the guest a rare kind of call need only work at rest.
+So in the guest a kind with fewer than 40 other failures, or misses, need only work at rest.
 The runs in `cluster/check.rs` make hundreds of each kind. Of 25 records from guests, the old share of calls fails 8. Under the new rule their least share is 27%.
 
-**Tests.** `only_stored_keys_count_among_those_of_which_a_fifth_must_be_found`, `only_a_starved_process_excuses_a_call_from_the_share_that_must_succeed`, `no_stall_excuses_a_call_that_was_refused_at_once` and `stalls_must_cover_most_of_a_call_and_count_once_where_they_overlap`.
+**Tests.** `only_stored_keys_count_among_those_of_which_a_fifth_must_be_found`, `only_a_starved_process_excuses_a_call_from_the_share_that_must_succeed`, `no_stall_excuses_a_call_that_was_refused_at_once`, `the_finale_makes_up_for_no_kind_of_call_that_always_failed_under_load` and `stalls_must_cover_most_of_a_call_and_count_once_where_they_overlap`.
 `the_promises_hold_under_faults_and_a_doctored_record_fails` asserts that no turn outlasts the watchers.
 
 **Cost.** None to the system.

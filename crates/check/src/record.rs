@@ -26,6 +26,8 @@ pub struct Record {
     pub seed: u64,
     /// The `memory` policy was on, so a session may have changed its home unasked.
     pub migrates: bool,
+    /// When the load's last call had ended. Later calls are the finale's.
+    pub load_end: Micros,
     /// The clients' calls.
     pub calls: Vec<Call>,
     /// The faults.
@@ -241,6 +243,7 @@ pub struct Expectation {
 enum Line<C, F, I, D, E> {
     Seed(u64),
     Migrates(bool),
+    LoadEnd(Micros),
     Expectation(E),
     Call(C),
     Fault(F),
@@ -252,7 +255,7 @@ impl Record {
     /// Writes it to a file.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
-        let lines = [Line::Seed(self.seed), Line::Migrates(self.migrates)]
+        let lines = [Line::Seed(self.seed), Line::Migrates(self.migrates), Line::LoadEnd(self.load_end)]
             .into_iter()
             .chain(self.faults.iter().map(Line::Fault))
             .chain(self.tokens.iter().map(Line::Token))
@@ -273,6 +276,7 @@ impl Record {
             match serde_json::from_str(&line?)? {
                 Line::Seed(seed) => record.seed = seed,
                 Line::Migrates(migrates) => record.migrates = migrates,
+                Line::LoadEnd(end) => record.load_end = end,
                 Line::Expectation(expected) => record.expectations.push(expected),
                 Line::Call(call) => record.calls.push(call),
                 Line::Fault(fault) => record.faults.push(fault),

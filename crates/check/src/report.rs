@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::FaultKind;
+use crate::record::{Answer, FaultKind};
 
 /// What a record shows.
 #[derive(Debug, Clone, Default, Serialize)]
@@ -93,6 +93,18 @@ impl Report {
     /// How many violations there are in all.
     pub fn broken(&self) -> u64 {
         self.violations.values().sum()
+    }
+}
+
+impl Tally {
+    pub(crate) fn count(&mut self, answer: &Answer) {
+        self.calls += 1;
+        self.done += u64::from(answer.is_success());
+        self.unconfirmed += u64::from(answer.is_in_doubt());
+        if let Answer::View { blocks, missed, .. } = answer {
+            self.blocks += blocks.len() as u64;
+            self.missed_blocks += u64::from(*missed);
+        }
     }
 }
 

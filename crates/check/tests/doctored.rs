@@ -459,6 +459,20 @@ fn only_stored_keys_count_among_those_of_which_a_fifth_must_be_found() {
 }
 
 #[test]
+fn the_finale_makes_up_for_no_kind_of_call_that_always_failed_under_load() {
+    let blames = |op: Op, failure: Answer, failures| {
+        let mut story = (0..failures).fold(Story::begun(), |it, _| it.call(0, op.clone(), failure.clone()));
+        story.record.load_end = story.now + 6;
+        let story = (0..20).fold(story, |it, _| it.call(0, op.clone(), view(&[1], 0)));
+        judge(&story.record).explanations.iter().any(|it| it.summary.starts_with("under load"))
+    };
+    let (read, stream) = (Op::Read { session: S }, Op::StreamKeys { keys: vec![S.key(0)] });
+
+    assert!(blames(read.clone(), unconfirmed(), 40) && !blames(read, unconfirmed(), 39));
+    assert!(blames(stream.clone(), view(&[], 1), 40) && !blames(stream, view(&[], 1), 39));
+}
+
+#[test]
 fn a_saved_record_is_explained_again_by_its_timeline() {
     let story = Story::begun().fault(FaultKind::Pause, &[0]).token(0, 2, [1, 2, 3]).read(view(&[1], 0));
     let file = tempfile::NamedTempFile::new().unwrap();

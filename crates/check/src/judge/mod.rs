@@ -69,15 +69,8 @@ fn figures(record: &Record) -> Report {
     for call in &record.calls {
         report.operations += u64::from(!matches!(call.op, Op::Recheck { .. }));
         report.fallbacks += u64::from(call.answer == Answer::FellBack);
-        let tally = report.calls.entry(call.op.kind()).or_default();
-        tally.calls += 1;
-        tally.done += u64::from(call.answer.is_success());
-        tally.unconfirmed += u64::from(call.answer.is_in_doubt());
-        if let Answer::View { blocks, missed, shed, .. } = &call.answer {
-            report.shed += u64::from(*shed);
-            tally.blocks += blocks.len() as u64;
-            tally.missed_blocks += u64::from(*missed);
-        }
+        report.shed += u64::from(matches!(call.answer, Answer::View { shed: true, .. }));
+        report.calls.entry(call.op.kind()).or_default().count(&call.answer);
     }
     report
 }

@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, HashMap};
 use super::Verdict;
 use crate::Promise;
 use crate::record::{Answer, Call, FaultKind, Micros, Op, Record, SessionNo};
+use crate::report::Tally;
 
 /// What a busy machine may add to a call's timeout, in delays that are each too short to be recorded.
 const LATE: Micros = 1_000_000;
 /// In a shorter run, a kind of call may have been drawn too seldom to say anything.
 const THOROUGH_SECONDS: f64 = 15.0;
 const ENOUGH_CALLS: u64 = 20;
+/// Of so many of the load's calls of a kind, or of the stored blocks that they ask for, some must succeed.
+const ENOUGH_OF_THE_LOAD: u64 = 40;
 /// No shorter stall is recorded. A call that ended sooner was refused, and did not wait for a processor.
 const LEAST_WAIT: Micros = 200_000;
 const KINDS: [&str; 19] = [
@@ -56,7 +59,7 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
     }
 
     // Clients that race for a session refuse each other, and a cache may evict. Hence the low bar.
-    let (starved, unstored) = (starved_calls(record), unstored_keys(record));
+    let (starved, unstored) = (starved_calls(record, Micros::MAX), unstored_keys(record, Micros::MAX));
     for kind in KINDS {
         let tally = verdict.report.calls.get(kind).copied().unwrap_or_default();
         let calls = tally.calls - starved.get(kind).unwrap_or(&0);
@@ -73,10 +76,34 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
         };
         verdict.add(Promise::Progress, 0, None, summary);
     }
+    check_load(verdict);
+}
+
+/// In a run with few calls, the finale's successes would hide a kind that works only at rest.
+fn check_load(verdict: &mut Verdict<'_>) {
+    let (record, end) = (verdict.record, verdict.record.load_end);
+    let (starved, unstored) = (starved_calls(record, end), unstored_keys(record, end));
+    for kind in KINDS {
+        let mut tally = Tally::default();
+        let calls = record.calls.iter().filter(|call| call.start < end && call.op.kind() == kind);
+        calls.for_each(|call| tally.count(&call.answer));
+        let calls = tally.calls - starved.get(kind).unwrap_or(&0);
+        let missed = tally.missed_blocks - unstored.get(kind).unwrap_or(&0);
+        if tally.done == 0 && calls >= ENOUGH_OF_THE_LOAD {
+            verdict.add(Promise::Progress, 0, None, format!("under load, no {kind} of {calls} succeeded"));
+        } else if tally.blocks == 0 && missed >= ENOUGH_OF_THE_LOAD {
+            verdict.add(
+                Promise::Progress,
+                0,
+                None,
+                format!("under load, {kind} gave none of {missed} blocks"),
+            );
+        }
+    }
 }
 
 /// By kind, the calls that waited in vain while a process was seen to be starved for over half of their time.
-fn starved_calls(record: &Record) -> BTreeMap<&'static str, u64> {
+fn starved_calls(record: &Record, before: Micros) -> BTreeMap<&'static str, u64> {
     use FaultKind::{CallerStall, Stall};
     let stalls = record.faults.iter().filter(|fault| matches!(fault.kind, Stall | CallerStall));
     let mut stalls = Vec::from_iter(stalls.map(|fault| (fault.start, fault.end)));
@@ -94,14 +121,16 @@ fn starved_calls(record: &Record) -> BTreeMap<&'static str, u64> {
         answer => answer.is_in_doubt(),
     };
     let mut counts = BTreeMap::new();
-    for call in record.calls.iter().filter(is_unanswered).filter(is_starved) {
+    for call in
+        record.calls.iter().filter(|call| call.start < before).filter(is_unanswered).filter(is_starved)
+    {
         *counts.entry(call.op.kind()).or_default() += 1;
     }
     counts
 }
 
 /// By kind, the missed keys of which no write had been acknowledged. The clients ask for many such, on purpose.
-fn unstored_keys(record: &Record) -> BTreeMap<&'static str, u64> {
+fn unstored_keys(record: &Record, before: Micros) -> BTreeMap<&'static str, u64> {
     // An append's record does not say on which branch its keys are, so it counts for all.
     let plain = |key| SessionNo::of_key(key).map_or(key, |(session, position)| session.key(position));
     let mut stored = HashMap::new();
@@ -118,7 +147,7 @@ fn unstored_keys(record: &Record) -> BTreeMap<&'static str, u64> {
         }
     }
     let mut counts = BTreeMap::new();
-    for call in &record.calls {
+    for call in record.calls.iter().filter(|call| call.start < before) {
         if let Op::Find { keys } | Op::StreamKeys { keys } | Op::Context { keys, .. } = &call.op
             && let Answer::View { blocks, missed, .. } = &call.answer
         {

@@ -138,6 +138,7 @@ pub async fn run(options: Options) -> Result<Record> {
             stage.demand(Promise::Progress, "the client not to panic", Err(panic.into()));
         }
     }
+    stage.record.lock().load_end = stage.now();
     let is_up =
         stage.demand(Promise::Progress, "every process to run until it was killed, and to come back", faults)
             && finale::probe_hosts(&stage).await;
