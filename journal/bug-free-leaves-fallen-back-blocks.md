@@ -8,6 +8,9 @@
 so it needs no record of the session, and moves and is swept like any link. The reply to a free lists those links, and the node frees each chain that is still attached.
 Any other put that meets one of the chain's keys detaches it first. No put extends or inherits an attached chain. While the session's shard is down, the putting node keeps the link and makes it later.
 
+A put that loses to a chain on another host detaches it *before* it asks for the versions. At first it did so afterwards, and a free in between took the local copy, so that the put succeeded with nothing stored:
+`a_put_that_races_the_free_keeps_its_blocks`.
+
 **Tests.** `cluster/attachments.rs`, `a_free_removes_what_turns_stored_while_they_had_fallen_back`, and `test_a_free_removes_…` in `engines/tests`.
 
 **Cost.** New fields in a put, a record and a reply, and three new requests. Such a put takes up to two more commits, and a free one more for each of them. Conversations of such puts are many short chains.

@@ -224,6 +224,10 @@ impl Prefixes {
                         _recovered = Some(sessions.recover_chain(&chain(head), first, deadline).await?);
                     }
                     sessions.await_requests(&chain(head), deadline).await?;
+                    // A free during the probe would take the local copy, and with it all sign that the chain was attached.
+                    if !self.rely_on(&chain(head), piece).await? {
+                        return Ok(Some(Vec::new()));
+                    }
                     let winners = self.probe(&chain(head), piece.blocks).await;
                     if winners.is_empty() {
                         if piece.blocks[1..].iter().any(|block| self.is_here(namespace, block)) {
@@ -231,9 +235,6 @@ impl Prefixes {
                         }
                         step = putting.unavailable();
                         continue;
-                    }
-                    if !self.rely_on(&chain(head), piece).await? {
-                        return Ok(Some(Vec::new()));
                     }
                     // A put of the same bytes has brought the chunk back, and it must not be the next to go.
                     sessions.note_put(&chain(head), &before, new);

@@ -65,6 +65,49 @@ async fn a_put_that_comes_after_the_free_of_its_session_leaves_nothing() -> Resu
     eventually("they have gone", async || Ok(found(&cluster.caches[0], 0..2).await? == 0)).await
 }
 
+#[tokio::test]
+async fn a_put_that_races_the_free_keeps_its_blocks() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let [here, there, third] = &cluster.caches[..] else { unreachable!() };
+    for round in 0..300 {
+        let (name, numbers) = (format!("agent-{round}"), round * 2..round * 2 + 2);
+        here.open(&name).await?;
+        here.put_for(NAMESPACE, &name, blocks(numbers.clone(), 64)).await?;
+        let _view = if round % 5 == 0 { Some(there.resolve(&keys(numbers.clone())).await?) } else { None };
+
+        let rival = blocks(numbers.clone(), if round % 7 == 0 { 64 } else { 128 });
+        let (put, free) = tokio::join!(there.put(rival), cluster.caches[round as usize % 3].free(&name));
+
+        put?;
+        free?;
+        assert_eq!(found(third, numbers).await?, 2, "round {round}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_free_leaves_what_other_sessions_list_and_what_its_name_is_given_later() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let [here, there, third] = &cluster.caches[..] else { unreachable!() };
+    here.open("agent").await?;
+    here.put_for(NAMESPACE, "agent", blocks(0..2, 64)).await?;
+    let turn = there.turn("other").await?;
+    assert_eq!(turn.resolve(&keys(0..2)[..]).await?.len(), 2);
+    turn.append(2, blocks(2..3, 64)).await?;
+
+    // A namesake in another namespace is somebody else.
+    cluster.clients[0].cache("beside")?.free("agent").await?;
+    assert_eq!(found(here, 0..2).await?, 2);
+    here.free("agent").await?;
+    here.open("agent").await?;
+    here.put_for(NAMESPACE, "agent", blocks(0..2, 64)).await?;
+
+    assert_eq!(found(third, 0..2).await?, 2);
+    here.free("agent").await?;
+    assert_eq!(third.read("other").await?.len(), 3);
+    Ok(())
+}
+
 fn keys(numbers: Range<u32>) -> Vec<Key> {
     blocks(numbers, 64).into_iter().map(|(key, _)| key).collect()
 }
