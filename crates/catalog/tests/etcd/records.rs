@@ -45,29 +45,29 @@ async fn a_restarted_node_is_somebody_else_and_outlives_word_of_its_death() -> R
 #[tokio::test]
 async fn no_key_but_a_signature_is_left_by_a_nodes_lives_once_it_is_forgotten() -> Result<()> {
     let etcd = start_etcd(1).await?;
-    let catalog = connect(&etcd.endpoints());
     let count = |from: &str, to: &str| -> Result<u32> {
         let range = format!(r#"{{"key": "{from}", "range_end": "{to}", "count_only": true}}"#);
         let answer = post(&etcd.endpoints()[0], "range", &range)?;
         Ok(answer.split(r#""count":""#).nth(1).and_then(|it| it.split('"').next()).unwrap_or("0").parse()?)
     };
-    let has_keys = |wanted: u32| -> Result<bool> {
-        // Under `/tensorkeel/history/`: the latest writer, the founder, and this process once it had joined.
-        let history = count("L3RlbnNvcmtlZWwvaGlzdG9yeS8=", "L3RlbnNvcmtlZWwvaGlzdG9yeTA=")?;
-        // One more names the latest writer of the map.
-        Ok(history <= 3 && count("AA==", "AA==")? == wanted + history + 1)
-    };
-    let mut lives = Vec::new();
-    for _ in 0..3 {
+    // The signatures are from `/tensorkeel/history/0` up to `/tensorkeel/history/g`.
+    let signatures = || count("L3RlbnNvcmtlZWwvaGlzdG9yeS8w", "L3RlbnNvcmtlZWwvaGlzdG9yeS9n");
+    // Two keys name the latest writers, however many there have been.
+    let others = || anyhow::Ok(count("AA==", "AA==")? - signatures()? - 2);
+    let (processes, mut lives) = ([(); 3].map(|()| connect(&etcd.endpoints())), Vec::new());
+    for catalog in &processes {
         let life = catalog.join(&applicant("a")).await?.member;
         catalog.declare_intent(life.id, &[]).await?;
         lives.push(life);
     }
-    assert!(has_keys(3)?, "the cluster, the member and its intent");
+    assert_eq!(others()?, 3, "the cluster, the member and its intent");
+    // Two of them may draw the same key.
+    let signed = signatures()?;
+    assert!((3..=4).contains(&signed), "{signed} signatures for the founding and three lives");
 
-    catalog.forget(&lives[2]).await?;
+    processes[2].forget(&lives[2]).await?;
 
-    assert!(has_keys(1)?);
+    assert_eq!((others()?, signatures()?), (1, signed));
     Ok(())
 }
 
