@@ -40,6 +40,12 @@ interleavings! {
     SwapLandsLate,
     /// A cut arrives for a replica that has since been sealed.
     StageAfterSeal,
+    /// A member answers a seal with its last entries.
+    SealedWithTail,
+    /// A backup is staged without the cut.
+    StagedBare,
+    /// It is sealed before it has caught up.
+    SealedWhileBare,
     /// A process dies with a replica that is not sealed.
     CrashBeforeSeal,
     /// A process dies with a sealed replica.
@@ -224,6 +230,14 @@ impl Lookout {
             }
             Message::Stage(config, _) => {
                 self.coverage.count_if(is_sealed(config.into()), Interleaving::StageAfterSeal)
+            }
+            Message::SealedWith(..) => self.coverage.count(Interleaving::SealedWithTail),
+            Message::StageBare(_) => self.coverage.count(Interleaving::StagedBare),
+            Message::Seal { replica, .. } => {
+                let mut configs = host.directory.replicas().map(|it| it.config);
+                let is_bare =
+                    configs.any(|it| *replica == it.into() && host.directory.state_of(it).is_none());
+                self.coverage.count_if(is_bare, Interleaving::SealedWhileBare);
             }
             Message::Request { id, command: Command::Session(session, SessionOp::Append { .. }), .. } => {
                 let is_late =

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use tensorkeel_sim::{
-    Crash, Model, Summary, campaign, failover_time, needless_takeovers, run_memory_seed, run_seed,
+    Crash, Model, Summary, campaign, failover_time, needless_takeovers, run_large_seed, run_memory_seed,
+    run_seed,
 };
 
 /// The simulator of tensorkeel's directory.
@@ -25,6 +26,9 @@ enum Command {
         /// Run residency on real arenas, instead of the directory.
         #[arg(long)]
         memory: bool,
+        /// Begin with large shards.
+        #[arg(long, conflicts_with = "memory")]
+        large: bool,
     },
     /// Runs one seed, and prints its events.
     Replay {
@@ -33,6 +37,9 @@ enum Command {
         /// It is a seed of `campaign --memory`.
         #[arg(long)]
         memory: bool,
+        /// It is a seed of `campaign --large`.
+        #[arg(long, conflicts_with = "memory")]
+        large: bool,
     },
     /// Visits every state of the small models.
     Explore {
@@ -45,12 +52,12 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Campaign { from, seeds, threads, memory } => {
-            let summary = campaign(runner(memory), from..from + seeds, threads);
+        Command::Campaign { from, seeds, threads, memory, large } => {
+            let summary = campaign(runner(memory, large), from..from + seeds, threads);
             print!("{}", summary.coverage);
             conclude(&summary)
         }
-        Command::Replay { seed, memory } => conclude(&runner(memory)(seed, true)),
+        Command::Replay { seed, memory, large } => conclude(&runner(memory, large)(seed, true)),
         Command::Explore { name } => explore(name.as_deref()),
         Command::Leases => {
             tabulate_leases();
@@ -59,8 +66,12 @@ fn main() -> ExitCode {
     }
 }
 
-fn runner(memory: bool) -> fn(u64, bool) -> Summary {
-    if memory { run_memory_seed } else { run_seed }
+fn runner(memory: bool, large: bool) -> fn(u64, bool) -> Summary {
+    match (memory, large) {
+        (true, _) => run_memory_seed,
+        (_, true) => run_large_seed,
+        _ => run_seed,
+    }
 }
 
 fn explore(name: Option<&str>) -> ExitCode {

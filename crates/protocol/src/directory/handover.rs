@@ -208,14 +208,19 @@ impl Handover {
     }
 
     /// The group's backups. If none of them has the large state, a veteran keeps its seat until the first has caught up.
+    ///
+    /// It displaces no backup in another rack if it is in this node's, since the loss of that rack would then lose the shard.
     pub(super) fn choose_backups(&self, situation: &Situation) -> SmallVec<[NodeId; 2]> {
         let mut backups = SmallVec::from_slice(&situation.group.backups);
         let member = |node: NodeId| situation.topology.member(node.key).filter(|it| it.id == node);
+        let rack = |node| member(node).map(|it| &it.rack);
+        let shares_rack = |node| rack(node) == rack(self.me);
         if let (Some(old), Some(veteran), [first, second]) =
             (&self.old, self.veteran.and_then(member), &mut backups[..])
             && self.plan != Plan::Split
             && old.members().all(|it| it != *first && it != *second)
             && [self.me, *first].into_iter().all(|it| member(it).is_some_and(|it| it.host != veteran.host))
+            && (!shares_rack(veteran.id) || shares_rack(*second))
             && !veteran.draining
             && situation.may_answer(veteran.id)
         {

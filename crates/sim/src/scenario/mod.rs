@@ -3,6 +3,7 @@
 
 mod puts;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -29,6 +30,8 @@ use crate::{
 const ROUNDS: u32 = 120;
 /// The chance in each round that a clock is set, if clocks go wrong in that run.
 const CLOCK_FAULT_RATE: f64 = 0.08;
+/// A state of so many pieces is large.
+const LARGE_PIECES: usize = 17;
 const PROGRESS_EVERY: u64 = 5_000;
 /// The search for an order recurses once for each request, and a busy session has thousands.
 const STACK_BYTES: usize = 256 << 20;
@@ -86,6 +89,8 @@ struct Scenario {
     fault_rate: f64,
     /// Draws what happens to clocks, in the runs in which they go wrong.
     clocks: Option<SmallRng>,
+    /// The size of pieces, in the runs in which shards begin large.
+    large_pieces: Option<usize>,
     faults: u64,
 }
 
@@ -103,6 +108,14 @@ pub fn has_disks(seed: u64) -> bool {
 pub fn run_seed(seed: u64, verbose: bool) -> Summary {
     let mut scenario = Scenario::draw(seed);
     scenario.sim.verbose = verbose;
+    summarize(seed, scenario)
+}
+
+/// As [`run_seed`], but the sessions' shards are so large that their groups exchange only last entries.
+pub fn run_large_seed(seed: u64, verbose: bool) -> Summary {
+    let mut scenario = Scenario::draw(seed);
+    scenario.sim.verbose = verbose;
+    scenario.large_pieces = Some(1 << (seed % 23 % 5));
     summarize(seed, scenario)
 }
 
@@ -161,7 +174,8 @@ pub fn campaign(run: fn(u64, bool) -> Summary, seeds: Range<u64>, threads: usize
 }
 
 impl Summary {
-    /// Each failure, with the command that replays it. Those of [`crate::run_memory_seed`] need `--memory` too.
+    /// Each failure, with the command that replays it. Those of [`crate::run_memory_seed`] need `--memory` too,
+    /// and those of [`run_large_seed`] need `--large`.
     pub fn failure_reports(&self) -> impl Iterator<Item = String> {
         self.failures.iter().map(|(seed, violation)| {
             format!("seed {seed}: {violation}\n  replay: cargo run -p tensorkeel-sim -- replay {seed}")
@@ -199,9 +213,7 @@ impl Scenario {
             sim.set_piece_size(1 << (seed % 19));
         }
         let count = rng.random_range(1..=4) + nodes / 4;
-        let sessions = (0..count)
-            .map(|_| session(rng.random_range(0..1_000_000)))
-            .collect::<std::collections::BTreeSet<_>>();
+        let sessions = (0..count).map(|_| session(rng.random_range(0..1_000_000))).collect::<BTreeSet<_>>();
         use Fault::*;
         let all = [
             Crash, Forget, Pause, Partition, ResetLink, StopStore, Compact, Adopt, Adopt, Split, Drain, Trap,
@@ -242,11 +254,13 @@ impl Scenario {
             sessions: sessions.into_iter().collect(),
             kinds,
             fault_rate,
+            large_pieces: None,
             faults: 0,
         }
     }
 
     fn run(&mut self) -> Result<(), Violation> {
+        let ballast = self.large_pieces.map_or(Ok(Vec::new()), |size| self.enlarge_shards(size))?;
         let only_store_fails = self.kinds == [Fault::StopStore];
         if only_store_fails || self.rng.random_bool(0.8) {
             self.sim.settle()?;
@@ -286,7 +300,24 @@ impl Scenario {
                 self.sim.restart(node);
             }
         }
-        self.sim.wind_up(&self.sessions)
+        self.sim.wind_up(&[&self.sessions[..], &ballast].concat())
+    }
+
+    /// Adds an idle session to each shard in use, with more chunks than travel in one round trip. Returns those sessions.
+    fn enlarge_shards(&mut self, piece_size: usize) -> Result<Vec<SessionId>, Violation> {
+        self.sim.set_piece_size(piece_size);
+        self.sim.settle()?;
+        let neighbour = |of: &SessionId| {
+            let shard = self.sim.config_of(of).shard;
+            (1_000_000..).map(session).find(|it| self.sim.config_of(it).shard == shard)
+        };
+        let ballast: BTreeSet<_> = self.sessions.iter().filter_map(neighbour).collect();
+        for session in &ballast {
+            let chunks = (0..piece_size * LARGE_PIECES).map(|_| self.sim.new_chunk(1)).collect();
+            self.sim.call(0, session, Call::Open);
+            self.sim.call(0, session, Call::Append { dropping: 0, chunks });
+        }
+        Ok(ballast.into_iter().collect())
     }
 
     fn is_founded(&self) -> bool {

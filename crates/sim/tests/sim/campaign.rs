@@ -1,12 +1,15 @@
 //! A short, fixed part of the campaign.
 
-use tensorkeel_sim::{Call, Crash, Outcome, Sim, campaign, run_memory_seed, run_seed, session};
+use tensorkeel_sim::{
+    Call, Crash, Outcome, Sim, campaign, run_large_seed, run_memory_seed, run_seed, session,
+};
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_every_interleaving() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let mut summary = campaign(run_seed, 0..400, threads);
     summary.add(campaign(run_memory_seed, 0..200, threads));
+    summary.add(campaign(run_large_seed, 0..60, threads));
 
     assert!(summary.failures.is_empty(), "{}", summary.failure_reports().collect::<Vec<_>>().join("\n"));
     assert_eq!(summary.coverage.unreached(), []);

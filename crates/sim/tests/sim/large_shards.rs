@@ -13,6 +13,10 @@ impl Story {
         Self::enlarge(Self::begin())
     }
 
+    fn large_in_two_racks() -> Self {
+        Self::enlarge(Self::within(Sim::with_racks(10, 2, 0), session(0)))
+    }
+
     fn enlarge(mut story: Self) -> Self {
         let chunks = Vec::from_iter((1..PIECES).map(|_| story.sim.new_chunk(1)));
         story.chunks.extend(&chunks);
@@ -87,19 +91,54 @@ fn whichever_backup_is_behind_gets_only_the_entries_that_it_lacks() {
 }
 
 #[test]
-fn a_successor_whose_backups_are_in_the_other_rack_keeps_a_former_one_until_the_first_has_caught_up() {
-    let mut story = Story::enlarge(Story::within(Sim::with_racks(6, 2, 0), session(0)));
-    let (epoch, racks) = (story.epoch(), |story: &Story| {
-        Vec::from_iter(story.sim.group_of(&story.session).iter().map(|node| (node + story.owner) % 2))
-    });
+fn a_rack_can_be_lost_as_soon_as_a_successor_acknowledges_an_append() {
+    for (is_planned, rack) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let mut story = Story::large_in_two_racks();
+        let (epoch, generation) = (story.epoch(), story.generation());
+        match is_planned {
+            true => story.sim.adopt((story.owner + 4) % 10, &story.session),
+            false => story.sim.crash(story.owner, Crash::PowerLoss),
+        }
+        assert!(story.sim.run_until(LONG * 2, |sim| sim.config_of(&story.session).token.epoch > epoch));
+        story.append(story.home);
 
-    story.outlives(story.owner);
+        (rack..10).step_by(2).for_each(|node| story.sim.crash(node, Crash::PowerLoss));
+        (0..10).for_each(|node| story.sim.restart(node));
 
-    assert_eq!(racks(&story), [1, 0, 1]);
-    assert!(story.sim.run_until(LONG * 2, |sim| sim.config_of(&story.session).token.epoch == epoch + 2));
-    assert_eq!((racks(&story), story.sim.pieces_sent() / PIECES), (vec![1, 0, 0], 1));
+        story.sim.settle().unwrap();
+        assert_eq!(story.generation(), generation, "planned: {is_planned}, rack {rack}");
+        assert_eq!(story.sim.listed(&story.session).unwrap().chunks, story.chunks);
+        story.end();
+    }
+}
+
+#[test]
+fn a_successor_keeps_a_former_member_of_another_rack_until_its_first_backup_has_caught_up() {
+    let mut story = Story::large_in_two_racks();
+    let epoch = story.epoch();
+
+    story.sim.adopt((story.owner + 5) % 10, &story.session);
+
+    assert!(story.sim.run_until(LONG * 2, |sim| sim.config_of(&story.session).token.epoch > epoch));
+    assert!(story.sim.group_of(&story.session).contains(&story.owner));
+    assert_eq!(story.sim.pieces_sent() / PIECES, 1);
+    story.sim.settle().unwrap();
+    assert!(!story.sim.group_of(&story.session).contains(&story.owner));
     story.expect_all(story.bystander, Call::Read);
     story.end();
+}
+
+/// Expected to fail: the README lists it as a known issue.
+#[test]
+#[should_panic(expected = "the takeover waited for a copy")]
+fn a_takeover_in_one_of_two_racks_waits_for_no_copy() {
+    let mut story = Story::large_in_two_racks();
+    let epoch = story.epoch();
+
+    story.sim.crash(story.owner, Crash::PowerLoss);
+
+    assert!(story.sim.run_until(LONG * 2, |sim| sim.config_of(&story.session).token.epoch > epoch));
+    assert!(story.sim.pieces_sent() < PIECES, "the takeover waited for a copy");
 }
 
 #[test]
