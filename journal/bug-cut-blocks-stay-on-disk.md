@@ -9,8 +9,8 @@ The same commit lists that instead, and the sweep erases the old one. The direct
 
 **Test.** `blocks_that_are_cut_off_inside_a_chunk_leave_the_drives_and_the_rest_stays`.
 
-**Cost.** Such a call copies less than 4 MiB, which may evict and is written again. Until then those blocks are in one host's memory alone, like new ones, and the write budget may leave them out.
-For a fork that lasts about 1.5 s. Other hosts' copies fetch them again.
+**Cost.** Such a call copies less than 4 MiB, which may evict and is written again. The call [waits for that](bug-kept-blocks-die-with-their-home.md), and the write budget may leave them out.
+Other hosts' copies fetch them again.
 
 **Still open.** A truncate is never `Full`, and needs no bytes. So if the chunk or the room does not come within half of the call's time, the part is listed as before.
 Mending that later needs a command that replaces a chunk in the middle of a list. Every other copy would take that for a truncate, and drop all that follows. It was not tried.

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::rc::Rc;
 
 use tensorkeel_core::engine::{Append, Handle};
-use tensorkeel_core::{Error, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkRef, Error, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
@@ -43,43 +43,55 @@ impl Sessions {
             agreement =
                 Box::pin(self.agrees(&session, self.with_all_holders(&session), at, &new, deadline)).await;
         }
-        let mut kept_blocks = 0;
+        let mut kept = None;
         // An append that overlaps the end and goes beyond it truncates too.
         let cuts = is_current && at < len && (truncate || agreement == Ok(true) && at + blocks > len);
-        if cuts && let Some(kept) = Box::pin(self.kept_by_truncate(&session, at, deadline)).await {
-            kept_blocks = kept.len() as u32;
-            chunks.insert(0, kept);
+        if cuts && let Some((copy, chunk)) = Box::pin(self.kept_by_truncate(&session, at, deadline)).await {
+            let stripe = copy.stripe.filter(|_| self.holdings.store.disks().admit_copy(&copy));
+            kept = Some(ChunkRef { stripe, ..copy });
+            chunks.insert(0, chunk);
         }
+        let kept_blocks = kept.map_or(0, |kept| kept.blocks);
         let appending =
             Appending::new(Handle { len, ..handle }, at - kept_blocks, kept_blocks + blocks, truncate);
-        let outcome =
-            self.drive_append(lock, appending, &chunks, &[], || agreement == Ok(true), deadline).await?;
+        let outcome = self
+            .drive_append(lock, appending, &chunks, kept, &[], || agreement == Ok(true), deadline)
+            .await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
             (Verdict::Conflict, Err(unknown)) => unknown,
             _ => refusal(verdict, &session, at),
         })?;
         self.holdings.touch(&session, |_, _| true);
+        if let Some(kept) = kept {
+            drop(chunks);
+            Box::pin(self.holdings.store.disks().secure_copy(kept, None, deadline)).await;
+        }
         Ok(self.current(&session, Handle { len, ..handle }))
     }
 
     /// Takes `appending` to its end: the session's length, or the reason why nothing was written.
     ///
-    /// `claims` are the [`claimed_in`](tensorkeel_core::ChunkRef::claimed_in) of the first of `chunks`.
+    /// `claims` are the [`claimed_in`](ChunkRef::claimed_in) of the first of `chunks`.
+    /// `kept` lists the very first, if that is a copy of blocks which the session has already.
+    #[expect(clippy::too_many_arguments, reason = "sessions and chains each need some")]
     pub(super) async fn drive_append(
         self: &Rc<Self>,
         mut lock: SessionLock,
         mut appending: Appending,
         chunks: &[Chunk],
+        kept: Option<ChunkRef>,
         claims: &[Option<NonZeroU32>],
         agrees: impl Fn() -> bool,
         deadline: Instant,
     ) -> Result<Result<u32, Verdict>> {
         let session = lock.session().clone();
-        let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
-        let follows_disk =
-            self.holdings.with_copy(&session, |copy| follows_disk(copy, appending.at(), blocks));
-        let mut listing = self.listing_of(chunks, follows_disk.flatten());
+        let (at, new) =
+            kept.map_or((appending.at(), chunks), |it| (appending.at() + it.blocks, &chunks[1..]));
+        let blocks = new.iter().map(|chunk| chunk.len() as u32).sum();
+        let follows_disk = self.holdings.with_copy(&session, |copy| follows_disk(copy, at, blocks));
+        let mut listing = self.listing_of(new, follows_disk.flatten());
+        listing.splice(..0, kept);
         listing.iter_mut().zip(claims).for_each(|(chunk, claim)| chunk.claimed_in = *claim);
         // A settlement that is due leaves with this append. One that this append makes due follows it.
         self.settle_if_whole(&session);

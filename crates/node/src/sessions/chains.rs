@@ -258,7 +258,11 @@ impl Sessions {
         let chunks = [new, &kept].concat();
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
-        Ok(self.drive_append(lock, appending, &chunks, &claims, || false, deadline).await?.ok().map(|_| kept))
+        Ok(self
+            .drive_append(lock, appending, &chunks, None, &claims, || false, deadline)
+            .await?
+            .ok()
+            .map(|_| kept))
     }
 
     /// A put has stored `new` in `chain`, after the chunks `before`. Returns the index of its first chunk there.

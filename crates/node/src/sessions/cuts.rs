@@ -18,7 +18,7 @@ impl Sessions {
         session: &SessionId,
         at: u32,
         deadline: Instant,
-    ) -> Option<Chunk> {
+    ) -> Option<(ChunkRef, Chunk)> {
         let index = self.holdings.with_copy(session, |copy| {
             let (index, part) = copy.prefix(at).enumerate().last()?;
             (part.stripe.is_some() && part.blocks < copy.chunks()[index].chunk.blocks).then_some(index)
@@ -36,7 +36,7 @@ impl Sessions {
         part: ChunkRef,
         chunk: &Chunk,
         deadline: Instant,
-    ) -> Option<Chunk> {
+    ) -> Option<(ChunkRef, Chunk)> {
         // One that was listed under false versions may have a namesake of another size.
         if part.stripe.is_none() || part.blocks as usize >= chunk.len() || part.bytes != chunk.bytes() {
             return None;
@@ -48,7 +48,9 @@ impl Sessions {
             &session.namespace,
             Need::of_call(Some(session), until),
         );
-        timeout_at(until, copy).await.ok()?.ok()
+        let copy = timeout_at(until, copy).await.ok()?.ok()?;
+        // All copies of these blocks choose the same drives, and so share the fragments.
+        Some((ChunkRef { stripe: part.stripe, ..copy.whole() }, copy))
     }
 }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use tensorkeel_core::engine::{Fork, Handle};
 use tensorkeel_core::{ChunkRef, Error, Result, SessionId};
 use tensorkeel_memory::Chunk;
+use tensorkeel_protocol::disk::Reference;
 use tensorkeel_protocol::state::{Reply, Session, SessionOp, Verdict};
 use tokio::time::Instant;
 
@@ -41,15 +42,21 @@ impl Sessions {
         if wanted.is_some_and(|wanted| !versions(prefix.chunks.iter().cloned()).eq(wanted)) {
             return Err(Error::Miss(format!("{parent} has other versions now")));
         }
-        if let Some((part, chunk)) = prefix.chunks.last_mut()
-            && let Some(kept) = Box::pin(self.copy_part(&parent, *part, chunk, deadline)).await
+        let mut copy = None;
+        if let Some(last) = prefix.chunks.last_mut()
+            && let Some(kept) = Box::pin(self.copy_part(&parent, last.0, &last.1, deadline)).await
         {
-            // All forks of these blocks choose the same drives, and so share the fragments.
-            (*part, *chunk) = (ChunkRef { stripe: part.stripe, ..kept.whole() }, kept);
+            (copy, *last) = (Some(kept.0), kept);
         }
         let child = SessionId { name: child, namespace: parent.namespace };
-        let (reply, _lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
-        self.opened(&child, &reply, Purpose::Turn, deadline)
+        let (reply, lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
+        let handle = self.opened(&child, &reply, Purpose::Turn, deadline)?;
+        drop((lock, prefix));
+        if let Some(copy) = copy {
+            let reference = Reference { session: child, stamp: reply.as_of, position: blocks - copy.blocks };
+            Box::pin(self.holdings.store.disks().secure_copy(copy, Some(reference), deadline)).await;
+        }
+        Ok(handle)
     }
 
     /// Creates `child` with these blocks, or opens it if it has them already.

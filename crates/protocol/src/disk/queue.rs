@@ -47,6 +47,8 @@ pub struct WriteQueue<B> {
     limit_bytes: u64,
     /// What busy drives were given that continues nothing on them, less a share of all else.
     debt_bytes: u64,
+    /// Nothing lingers until it has been empty.
+    is_hurried: bool,
 }
 
 /// A chunk to write.
@@ -72,6 +74,7 @@ impl<B> WriteQueue<B> {
             pushed_bytes: 0,
             limit_bytes,
             debt_bytes: 0,
+            is_hurried: false,
         }
     }
 
@@ -133,6 +136,11 @@ impl<B> WriteQueue<B> {
         self.waiting.push_back((now, Queued { chunk, reference, bytes }));
     }
 
+    /// What waits now does not wait for more.
+    pub fn hurry(&mut self) {
+        self.is_hurried = !self.waiting.is_empty();
+    }
+
     /// As of a commit, `session` has only the first `blocks` of the blocks that it had before.
     pub fn cut(&mut self, session: &SessionId, as_of: Stamp, blocks: u32) {
         let is_cut = |it: &Reference| it.position >= blocks && it.stamp < as_of && it.session == *session;
@@ -146,7 +154,7 @@ impl<B> WriteQueue<B> {
     pub fn poll_timeout(&self) -> Option<Time> {
         let &(since, _) = self.waiting.front().filter(|_| self.batches < MAX_BATCHES)?;
         let is_enough = self.waiting_bytes >= MIN_BATCH_BYTES || self.waiting.len() >= MAX_BATCH_CHUNKS;
-        Some(if is_enough { since } else { since + LINGER })
+        Some(if is_enough || self.is_hurried { since } else { since + LINGER })
     }
 
     /// The next batch, if one is due or if `is_flushing`. Its chunks have one stripe. Say when it is [`Self::done`].
@@ -161,6 +169,7 @@ impl<B> WriteQueue<B> {
             batch.push(queued);
         }
         self.waiting_bytes -= bytes;
+        self.is_hurried &= !self.waiting.is_empty();
         self.batches += 1;
         self.taken_bytes += bytes;
         Some(batch)

@@ -63,6 +63,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
 const FLUSH_TIME: Duration = Duration::from_secs(20);
+/// A truncate or a fork waits no longer for its copy to be written.
+const COPY_TIME: Duration = Duration::from_secs(1);
 const CLOSE_TIME: Duration = Duration::from_secs(2);
 
 /// This node's part in the disk tier.
@@ -172,6 +174,30 @@ impl Disks {
         if !striped.is_empty() {
             spawn_local(self.forks.refer(session, striped));
         }
+    }
+
+    /// Whether `copy` is to be written. It takes the place of blocks that are on the drives, so it counts as continuing those.
+    pub(crate) fn admit_copy(&self, copy: &ChunkRef) -> bool {
+        self.writer.admit(copy.bytes.into(), Some(true))
+    }
+
+    /// Holds up the call that has just listed `copy` in place of blocks on the drives, until it is there too.
+    ///
+    /// A fork gives its `reference`, since nothing is being written for it yet.
+    pub(crate) async fn secure_copy(&self, copy: ChunkRef, reference: Option<Reference>, deadline: Instant) {
+        let written = async {
+            let is_queued = || self.writer.is_queued(copy.id);
+            if let Some(reference) = reference
+                && !is_queued()
+                && !self.lacking(&[copy]).await.is_empty()
+                && !is_queued()
+                && self.admit_copy(&copy)
+            {
+                self.writer.push(vec![(copy, reference)]);
+            }
+            self.writer.hurry(copy.id).await;
+        };
+        drop(timeout(COPY_TIME.min(deadline.saturating_duration_since(Instant::now()) / 2), written).await);
     }
 
     /// As of `stamp`, `session` is pinned and lists `chunks`. Their holders would otherwise hear of that only in their next sweep.

@@ -179,6 +179,15 @@ impl Writer {
         {}
     }
 
+    /// Has `chunk` leave the queue without lingering, and waits until it has.
+    pub(super) async fn hurry(&self, chunk: ChunkId) {
+        if self.is_queued(chunk) {
+            self.queue.borrow_mut().hurry();
+            self.changed.notify_one();
+            self.until(|| !self.is_queued(chunk)).await;
+        }
+    }
+
     /// From now on no chunk waits for its batch to fill.
     pub(super) fn flush(&self) {
         self.is_flushing.set(true);

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant};
 
 use tensorkeel_client::Retention;
 
@@ -193,6 +194,32 @@ async fn blocks_that_are_cut_off_inside_a_chunk_leave_the_drives_and_the_rest_st
         ("child", &[60, 61]),
     ] {
         assert_eq!(read(&cluster, 0, name).await?, left);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_a_truncate_or_a_fork_keeps_of_a_chunk_outlasts_its_home_at_once() -> Result<()> {
+    for name in ["parent", "child"] {
+        let node_args = vec!["--cache-stripe=1+1".into()];
+        let cluster = start(ClusterOptions { node_args, ..with_disks(2) }).await?;
+        let parent = cluster.caches[0].open("parent").await?;
+        parent.append(blocks(0..16, 4096)).await?;
+        written(&cluster, 0).await?;
+
+        let began = Instant::now();
+        match name {
+            "parent" => parent.truncate(10).await?,
+            _ => _ = cluster.caches[0].fork("parent", name, Some(10)).await?,
+        }
+
+        // The call waits no longer for drives that are slow.
+        if began.elapsed() >= Duration::from_secs(1) {
+            continue;
+        }
+        cluster.kill(0).await?;
+        eventually("it is read", async || Ok(read(&cluster, 1, name).await? == Vec::from_iter(0..10)))
+            .await?;
     }
     Ok(())
 }
