@@ -52,6 +52,8 @@ pub struct Holdings {
     pub fragments: Vec<(u32, Fragment)>,
     /// It has restarted, and may find or confirm more in a moment.
     pub may_grow: bool,
+    /// A drive hangs that it has yet to read. Nobody waits for that, but it may have any fragment.
+    pub has_unread_drive: bool,
 }
 
 /// Who holds which fragments of one chunk.
@@ -65,6 +67,7 @@ struct Asked {
     silent_ticks: u32,
     pulse: u32,
     is_drained: bool,
+    has_unread_drive: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -114,6 +117,7 @@ impl Search {
     pub fn answered(&mut self, node: NodeId, holdings: Holdings) {
         let Some(member) = self.members.iter_mut().find(|member| member.node == node) else { return };
         member.silent_ticks = 0;
+        member.has_unread_drive = holdings.has_unread_drive;
         if !holdings.may_grow {
             member.state = State::Answered;
         }
@@ -157,13 +161,12 @@ impl Search {
     /// Whether no chunk could be restored, even if each member that has not answered came back with a fragment,
     /// and one of them with those of the drained members too.
     pub fn is_all_lost(&self) -> bool {
-        let is_any_unheard = self.members.iter().any(|it| it.state != State::Answered && !it.is_drained);
-        let counts = |it: &&Asked| it.state != State::Answered || it.is_drained && is_any_unheard;
+        let is_any_unheard = self.members.iter().any(|it| it.may_have_more() && !it.is_drained);
+        let counts = |it: &&Asked| it.may_have_more() || it.is_drained && is_any_unheard;
         let unheard = self.members.iter().filter(counts).count();
         let usual = self.layout.on_hosts(self.near).fragments().next();
         // A chunk that was written on two hosts has stayed on two.
-        let near =
-            self.members[..self.near].iter().filter(|it| it.state != State::Answered && !it.is_drained);
+        let near = self.members[..self.near].iter().filter(|it| it.may_have_more() && !it.is_drained);
         if near.count() >= 2 {
             return false;
         }
@@ -198,7 +201,18 @@ impl Search {
 
 impl Asked {
     fn new(node: NodeId) -> Self {
-        Self { node, state: State::Due, silent_ticks: 0, pulse: 0, is_drained: false }
+        Self {
+            node,
+            state: State::Due,
+            silent_ticks: 0,
+            pulse: 0,
+            is_drained: false,
+            has_unread_drive: false,
+        }
+    }
+
+    fn may_have_more(&self) -> bool {
+        self.state != State::Answered || self.has_unread_drive
     }
 }
 

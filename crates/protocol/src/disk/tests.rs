@@ -230,7 +230,7 @@ mod placements {
             assert!(!search.is_all_lost());
             let has = (0..3).find(|index| node(4 + *index as u64) == member);
             let fragments = Vec::from_iter(has.map(|index| (0, fragment(index))));
-            search.answered(member, Holdings { fragments, may_grow: false });
+            search.answered(member, Holdings { fragments, ..Holdings::default() });
         }
         assert!(search.is_over() && !search.is_all_lost() && search.into_found()[0].is_readable());
     }
@@ -391,7 +391,7 @@ mod holders {
         references.found(stored(1), &reference("freed", 1, 0));
         assert_eq!(
             references.holdings(&[stored(0).id.chunk]),
-            Holdings { fragments: vec![], may_grow: true }
+            Holdings { may_grow: true, ..Holdings::default() }
         );
 
         judge(&mut references, 1.0, "kept", 2, Some(&[0]));
@@ -447,7 +447,7 @@ mod searches {
 
     fn answer(search: &mut Search, from: u64, index: Option<usize>) {
         let fragments = index.map(|index| (0, fragment(index))).into_iter().collect();
-        search.answered(node(from), Holdings { fragments, may_grow: false });
+        search.answered(node(from), Holdings { fragments, ..Holdings::default() });
     }
 
     fn ticks_until_over(search: &mut Search, is_deposed: bool) -> usize {
@@ -542,7 +542,7 @@ mod searches {
     fn a_holder_that_has_yet_to_confirm_is_asked_again() {
         let mut search = Search::new(Goal::Readable, Layout::default(), [node(0)], 1);
         asked(&mut search);
-        search.answered(node(0), Holdings { fragments: vec![], may_grow: true });
+        search.answered(node(0), Holdings { may_grow: true, ..Holdings::default() });
         (0..10).for_each(|_| search.tick(|_| 0, |_| false));
         assert_eq!((search.is_over(), asked(&mut search)), (false, vec![node(0)]));
     }

@@ -132,7 +132,7 @@ impl Tier {
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         let answer = match message {
             Message::Locate(search, chunks, references) => {
-                let Holdings { fragments, may_grow } = self.holder.locate(&chunks, &references, context);
+                let Holdings { fragments, may_grow, .. } = self.holder.locate(&chunks, &references, context);
                 Message::Located(search, fragments, may_grow)
             }
             Message::Write(number, puts) => {
@@ -155,7 +155,11 @@ impl Tier {
                 return self.holder.judge(&session, as_of, unlisted, context);
             }
             Message::Located(search, fragments, may_grow) => {
-                return self.tasks.located(search, from, Holdings { fragments, may_grow });
+                return self.tasks.located(
+                    search,
+                    from,
+                    Holdings { fragments, may_grow, ..Holdings::default() },
+                );
             }
             Message::Written(number) => return self.tasks.written(number),
             Message::Fragments(reader, found) => return self.tasks.pulled(reader, &found, context),

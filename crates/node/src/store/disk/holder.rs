@@ -188,6 +188,7 @@ impl Holder {
         if !self.is_open() {
             return Holdings { may_grow: true, ..Holdings::default() };
         }
+        let has_unread_drive = self.drives().is_some() && !self.has_found_all();
         let mut state = self.state.lock();
         if state.is_closed && !references.is_empty() {
             return Holdings::default();
@@ -197,7 +198,7 @@ impl Holder {
                 state.refer(self.clock.now(), stored, reference);
             }
         }
-        let mut holdings = state.references.holdings(chunks);
+        let mut holdings = Holdings { has_unread_drive, ..state.references.holdings(chunks) };
         // What is on a hung drive is made again, but its chunk is not taken for lost.
         let hung = self.drives().filter(|drives| !references.is_empty() && drives.hung_drives() > 0);
         holdings.fragments.retain(|&(index, fragment)| {

@@ -223,3 +223,20 @@ async fn what_a_truncate_or_a_fork_keeps_of_a_chunk_outlasts_its_home_at_once() 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_session_is_not_taken_for_lost_while_its_drive_has_yet_to_be_opened() -> Result<()> {
+    let mut options = ClusterOptions { node_args: vec!["--forget-lost-after=500ms".into()], ..with_disks(1) };
+    let dir = prepare_fault(&mut options, "HANGING", "/")?;
+    let cluster = start(options).await?;
+    append(&cluster, 0, "agent", 0..2).await?;
+    cluster.stop().await?;
+    fs::write(dir.path().join("fault"), "")?;
+    cluster.start_again().await?;
+    eventually("it has failed", async || Ok(disk(&cluster, 0).await?.failed_drives == 1)).await?;
+
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fs::remove_file(dir.path().join("fault"))?;
+
+    eventually("all is read", async || Ok(read(&cluster, 0, "agent").await? == [0, 1])).await
+}
