@@ -18,7 +18,8 @@ f5a7baf is starved alike: it made as few calls in the guest, and failed three of
 - After the faults, every host must now also complete a turn, its resolve, a `home`, a truncate and both kinds of stream, without a miss. Nothing demanded that before.
   These calls count towards the shares, as the finale's others always did, so a run of a few seconds no longer fails for a kind that works only at rest.
   Stalls are watched until those turns have ended. Otherwise one that fell back on a starved machine would have had no cause on record.
-- The load is also judged without the finale, which it never was: a kind fails if none of 40 or more calls succeeded, or if it gave none of 40 or more stored blocks.
+- The load is also judged without the finale, which it never was: a kind fails if none of 40 or more calls succeeded, or if it gave none of 40 or more stored blocks that 20 or more calls missed.
+  Blocks alone would fail by chance: one call can miss 96, and nearly half of all streams of sessions give none. Of samples of five streams from healthy records, up to 1% did.
 
 **Where it is weaker.** Stalls cover 90 to 99% of the guest's run, so there they excuse nearly every timeout, and often only the finale's moves and publish succeed.
 So in the guest a kind with fewer than 40 other failures, or misses, need only work at rest.

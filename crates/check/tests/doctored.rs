@@ -470,6 +470,8 @@ fn the_finale_makes_up_for_no_kind_of_call_that_always_failed_under_load() {
 
     assert!(blames(read.clone(), unconfirmed(), 40) && !blames(read, unconfirmed(), 39));
     assert!(blames(stream.clone(), view(&[], 1), 40) && !blames(stream, view(&[], 1), 39));
+    let read = Op::Read { session: S };
+    assert!(blames(read.clone(), view(&[], 96), 20) && !blames(read, view(&[], 96), 19));
 }
 
 #[test]

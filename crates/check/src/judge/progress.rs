@@ -86,12 +86,15 @@ fn check_load(verdict: &mut Verdict<'_>) {
     for kind in KINDS {
         let mut tally = Tally::default();
         let calls = record.calls.iter().filter(|call| call.start < end && call.op.kind() == kind);
-        calls.for_each(|call| tally.count(&call.answer));
+        calls.clone().for_each(|call| tally.count(&call.answer));
+        // One call can miss a hundred blocks, and after a crash every other stream rightly gives none.
+        let misses =
+            calls.filter(|call| matches!(call.answer, Answer::View { missed: 1.., .. })).count() as u64;
         let calls = tally.calls - starved.get(kind).unwrap_or(&0);
         let missed = tally.missed_blocks - unstored.get(kind).unwrap_or(&0);
         if tally.done == 0 && calls >= ENOUGH_OF_THE_LOAD {
             verdict.add(Promise::Progress, 0, None, format!("under load, no {kind} of {calls} succeeded"));
-        } else if tally.blocks == 0 && missed >= ENOUGH_OF_THE_LOAD {
+        } else if tally.blocks == 0 && missed >= ENOUGH_OF_THE_LOAD && misses >= ENOUGH_CALLS {
             verdict.add(
                 Promise::Progress,
                 0,
