@@ -11,3 +11,6 @@ Appending a chunk at a time would have needed no new message, but a failure woul
 **Tests.** In `tight_memory`: `a_turn_that_found_most_of_the_memory_by_keys_can_append`, `a_rotten_block_does_not_join_a_session_in_place` and `a_turns_stream_whose_session_leaves_no_room_for_the_rest_ends_in_a_miss`.
 
 **Cost.** The protocol has a new kind of payload. Such an append first waits for its refusal, which takes 200 ms on a quiet host.
+
+**A bug of the fix.** A forged payload could name one chunk thousands of times, and so have the node copy and pin far more than the engine's quota. Each part of a view can now be named once, in order.
+`blocks_in_place_must_be_those_of_the_callers_view_and_named_once` also tries wrong ranges, another engine's view and another namespace.

@@ -236,7 +236,7 @@ pub enum Payload {
     Inline(Bytes),
     /// Already in the arena. The call uses up the draft, whatever its outcome.
     Draft(DraftId),
-    /// The first blocks lie in these views of the caller, which has checked them. The others are in the draft.
+    /// The first blocks lie in these views of the caller, in their order, and it has checked them. The others are in the draft.
     Pinned(Vec<(PinId, Span)>, DraftId),
 }
 

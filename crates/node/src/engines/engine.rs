@@ -163,11 +163,9 @@ impl Engine {
         check_lens(&Vec::from_iter(new.blocks.iter().map(|block| block.len)))?;
         let (grants, mut rest, mut chunks) = (self.grants.borrow(), &new.blocks[..], HashMap::default());
         let part = |&(pin, Span { manifest, first, blocks }): &(PinId, Span)| {
-            let pinned = &grants.pins.get(&pin)?.chunks;
-            let by_manifest = chunks.entry(pin).or_insert_with(|| {
-                HashMap::from_iter(pinned.iter().map(|chunk| (chunk.span(0, 0).manifest, chunk)))
-            });
-            let chunk: &Chunk = by_manifest.get(&manifest)?;
+            // Each part of a view is named once, so the copies take no more than the engine was charged for it.
+            let unnamed = chunks.entry(pin).or_insert(grants.pins.get(&pin)?.chunks.iter());
+            let chunk: &Chunk = unnamed.find(|chunk| chunk.span(0, 0).manifest == manifest)?;
             let (infos, range) = (chunk.infos(), first as usize..first as usize + blocks as usize);
             let is_same = blocks > 0 && infos.get(range.clone())? == rest.split_off(..range.len())?;
             (is_same && chunk.is_laid_out_as(namespace, &infos)).then(|| (chunk.clone(), range))

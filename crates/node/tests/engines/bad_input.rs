@@ -3,8 +3,12 @@
 use std::fmt::Debug;
 use std::net::Shutdown;
 
-use tensorkeel_core::engine::{Answer, DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, Payload, Request};
-use tensorkeel_core::{BlockInfo, Error, MAX_BLOCK_BYTES, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Result};
+use tensorkeel_core::engine::{
+    Answer, DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, Payload, Request, Response, SessionRequest, Span,
+};
+use tensorkeel_core::{
+    BlockInfo, Error, MAX_BLOCK_BYTES, Namespace, OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION, Result,
+};
 
 use crate::node::{CAPACITY, Node};
 use crate::raw::{NEVER, RawEngine, append, call, greet, hello, info, read};
@@ -109,6 +113,48 @@ fn blocks_must_match_their_payload() {
     assert_invalid(engine.call(append(vec![info(b"abc")], Payload::Draft(draft))), "used up");
     assert_invalid(engine.call(append(vec![info(b"abc")], Payload::Draft(DraftId(99)))), "does not exist");
     assert_eq!(node.used_bytes(), 0);
+}
+
+#[test]
+fn blocks_in_place_must_be_those_of_the_callers_view_and_named_once() {
+    let node = Node::start();
+    let (mut engine, mut other) = (RawEngine::connect(&node.socket), RawEngine::connect(&node.socket));
+    let [a, b] = [b"a", b"b"].map(|bytes| info(bytes));
+    engine.call(append(vec![a.clone(), b.clone()], Payload::Inline(b"ab"[..].into()))).unwrap();
+    let (view, used_bytes) = (engine.read(), node.used_bytes());
+    let in_place = |engine: &mut RawEngine, blocks: &[&BlockInfo], spans: &[Span]| {
+        let reserved = engine.call(Request::Reserve(Vec::new(), None, None));
+        let Ok(Response::Reserved { draft, .. }) = reserved else { panic!("{reserved:?}") };
+        let spans = spans.iter().map(|span| (view.pin, *span)).collect();
+        append(blocks.iter().copied().cloned().collect(), Payload::Pinned(spans, draft))
+    };
+    let span = |first, blocks| Span { first, blocks, ..view.spans[0] };
+
+    let forgeries: [(&[&BlockInfo], &[Span]); 7] = [
+        (&[&b], &[span(0, 1)]),
+        (&[&a], &[span(0, 2)]),
+        (&[&a], &[span(0, 0)]),
+        (&[&a], &[span(u32::MAX, u32::MAX)]),
+        (&[&a], &[Span { manifest: u64::MAX, ..span(0, 1) }]),
+        (&[&a, &b, &a, &b], &[span(0, 2), span(0, 2)]),
+        (&[&a, &b], &[span(0, 1), span(1, 1)]),
+    ];
+    for (blocks, spans) in forgeries {
+        let request = in_place(&mut engine, blocks, spans);
+        assert_invalid(engine.call(request), "not in the views");
+    }
+    let request = in_place(&mut other, &[&a], &[span(0, 1)]);
+    assert_invalid(other.call(request), "not in the views");
+    let mut request = in_place(&mut engine, &[&a, &b], &[span(0, 2)]);
+    let Request::Session(SessionRequest::Append(foreign)) = &mut request else { unreachable!() };
+    foreign.session.namespace = Namespace::new("another").unwrap();
+    assert_invalid(engine.call(request), "not in the views");
+    assert_eq!(node.used_bytes(), used_bytes);
+
+    let request = in_place(&mut engine, &[&b], &[span(1, 1)]);
+    engine.call(request).unwrap();
+    let last = engine.read().spans[1];
+    assert_eq!(engine.mapping.block(last, 0).unwrap().data, b"b");
 }
 
 #[test]
