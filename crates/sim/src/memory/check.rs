@@ -15,7 +15,7 @@ use crate::{Interleaving, Promise, Violation};
 /// The longest waits that the documents allow.
 const URGENT_WAIT: Duration = Duration::from_secs(5);
 const BACKGROUND_WAIT: Duration = Duration::from_millis(200);
-/// Once a reservation has waited this long, later and smaller ones may leave it the memory that is free.
+/// Once a reservation has waited this long, later and smaller ones may leave it what is free, while sessions move.
 const OVERDUE: Duration = Duration::from_secs(1);
 /// For how long before a reservation a peer must have had capacity, and a session must have been idle, to count.
 const NOTICE: Duration = Duration::from_secs(1);
@@ -102,6 +102,7 @@ impl Fleet {
 
     /// What must hold of a node whenever it has nothing to do.
     pub(super) fn check_node(&mut self, index: usize) -> Result<(), Violation> {
+        let is_migrating = self.is_migrating(index);
         let (node, now) = (&mut self.nodes[index], self.now);
         let is_ample = node.residency.available_bytes() >= CAPACITY_BYTES / 10;
         node.ample_since = is_ample.then(|| node.ample_since.unwrap_or(now));
@@ -119,7 +120,7 @@ impl Fleet {
             let is_ahead = |it: &Waiter| {
                 it.claim.is_urgent && it.claim.bytes > waiter.claim.bytes && it.since + OVERDUE <= now
             };
-            let yields = node.waiters.range(..number).any(|(_, earlier)| is_ahead(earlier));
+            let yields = is_migrating && node.waiters.range(..number).any(|(_, earlier)| is_ahead(earlier));
             Promise::Progress.require(!fits || yields || node.poll_at <= Some(now + STEP), || {
                 format!("{number} sleeps on {index}, and would fit")
             })?;

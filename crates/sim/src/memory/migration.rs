@@ -92,6 +92,12 @@ impl Fleet {
         self.schedule(delay, Event::Moved(number, has_room));
     }
 
+    /// Whether a session is leaving that node, or its peers have yet to say whether they would take one.
+    pub(super) fn is_migrating(&self, node: usize) -> bool {
+        self.moves.values().any(|it| it.from == node)
+            || self.events.values().any(|event| matches!(event, Event::Surveyed(asker, _) if *asker == node))
+    }
+
     pub(super) fn end_move(&mut self, number: u64, has_succeeded: bool) -> Result<(), Violation> {
         let (Move { session, from, to, listed, pins }, now) =
             (self.moves.remove(&number).expect("it ends once"), self.now);
