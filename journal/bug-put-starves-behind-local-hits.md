@@ -10,3 +10,7 @@ The largest of them does not count, since it may be the caller's own. Meanwhile 
 **Tests.** `tight_memory::a_large_put_gets_its_memory_while_engines_keep_hitting_by_keys`, and `a_reservation_waits_for_recent_views_and_holds_new_ones_back_until_those_are_old`.
 
 **Cost.** While such a reservation waits, a local hit by keys is delayed by up to 2 s, or a quarter of its timeout. Each view by keys costs an entry in a map.
+
+**A bug of the fix.** A put that could never fit held views back each time that it was repeated, since views of one prompt, or of blocks that stay pinned, count as memory that is coming.
+Local hits stood still for 25 s of 30. Now a refusal ends that for 10 s, for reservations that are as large, and they stood still for 3 s of 30. A put that could fit may so go without that help for 10 s.
+The test is `a_repeated_reservation_that_views_cannot_satisfy_seldom_holds_them_back`.

@@ -19,4 +19,9 @@ A throwaway log of each refusal, survey and eviction showed the last three cause
 There turns outwait half of their timeout, or views are kept for over 10 s. A view that is kept for over 4 s after its append can still lose that block.
 `resolves_by_keys_wait_for_each_other_with_nothing_pinned_and_miss_nothing` had been seen to fail once. It passed 60 of 60 runs before these fixes, with up to 24 copies on one core, so its cause is unknown.
 
-**Cost.** `Full` comes later: after half of the timeout for admission, and after up to 4 s for a reservation, which may then wait as long again for moves.
+**Cost.** `Full` comes later: after half of the timeout for admission, and after up to 4 s for a reservation, which may then wait for moves until 5 s have passed in all.
+The bound of 5 s on a wait for memory used to cover admission too. It now covers reservations only.
+
+**Bugs of the fix.** The renewed wait let one reservation wait for 8 s. It now ends after 5 s in all: `a_wait_for_turns_is_followed_by_one_for_moves_and_both_end_in_time`.
+What lapsed views pin was measured only during a shortage, and stood until the last of them was released. Views that share their blocks so kept fetches out of memory that had long been free.
+It is now measured each second while turns wait, which is one pass over the table: `kept_views_that_share_their_blocks_keep_no_fetch_out_once_memory_is_unpinned`.

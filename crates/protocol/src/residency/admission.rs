@@ -275,6 +275,11 @@ impl Admission {
         })
     }
 
+    /// No more than `bytes` are pinned now.
+    pub(super) fn unpinned_to(&mut self, bytes: u64) {
+        (self.pinned_bytes, self.polled) = (self.pinned_bytes.min(bytes), None);
+    }
+
     /// Returns whether turns may follow. They may not while a put waits for their memory.
     fn admit_puts(&mut self) -> bool {
         while let Some((&id, &Waiting { demand: Demand { bytes, .. }, .. })) = self.waiting.first_key_value()

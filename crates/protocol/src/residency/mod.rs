@@ -42,6 +42,10 @@ const VIEW_LIFETIMES: u32 = 5;
 const BRIEF_WAIT: Duration = Duration::from_millis(200);
 /// For memory that other turns have only just pinned, or that is on its way to another node.
 const PASSING_WAIT: Duration = Duration::from_secs(4);
+/// That wait and those that follow it, together.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// How often it is measured again what kept views pin, while turns wait.
+const RECOUNT: Duration = Duration::from_secs(1);
 /// For compaction, if no session can move.
 const COMPACTION_WAIT: Duration = Duration::from_secs(1);
 /// Evictions are the rule once only copies of this fraction of the memory have gone, with no gap of [`CALM`].
@@ -65,6 +69,10 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     losses: (u64, Time),
     /// When one last went for a reservation that could not count on chains alone.
     last_dear_loss: Option<Time>,
+    /// When a reservation that had held views back was last refused, and its size.
+    held_in_vain: Option<(Time, u64)>,
+    /// When [`Admission::pinned_bytes`] was measured.
+    counted: Time,
     /// Nothing migrates before this.
     paused_until: Time,
     evicted_bytes: u64,
@@ -141,8 +149,10 @@ struct Waiter<R> {
     wait: (Wait, Time),
     /// Compaction goes on for it, whatever else it waits for.
     compacts: bool,
-    /// `since` is when its wait for turns ended.
-    is_renewed: bool,
+    /// When it came, if `since` has been renewed because its wait for turns ended.
+    came: Option<Time>,
+    /// It does not if that has just been in vain. A call that is repeated would stall local hits for ever.
+    may_hold_views: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -180,6 +190,8 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             compaction,
             losses,
             last_dear_loss: None,
+            held_in_vain: None,
+            counted: Time::default(),
             paused_until: Time::default(),
             evicted_bytes: 0,
             actions,
@@ -197,7 +209,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
                 self.unreachable_bytes(&Claim { bytes, is_urgent: true, ..Claim::default() })
         {
             self.admission.pinned_bytes = self.allocator.capacity_bytes().saturating_sub(bytes - lacking);
-            self.admission.last_shortage = now;
+            (self.admission.last_shortage, self.counted) = (now, now);
+        } else if self.admission.pinned_bytes > 0
+            && self.admission.has_waiters()
+            && now.since(self.counted) >= RECOUNT
+        {
+            let all = Claim { bytes: self.allocator.capacity_bytes(), is_urgent: true, ..Claim::default() };
+            let (pinned_bytes, _) = self.unreachable_bytes(&all);
+            self.admission.unpinned_to(pinned_bytes);
+            self.counted = now;
         }
         &mut self.admission
     }
@@ -211,7 +231,9 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     pub fn reserve_since(&mut self, now: Time, since: Time, request: A::Request, claim: Claim) {
         let evicted_bytes = self.evicted_bytes;
         let wait = (Wait::Release, now);
-        self.serve(now, Waiter { request, claim, since, wait, compacts: false, is_renewed: false });
+        let may_hold_views =
+            self.held_in_vain.is_none_or(|(then, bytes)| now.since(then) >= CALM || claim.bytes < bytes);
+        self.serve(now, Waiter { request, claim, since, wait, compacts: false, came: None, may_hold_views });
         if self.evicted_bytes > evicted_bytes {
             self.serve_waiters(now);
         }
@@ -320,7 +342,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     /// Whether views that need no ticket should wait. They would pin again what a reservation waits to see released.
     pub fn holds_views_back(&self) -> bool {
-        self.waits_for(Wait::Turns)
+        self.waiters.iter().any(Waiter::holds_views_back)
     }
 
     /// How much this node could take without evicting more than spares and replicas.
@@ -368,9 +390,10 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     fn serve(&mut self, now: Time, mut waiter: Waiter<A::Request>) {
         // What those turns have released may be only copies, and nothing has been tried yet to spare them.
-        if waiter.wait.0 == Wait::Turns && !waiter.is_renewed && self.could_grant(&waiter.claim) {
-            (waiter.since, waiter.is_renewed) = (now, true);
+        if waiter.wait.0 == Wait::Turns && waiter.came.is_none() && self.could_grant(&waiter.claim) {
+            (waiter.since, waiter.came) = (now, Some(waiter.since));
         }
+        waiter.since = waiter.came.filter(|came| now >= *came + LONGEST_WAIT).unwrap_or(waiter.since);
         let attempt = self.attempt(now, &waiter);
         if waiter.claim.is_urgent && !matches!(attempt, Attempt::Granted(_)) {
             self.admission.last_shortage = now;
@@ -380,9 +403,15 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         }
         match attempt {
             Attempt::Granted(grant) => self.outcomes.push_back((waiter.request, Some(grant))),
-            Attempt::Refused => self.outcomes.push_back((waiter.request, None)),
+            Attempt::Refused => {
+                if waiter.holds_views_back() {
+                    self.held_in_vain = Some((now, waiter.claim.bytes));
+                }
+                self.outcomes.push_back((waiter.request, None))
+            }
             Attempt::Waits(reason, until) => {
-                waiter.wait = (reason, until);
+                let end = waiter.came.map(|came| came + LONGEST_WAIT).filter(|end| now < *end);
+                waiter.wait = (reason, end.map_or(until, |end| end.min(until)));
                 waiter.compacts = self.could_compact(now, &waiter.claim, waiter.since);
                 self.waiters.push_back(waiter);
             }
@@ -677,6 +706,12 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
 
     fn recent_loss_bytes(&self, now: Time) -> u64 {
         if now.since(self.losses.1) < CALM { self.losses.0 } else { 0 }
+    }
+}
+
+impl<R> Waiter<R> {
+    fn holds_views_back(&self) -> bool {
+        self.may_hold_views && self.wait.0 == Wait::Turns
     }
 }
 
