@@ -12,3 +12,10 @@ A node that has had to write without parity, and gets SIGTERM, first finishes th
 
 **Cost.** While a host is away and none can stand in, each writer writes its batches of one moment in every 10 s twice, and both forms stay.
 On two hosts, a stop soon after the other's return can take up to 20 s. A repair that takes longer still leaves misses for as long as the stopped host is away. A restarted node gets turns later, by the time that its drives take to open.
+
+**The stop often did not wait.** It waited for the first round after the other host's return. That round began when the host joined, while it still counted as silent,
+since only a ping that is answered with open drives ends that. So it made nothing, and the next came up to 2 s later. A host that had failed a write while it opened its drives was also passed over for 10 s.
+Now a stop waits until each member that has started has answered with open drives, which also ends that exclusion, and then for a whole round of its own.
+`one_of_two_hosts_also_waits_for_another_that_has_been_away_for_long` shows it. No test shows the end of the exclusion.
+Every stop of a node that has written without parity now takes that round, which begins within a second. It takes the whole 20 s if a member has started and died before it answered, and another stays.
+A repair that needs longer is the known issue `two-hosts-restart-outruns-repair`. `LocalCluster::wait_ready` now waits for the drives as `/readyz` does (`a_local_cluster_is_ready_only_once_its_drives_are_open`).

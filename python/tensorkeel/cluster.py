@@ -115,7 +115,7 @@ class LocalCluster:
         return self._native.owner_of(namespace, session, timeout).wait()
 
     def wait_ready(self, *, timeout: float | None = None) -> None:
-        """Waits until every running node knows an owner for each shard, and its own shards have backups."""
+        """Waits until each running node knows every shard's owner, has its backups, and has opened its drives."""
         self._native.wait_ready(timeout).wait()
 
     def add_host(self, *, timeout: float | None = None) -> int:

@@ -64,6 +64,23 @@ impl Host {
         self.process.wait_until(timeout, probe).await
     }
 
+    /// Waits until the node has found what is on its drives.
+    pub(crate) async fn wait_for_drives(&self, timeout: Duration) -> Result<()> {
+        let client = self.connect(timeout).await?.with_timeout(PROBE_TIMEOUT);
+        let is_opening = async || -> tensorkeel_client::Result<bool> {
+            Ok(client.status().await?.disk.capacity_bytes == 0
+                && client.remains(&self.process.name).await?.is_opening_drives)
+        };
+        let probe = || async {
+            match is_opening().await {
+                Ok(false) => Ok(()),
+                Ok(true) => Err("it is opening its drives".into()),
+                Err(error) => Err(error.to_string()),
+            }
+        };
+        self.process.wait_until(timeout, probe).await
+    }
+
     /// Tells the node what to lose, if that has changed. One that is killed or paused is told later.
     pub(crate) async fn impose(&self, wanted: impl FnOnce() -> Partition, timeout: Duration) -> Result<()> {
         let mut imposed = self.partition.lock().await;

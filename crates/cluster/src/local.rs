@@ -132,8 +132,18 @@ impl LocalCluster {
         Ok(newest.ok_or_else(|| Error::Unavailable(format!("no node knows an owner for {session:?}")))?.1)
     }
 
-    /// Waits until every node that is neither killed nor paused says that it is ready.
+    /// Waits until every node that is neither killed nor paused is ready as by `/readyz`, and so has opened its drives.
     pub async fn wait_ready(&self) -> Result<()> {
+        self.wait_for_shards().await?;
+        let has_drives = self.options.disk_bytes > 0;
+        let running = self.all().into_iter().filter(|host| has_drives && host.process.should_answer());
+        concurrently(
+            running.map(|host| async move { host.wait_for_drives(self.options.timeout).await }).collect(),
+        )
+        .await
+    }
+
+    async fn wait_for_shards(&self) -> Result<()> {
         self.impose_network().await?;
         let running = self.all().into_iter().filter(|host| host.process.should_answer());
         // Any node's crash may keep all the others waiting, so it must be seen whoever is being asked.
@@ -295,7 +305,7 @@ impl LocalCluster {
         for host in self.all() {
             self.spawn(&host).await?;
         }
-        self.wait_ready().await
+        self.wait_for_shards().await
     }
 
     async fn impose_network(&self) -> Result<()> {

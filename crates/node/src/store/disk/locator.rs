@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
 use tensorkeel_protocol::disk::{
     Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
 };
@@ -40,7 +40,7 @@ pub(super) struct Locator {
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
-    heard: RefCell<BTreeMap<NodeKey, u32>>,
+    heard: RefCell<BTreeMap<NodeId, u32>>,
 }
 
 /// Whom a search asks, and why.
@@ -105,7 +105,7 @@ impl Locator {
                     latecomers.heard(from.key);
                 }
                 if search == PING && !holdings.may_grow {
-                    locator.heard.borrow_mut().insert(from.key, losses);
+                    locator.heard.borrow_mut().insert(from, losses);
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
@@ -175,7 +175,7 @@ impl Locator {
     }
 
     /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`].
-    pub(super) fn take_heard(&self) -> BTreeMap<NodeKey, u32> {
+    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, u32> {
         self.heard.take()
     }
 

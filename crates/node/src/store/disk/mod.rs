@@ -133,8 +133,15 @@ impl Disks {
             spawn_local(sweep.clone().confirm());
             spawn_local(sweep.clone().run());
             let grace = config.upkeep.repair_after;
-            let rounds =
-                Rounds::start(clock, layout, grace, directory.clone(), holder.clone(), locator.clone());
+            let rounds = Rounds::start(
+                clock,
+                layout,
+                grace,
+                directory.clone(),
+                holder.clone(),
+                locator.clone(),
+                placer.clone(),
+            );
             this.rounds.get_or_init(|| rounds.clone());
             let handover = this.handover.clone();
             let repair =
@@ -322,10 +329,15 @@ impl Disks {
 
     /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.
     pub(crate) async fn caught_up(&self) {
+        let Some(rounds) = self.rounds.get().filter(|_| self.writer.has_left_out_parity()) else { return };
         let deadline = Instant::now() + FLUSH_TIME;
-        let is_behind =
-            || self.writer.has_left_out_parity() && self.rounds.get().is_some_and(|it| it.is_behind());
-        while is_behind() && !self.handover.is_under_way.get() && Instant::now() < deadline {
+        let may_wait = || !self.handover.is_under_way.get() && Instant::now() < deadline;
+        while rounds.expects_drives() && may_wait() {
+            sleep(FLUSH_POLL).await;
+        }
+        // Earlier rounds may have ended while the other holder could take nothing.
+        rounds.demand(self.holder.look(|references| references.stripes().collect()));
+        while rounds.is_behind() && may_wait() {
             sleep(FLUSH_POLL).await;
         }
     }

@@ -79,6 +79,11 @@ impl Placer {
         self.excluded.borrow().get(&node).is_none_or(|until| until.is_some_and(|it| it <= Instant::now()))
     }
 
+    /// `node` is no longer excluded for a write that it has failed.
+    pub(super) fn readmit(&self, node: NodeId) {
+        self.excluded.borrow_mut().retain(|it, until| *it != node || until.is_none());
+    }
+
     /// Whether `node` has just had no room for this many bytes.
     pub(super) fn is_full(&self, node: NodeId, bytes: u64) -> bool {
         self.full

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::{NodeId, NodeKey, Stripe};
+use tensorkeel_protocol::directory::Topology;
 use tensorkeel_protocol::disk::{Layout, Siblings};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -17,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::holder::Holder;
 use super::locator::Locator;
+use super::placer::Placer;
 use crate::clock::Clock;
 use crate::directory::{Directory, News};
 
@@ -31,8 +33,10 @@ pub(super) struct Rounds {
     longest_pause: Duration,
     siblings: RefCell<Siblings>,
     due: RefCell<BTreeMap<Stripe, Due>>,
-    /// A round is under way that is the first since a hit.
-    is_on_first_try: Cell<bool>,
+    /// A round is under way that a stop waits for.
+    is_awaited: Cell<bool>,
+    /// A member has started, and has yet to say that its drives are open.
+    expects_drives: Cell<bool>,
 }
 
 /// Why and when a stripe is due.
@@ -40,7 +44,7 @@ pub(super) struct Rounds {
 pub(super) struct Due {
     /// Fragments may have been lost with a member, and others may be evicted to make them again.
     pub(super) is_hit: bool,
-    was_tried: bool,
+    is_awaited: bool,
     at: Instant,
     /// Before the next try, if this one leaves something to do.
     pause: Duration,
@@ -54,6 +58,10 @@ struct Pings {
     unanswered: BTreeMap<NodeKey, u32>,
     /// The last [`Holder::losses`] of each.
     losses: BTreeMap<NodeKey, u32>,
+    /// As of the last look.
+    members: BTreeSet<NodeId>,
+    /// Those that have started since this node, and have not answered yet.
+    starting: BTreeSet<NodeId>,
 }
 
 impl Rounds {
@@ -65,10 +73,11 @@ impl Rounds {
         directory: Rc<Directory>,
         holder: Arc<Holder>,
         locator: Rc<Locator>,
+        placer: Rc<Placer>,
     ) -> Rc<Self> {
-        let (siblings, due, is_on_first_try) = Default::default();
+        let (siblings, due, is_awaited, expects_drives) = Default::default();
         let longest_pause = grace.saturating_mul(GRACES_A_ROUND).max(INTERVAL);
-        let this = Rc::new(Self { longest_pause, siblings, due, is_on_first_try });
+        let this = Rc::new(Self { longest_pause, siblings, due, is_awaited, expects_drives });
         let (rounds, changed) = (this.clone(), Rc::new(Notify::new()));
         let wake = changed.clone();
         directory.listen(move |news| {
@@ -80,9 +89,11 @@ impl Rounds {
             let (mut pings, mut last_round) = (Pings::new(), Instant::now());
             loop {
                 let stripes = holder.look(|references| Vec::from_iter(references.stripes()));
-                let (all, troubled) = (stripes.iter().copied(), pings.collect(&locator));
+                let (all, troubled) = (stripes.iter().copied(), pings.collect(&locator, &placer));
                 {
                     let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
+                    pings.note_starts(directory.topology());
+                    rounds.expects_drives.set(!pings.starting.is_empty());
                     let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
                     let hit = siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
                     rounds.add(hit, true);
@@ -115,23 +126,33 @@ impl Rounds {
     pub(super) fn take(&self) -> BTreeMap<Stripe, Due> {
         let now = Instant::now();
         let taken: BTreeMap<_, _> = self.due.borrow_mut().extract_if(.., |_, due| due.at <= now).collect();
-        self.is_on_first_try.set(taken.values().any(Due::is_untried_hit));
+        self.is_awaited.set(taken.values().any(|due| due.is_awaited));
         taken
     }
 
     pub(super) fn end(&self) {
-        self.is_on_first_try.set(false);
+        self.is_awaited.set(false);
     }
 
-    /// Whether fragments may be lacking that this holder has yet to try to make.
+    /// Whether a round now would pass over a member that is about to take fragments.
+    pub(super) fn expects_drives(&self) -> bool {
+        self.expects_drives.get()
+    }
+
+    /// Makes `stripes` due. This holder [is behind](Self::is_behind) until a round that begins from now on has ended.
+    pub(super) fn demand(&self, stripes: Vec<Stripe>) {
+        self.add(stripes, false);
+        self.due.borrow_mut().values_mut().for_each(|due| due.is_awaited = true);
+    }
+
     pub(super) fn is_behind(&self) -> bool {
-        self.is_on_first_try.get() || self.due.borrow().values().any(Due::is_untried_hit)
+        self.is_awaited.get() || self.due.borrow().values().any(|due| due.is_awaited)
     }
 
     pub(super) fn again(&self, stripe: Stripe, Due { is_hit, pause, .. }: Due) {
         let later = Due {
             is_hit,
-            was_tried: true,
+            is_awaited: false,
             at: Instant::now() + pause,
             pause: self.longest_pause.min(2 * pause),
         };
@@ -142,14 +163,9 @@ impl Rounds {
         let mut due = self.due.borrow_mut();
         for stripe in stripes {
             let is_hit = is_hit || due.get(&stripe).is_some_and(|due| due.is_hit);
-            due.insert(stripe, Due { is_hit, was_tried: false, at: Instant::now(), pause: INTERVAL });
+            let is_awaited = due.get(&stripe).is_some_and(|due| due.is_awaited);
+            due.insert(stripe, Due { is_hit, is_awaited, at: Instant::now(), pause: INTERVAL });
         }
-    }
-}
-
-impl Due {
-    fn is_untried_hit(&self) -> bool {
-        self.is_hit && !self.was_tried
     }
 }
 
@@ -160,12 +176,27 @@ impl Pings {
             awaited: BTreeSet::new(),
             unanswered: BTreeMap::new(),
             losses: BTreeMap::new(),
+            members: BTreeSet::new(),
+            starting: BTreeSet::new(),
         }
     }
 
+    fn note_starts(&mut self, topology: &Topology) {
+        let members = BTreeSet::from_iter(topology.members().map(|it| it.id));
+        if !self.members.is_empty() {
+            self.starting.extend(members.difference(&self.members));
+        }
+        self.starting
+            .retain(|node| topology.member(node.key).is_some_and(|it| it.id == *node && !it.stopping));
+        self.members = members;
+    }
+
     /// If it is time for the next pings, it counts the answers, and returns those whose losses have changed.
-    fn collect(&mut self, locator: &Locator) -> Option<BTreeSet<NodeKey>> {
+    fn collect(&mut self, locator: &Locator, placer: &Placer) -> Option<BTreeSet<NodeKey>> {
         let heard = (Instant::now() >= self.next).then(|| locator.take_heard())?;
+        // Writes that came while it was opening its drives may have failed.
+        self.starting.extract_if(.., |node| heard.contains_key(node)).for_each(|node| placer.readmit(node));
+        let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, losses)| (node.key, losses)));
         let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
         self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();
         let has_changed =
@@ -174,7 +205,7 @@ impl Pings {
     }
 
     fn send(&mut self, locator: &Locator, nodes: BTreeSet<NodeId>) {
-        nodes.iter().for_each(|node| locator.ping(*node));
+        nodes.union(&self.starting).for_each(|node| locator.ping(*node));
         (self.next, self.awaited) = (Instant::now() + INTERVAL, nodes.iter().map(|node| node.key).collect());
     }
 

@@ -30,6 +30,35 @@ async fn one_of_two_hosts_stops_only_once_the_other_has_what_was_written_without
 }
 
 #[tokio::test]
+async fn one_of_two_hosts_also_waits_for_another_that_has_been_away_for_long() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(1 << 20), ..with_disks(2) }).await?;
+    cluster.terminate(1).await?;
+    append(&cluster, 0, "agent", 0..2).await?;
+    // Long enough to count as silent.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    cluster.restart(1, false).await?;
+
+    cluster.terminate(0).await?;
+
+    assert_eq!(fragments(&cluster, [1]).await?, [2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_local_cluster_is_ready_only_once_its_drives_are_open() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(1) }).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..1, 256 << 10)).await?;
+    written(&cluster, 0).await?;
+    cluster.kill(0).await?;
+    cluster.restart(0, false).await?;
+
+    cluster.wait_ready().await?;
+
+    assert!(!cluster.clients[0].remains("host-0").await?.is_opening_drives);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_host_answers_that_it_is_ready_only_once_it_has_found_its_fragments() -> Result<()> {
     let options = ClusterOptions { http: Some("127.0.0.1:0".into()), ..with_disks(1) };
     let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..options }).await?;
