@@ -115,7 +115,7 @@ class LocalCluster:
         return self._native.owner_of(namespace, session, timeout).wait()
 
     def wait_ready(self, *, timeout: float | None = None) -> None:
-        """Waits until each running node knows every shard's owner, has its backups, and has opened its drives."""
+        """Waits until each running node knows all shards' owners, has its backups and has its drives open."""
         self._native.wait_ready(timeout).wait()
 
     def add_host(self, *, timeout: float | None = None) -> int:
