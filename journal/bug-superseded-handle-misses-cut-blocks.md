@@ -10,4 +10,12 @@ since a notice that the session has left does not bring the directory's.
 
 **Test.** `a_handle_does_not_miss_what_its_own_unconfirmed_change_has_cut_off`, and `a_handle_that_never_heard_of_its_truncate_is_not_given_its_successors_blocks`.
 
-**Cost.** None. A handle whose successor has truncated too, and been listed since, still misses its whole length.
+**Two siblings.** A successor's truncate displaced that length, so the handle missed its whole old one. And the bound was too low for a handle
+that had since repeated its successor's append. The copy now keeps the length of one more epoch, which such a repeat raises.
+The first test shows the one, and `a_handle_counts_the_blocks_of_its_successor_that_it_has_repeated` the other.
+
+**Cost.** 24 bytes for each copy.
+
+**Still wrong.** That knowledge goes with the copy, or when a second later epoch truncates. `missed` may then be off again, though no block is wrong.
+Neither the engine nor its node need ever have heard whether the change landed, and a free leaves nothing in the directory to ask.
+An exact count would take a record of every epoch, kept for as long as any engine might have its handle. See `freed-handle-counts-its-old-length`.

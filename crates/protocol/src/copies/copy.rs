@@ -15,6 +15,8 @@ pub struct SessionCopy<B> {
     truncated_in: Stamp,
     /// The last length that the session had in that epoch.
     truncator_len: u32,
+    /// One more epoch that truncated, and its handle's length. It says nothing about which blocks are still listed.
+    earlier_cut: (Stamp, u32),
     pub(super) as_of: Stamp,
     role: Role,
     retention: Retention,
@@ -58,6 +60,7 @@ impl<B> SessionCopy<B> {
             epoch: Stamp::default(),
             truncated_in: Stamp::default(),
             truncator_len: 0,
+            earlier_cut: (Stamp::default(), 0),
             as_of: Stamp::default(),
             role: Role::Spare,
             retention: Retention::default(),
@@ -117,12 +120,24 @@ impl<B> SessionCopy<B> {
 
     /// How many blocks `handle` has, as far as this node knows. Those beyond [`Self::blocks_of`] are missed.
     pub fn len_of(&self, handle: &Handle) -> u32 {
-        let has_truncated = self.incarnation == handle.incarnation && self.truncated_in == handle.epoch;
+        let cut = self.len_after_cut_in(handle.epoch).filter(|_| self.incarnation == handle.incarnation);
         match self.blocks_of(handle) {
             listed if self.is_current(handle) => listed,
-            listed if has_truncated => listed.max(handle.len.min(self.truncator_len)),
-            listed => listed.max(handle.len),
+            listed => listed.max(handle.len.min(cut.unwrap_or(u32::MAX))),
         }
+    }
+
+    /// The length of the handle of `epoch`, if that is known to have truncated.
+    fn len_after_cut_in(&self, epoch: Stamp) -> Option<u32> {
+        let cuts = [(self.truncated_in, self.truncator_len), self.earlier_cut];
+        cuts.into_iter().filter(|(cut_in, _)| *cut_in == epoch).map(|(_, len)| len).max()
+    }
+
+    fn note_cut(&mut self, epoch: Stamp, len: u32) {
+        if epoch != self.truncated_in {
+            self.earlier_cut = (self.truncated_in, self.len_after_cut_in(self.truncated_in).unwrap_or(0));
+        }
+        (self.truncated_in, self.truncator_len) = (epoch, len);
     }
 
     /// How many of its first blocks it was forked with.
@@ -217,9 +232,8 @@ impl<B> SessionCopy<B> {
         self.inherited = session.inherited;
         self.incarnation = session.incarnation;
         self.epoch = session.epoch;
-        self.truncated_in = session.truncated_in;
-        self.truncator_len =
-            if session.truncated_in == session.epoch { session.len } else { session.truncator_len };
+        let cut_len = if session.truncated_in == session.epoch { session.len } else { session.truncator_len };
+        self.note_cut(session.truncated_in, cut_len);
         self.used = now;
         self.learn_sources(me, session);
         self.learn_standing(now, me, as_of, session);
@@ -243,7 +257,7 @@ impl<B> SessionCopy<B> {
         }
         // Such a notice may also have cut it exactly to `at`, which would hide that this append truncates.
         if at < self.len || self.role != Role::Home {
-            (self.truncated_in, self.truncator_len) = (epoch, end);
+            self.note_cut(epoch, end);
             self.truncate(at);
         }
         self.len = end;
@@ -251,6 +265,15 @@ impl<B> SessionCopy<B> {
         self.chunks
             .extend(chunks.iter().zip(bytes).map(|(&chunk, bytes)| Held { chunk, bytes: Some(bytes) }));
         (self.used, self.confirmed) = (now, now);
+    }
+
+    /// The handle of `epoch` has repeated `chunks`, which are now its own even if its successor appended them.
+    pub(super) fn repeat(&mut self, epoch: Stamp, at: u32, chunks: &[ChunkRef], bytes: Vec<B>) {
+        let end = at + chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
+        if self.len_after_cut_in(epoch).is_some_and(|len| len < end) {
+            self.earlier_cut = (epoch, end);
+        }
+        self.attach(chunks, bytes);
     }
 
     /// Gives bytes to `chunks`, where it lists them.

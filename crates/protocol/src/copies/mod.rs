@@ -61,8 +61,8 @@ impl<B> Copies<B> {
                     copy.last_reply = reply.as_of;
                 });
             }
-            (SessionOp::Append { chunks, .. }, Verdict::AlreadyThere, _) => {
-                _ = self.edit(id, |copy| copy.attach(chunks, bytes))
+            (SessionOp::Append { epoch, at, chunks, .. }, Verdict::AlreadyThere, _) => {
+                _ = self.edit(id, |copy| copy.repeat(*epoch, *at, chunks, bytes))
             }
             (SessionOp::Settle(epoch), Verdict::Applied, _) => {
                 self.edit(id, |copy| copy.others_needed &= copy.handle().epoch != *epoch);

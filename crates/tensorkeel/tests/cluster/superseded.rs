@@ -28,12 +28,40 @@ async fn a_handle_does_not_miss_what_its_own_unconfirmed_change_has_cut_off() ->
         }
         eventually("it has landed", async || Ok(numbers(&session.resolve().await?) == [20])).await?;
 
-        cluster.caches[other].open(&name).await?.append(blocks(21..23, 64)).await?;
+        let successor = cluster.caches[other].open(&name).await?;
+        successor.append(blocks(21..23, 64)).await?;
         let has_heard = async || Ok(cluster.status(0).await?.home_sessions == 1);
         eventually("host 0 has heard of it", has_heard).await?;
 
         let found = session.resolve().await?;
         assert_eq!((numbers(&found), found.missed()), (vec![20], 0));
+
+        successor.replace_from(0, blocks(30..34, 64)).await?;
+        drop(cluster.caches[0].read(&name).await?);
+        let found = session.resolve().await?;
+        assert_eq!((numbers(&found), found.missed()), (vec![], 1));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_counts_the_blocks_of_its_successor_that_it_has_repeated() -> Result<()> {
+    let cluster = Fixture::without_spares(options(2)).await?;
+    for other in [0, 1] {
+        let name = format!("agent-{other}");
+        let session = cluster.caches[0].open(&name).await?;
+        session.append(blocks(0..4, 64)).await?;
+        session.truncate(3).await?;
+        cluster.caches[other].open(&name).await?.append(blocks(10..12, 64)).await?;
+
+        session.append(blocks(10..12, 64)).await?;
+
+        for _ in 0..2 {
+            let found = session.resolve().await?;
+            assert!([0, 1, 2, 10, 11].starts_with(&numbers(&found)));
+            assert_eq!(numbers(&found).len() + found.missed() as usize, 5);
+            drop(cluster.caches[0].read(&name).await?);
+        }
     }
     Ok(())
 }
