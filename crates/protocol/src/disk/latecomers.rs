@@ -3,7 +3,7 @@
 //! At any other time a holder that is down may never return, so its fragments count as lost. But nodes never start at
 //! quite the same moment, and a caller throws away the blocks that it has missed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tensorkeel_core::{Incarnation, NodeKey};
@@ -22,13 +22,14 @@ pub struct Latecomers {
     started: Time,
     until: Time,
     newest: Option<Incarnation>,
-    heard: BTreeSet<NodeKey>,
+    /// When each first answered.
+    heard: BTreeMap<NodeKey, Time>,
 }
 
 impl Latecomers {
     /// This node has just started, after a stop of the whole cluster.
     pub fn new(now: Time) -> Self {
-        Self { started: now, until: now + START_GAP, newest: None, heard: BTreeSet::new() }
+        Self { started: now, until: now + START_GAP, newest: None, heard: BTreeMap::new() }
     }
 
     /// Call it whenever the members have changed.
@@ -41,12 +42,14 @@ impl Latecomers {
     }
 
     /// `node` has said all that it has of some chunks. If it goes away again, that is an ordinary failure.
-    pub fn heard(&mut self, node: NodeKey) {
-        self.heard.insert(node);
+    pub fn heard(&mut self, now: Time, node: NodeKey) {
+        self.heard.entry(node).or_insert(now);
     }
 
-    /// Whether `node` is worth waiting for.
-    pub fn expects(&self, now: Time, node: NodeKey) -> bool {
-        now < self.until && !self.heard.contains(&node)
+    /// Whether `node` is worth waiting for, to a search that was `begun` then and has not heard it.
+    ///
+    /// If it has answered only since, that search may have asked its former life.
+    pub fn expects(&self, begun: Time, node: NodeKey) -> bool {
+        begun < self.until && self.heard.get(&node).is_none_or(|first| *first >= begun)
     }
 }

@@ -528,7 +528,8 @@ mod searches {
             |it: &Latecomers, seconds| [1, 2].map(|number| it.expects(at(seconds), node(number).key));
 
         start(&mut latecomers, 8);
-        latecomers.heard(node(1).key);
+        [9.0, 16.0].into_iter().for_each(|it| latecomers.heard(at(it), node(1).key));
+        assert_eq!([8.5, 9.5].map(|begun| expects(&latecomers, begun)[0]), [true, false]);
         assert_eq!([17.0, 18.0].map(|it| expects(&latecomers, it)), [[false, true], [false; 2]]);
 
         let mut after_a_gap = latecomers.clone();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
 };
@@ -102,7 +103,7 @@ impl Locator {
                 if let Some(latecomers) =
                     locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
                 {
-                    latecomers.heard(from.key);
+                    latecomers.heard(clock.now(), from.key);
                 }
                 if search == PING && !holdings.may_grow {
                     locator.heard.borrow_mut().insert(from, losses);
@@ -137,9 +138,10 @@ impl Locator {
             loop {
                 let references = indices.iter().filter_map(|&index| references.get(index).cloned()).collect();
                 let chunks = indices.iter().map(|&index| chunks[index].id).collect();
+                let begun = self.clock.now();
                 let search = self.search(stripe, chunks, references, goal, scope).await;
                 let is_patient = goal == Goal::Readable && matches!(scope, Scope::Everywhere);
-                if !is_patient || !search.missing_members().any(|node| self.is_late(node)) {
+                if !is_patient || !search.missing_members().any(|node| self.was_late(begun, node)) {
                     return (indices.to_vec(), search);
                 }
                 sleep(LATECOMER_POLL).await;
@@ -196,11 +198,8 @@ impl Locator {
         }
     }
 
-    fn is_late(&self, node: NodeId) -> bool {
-        self.latecomers
-            .borrow()
-            .as_ref()
-            .is_some_and(|latecomers| latecomers.expects(self.clock.now(), node.key))
+    fn was_late(&self, begun: Time, node: NodeId) -> bool {
+        self.latecomers.borrow().as_ref().is_some_and(|latecomers| latecomers.expects(begun, node.key))
     }
 
     async fn search(
