@@ -8,7 +8,7 @@
 Only time in which its intents succeed counts, so that an outage of etcd does not use up the others' lead. It then goes on, since they may be dead.
 
 **Two racks** are alike to both sides: each hears etcd and not the other, and nothing says where the engines' users are. A fixed winner would be
-the wrong one half of the time, and would stall the real loss of that rack. So they still race, and each serves the shards that it gets.
+the wrong one half of the time, and would stall the real loss of that rack. So they still race, and each serves the shards that it gets: see `two-racks-race-for-shards`.
 
 **Test.** `a_rack_that_reaches_only_the_store_leaves_every_shard_to_the_others_and_is_not_ready`, and `the_last_of_three_racks_goes_on_with_the_shards_that_it_owns`.
 

@@ -14,3 +14,5 @@ A helper's failure still proves nothing: it only leaves the caller's own refusal
 **Cost.** A death is known one connection to a helper later, or 120 ms later if that is silent. A stream to a dead peer fails after 40 ms instead of at once.
 A node that goes on sending to a dead peer makes up to seven connections every 4 s. If the first helper is slow or cut off too, the peer
 seems dead until the search has ended, which can cost a takeover or a miss.
+
+**Still wrong.** `refused-peer-seems-dead` shows that miss. To wait for every helper would delay the news of each real death for as long as the slowest takes.
