@@ -39,6 +39,13 @@ pub(super) enum Plan {
     Split,
 }
 
+impl Plan {
+    /// Whether the old group's members have the shard's state, so that any of them could see to it.
+    pub(super) fn can_be_left_to_others(self) -> bool {
+        matches!(self, Self::TakeOver | Self::Replace | Self::Split)
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
     me: NodeId,

@@ -129,7 +129,7 @@ impl Succession {
         // The need may have passed while the store was answering.
         let mut plans = self.startable(situation);
         if is_fresh && self.yields_to_other_racks(situation) {
-            plans.retain(|_, plan| !matches!(plan, Plan::TakeOver | Plan::Replace));
+            plans.retain(|_, plan| !plan.can_be_left_to_others());
         }
         for shard in shards {
             self.wishes.remove(&shard);
@@ -202,6 +202,17 @@ impl Succession {
 
     fn stage_cuts(&mut self, situation: &Situation, out: &mut Outbox) {
         let timeout = situation.settings.lease * RECOVERY_TERMS;
+        let has_yielded =
+            self.yielded.is_some_and(|(span, _)| span >= situation.settings.lease * YIELD_TERMS);
+        if !self.handovers.is_empty()
+            && !has_yielded
+            && situation.group.decided
+            && situation.hears_only_its_rack()
+        {
+            // Those that were under way would now be staged within this rack. The sealed members will begin again.
+            let answers = |node| situation.may_answer(node);
+            self.handovers.retain(|_, it| !(it.plan.can_be_left_to_others() && it.needs_members(answers)));
+        }
         for handover in self.handovers.values_mut() {
             handover.give_up_if_lost(situation.leases.awake(situation.now), timeout, situation.topology);
             let answers = |node| {

@@ -369,6 +369,23 @@ fn a_rack_that_reaches_only_the_store_leaves_every_shard_to_the_others_and_is_no
 }
 
 #[test]
+fn a_rack_that_is_cut_off_amid_a_handover_does_not_finish_it_by_itself() {
+    for delay in (0..40).map(|step| Duration::from_micros(500 * step)) {
+        let (mut sim, sessions) = (Sim::with_racks(9, 3, 143), Vec::from_iter((0..16).map(session)));
+        sessions.iter().for_each(|session| sim.adopt(2, session));
+        sim.run_for(delay);
+
+        sim.stop_store(13 * LEASE);
+        sim.partition(Barrier { hides_store: false, ..Barrier::around(&[2, 5, 8]) }, 2 * LONG);
+        sim.run_for(LONG);
+
+        for session in &sessions {
+            assert_eq!(sim.call(0, session, Call::Open), Outcome::Done(Vec::new()), "after {delay:?}");
+        }
+    }
+}
+
+#[test]
 fn the_last_of_three_racks_goes_on_with_the_shards_that_it_owns() {
     let mut sim = Sim::with_racks(9, 3, 0);
     let session = (0..).map(session).find(|it| sim.group_of(it)[0].is_multiple_of(3)).unwrap();
