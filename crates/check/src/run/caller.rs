@@ -280,21 +280,22 @@ impl Caller<'_> {
         call: impl Future<Output = Result<Blocks>>,
         is_asked: impl FnOnce(&Blocks) -> bool,
     ) -> Result<View> {
-        let mut blocks = Vec::new();
-        let answer = |view: &Blocks| match contents::identify(self.cache().namespace(), view) {
-            Ok(_) if !is_asked(view) => Answer::Wrong("other keys or versions than were asked for".into()),
-            Ok(found) => {
-                blocks.clone_from(&found);
-                Answer::View {
-                    blocks: found,
-                    missed: view.missed() + view.arriving(),
-                    stale: view.stale(),
-                    shed: view.shed(),
-                }
+        let start = self.stage.now();
+        let result = call.await;
+        let end = self.stage.now();
+        let pinned = result.inspect_err(|error| self.record(start, end, op.clone(), failure(&op, error)))?;
+        let (blocks, answer) = match contents::identify_aside(self.cache().namespace(), &pinned).await {
+            Ok(_) if !is_asked(&pinned) => {
+                (Vec::new(), Answer::Wrong("other keys or versions than were asked for".into()))
             }
-            Err(what) => Answer::Wrong(what),
+            Ok(blocks) => {
+                let (missed, stale, shed) =
+                    (pinned.missed() + pinned.arriving(), pinned.stale(), pinned.shed());
+                (blocks.clone(), Answer::View { blocks, missed, stale, shed })
+            }
+            Err(what) => (Vec::new(), Answer::Wrong(what)),
         };
-        let pinned = self.call(op, call, answer).await?;
+        self.record(start, end, op, answer);
         Ok(View { pinned, blocks, taken: self.stage.now() })
     }
 

@@ -9,6 +9,7 @@ use crate::record::BlockNo;
 /// Keys of sessions' blocks lie below this, and keys that are put above it.
 const PUT_KEYS: u64 = 1 << 48;
 const BALLAST_KEYS: u64 = 1 << 49;
+const LARGE_VIEW_BYTES: usize = 256 << 10;
 
 /// The highest two bits of a block's number, which say how its length is drawn.
 #[derive(Clone, Copy)]
@@ -98,6 +99,19 @@ pub(super) fn identify(namespace: &Namespace, view: &Blocks) -> Result<Vec<Block
     view.iter().enumerate().map(one).collect()
 }
 
+/// The same, with a large view compared on another thread. The calls that share this task would otherwise seem late.
+pub(super) async fn identify_aside(namespace: &Namespace, view: &Blocks) -> Result<Vec<BlockNo>, String> {
+    let (namespace, view) = (namespace.clone(), view.clone());
+    aside(view.iter().map(|block| block.data().len()).sum(), move || identify(&namespace, &view)).await
+}
+
+async fn aside<T: Send + 'static>(bytes: usize, compare: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes < LARGE_VIEW_BYTES {
+        return compare();
+    }
+    tokio::task::spawn_blocking(compare).await.expect("it does not panic")
+}
+
 /// The shards of a version of the weights: one to three, of which some take several chunks.
 pub(super) fn shards(version: u32, rival: bool) -> Vec<(String, Bytes)> {
     let shard = |index: u32| {
@@ -153,5 +167,15 @@ mod tests {
             assert!(marks_in(&disk).any(|found| found == mark(7, number, 1)));
         }
         assert_eq!(marks_in(&[0; 4096]).count(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_large_view_is_compared_without_holding_up_its_task() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let compare = move || receiver.recv_timeout(std::time::Duration::from_secs(60));
+
+        let (compared, sent) = futures::join!(aside(LARGE_VIEW_BYTES, compare), async { sender.send(()) });
+
+        assert_eq!((compared, sent), (Ok(()), Ok(())));
     }
 }

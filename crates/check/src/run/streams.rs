@@ -43,7 +43,7 @@ impl Caller<'_> {
         let op = Op::Stream { session: handle.session, epoch: inner.handle().epoch, limit };
         let (start, stream, mut batches) = (self.stage.now(), inner.stream(limit), Batches::default());
         let outcome = batches.take(pace, Either::Left(stream)).await;
-        self.record_batches(start, op, batches, outcome)
+        self.record_batches(start, op, batches, outcome).await
     }
 
     pub(super) async fn stream_keys(&self, numbers: &[u64], pace: Pace) -> Result<Batches> {
@@ -51,11 +51,11 @@ impl Caller<'_> {
         let (start, mut batches) = (self.stage.now(), Batches::default());
         let stream = self.cache().stream(&keys, None)?;
         let outcome = batches.take(pace, Either::Left(stream)).await;
-        self.record_batches(start, Op::StreamKeys { keys: numbers.to_vec() }, batches, outcome)
+        self.record_batches(start, Op::StreamKeys { keys: numbers.to_vec() }, batches, outcome).await
     }
 
     /// What came before an error counts as a view, since it must still be a prefix.
-    pub(super) fn record_batches(
+    pub(super) async fn record_batches(
         &self,
         start: Micros,
         mut op: Op,
@@ -65,7 +65,7 @@ impl Caller<'_> {
         let end = self.stage.now();
         let answer = match &outcome {
             Err(error) if batches.pinned.is_empty() => failure(&op, error),
-            _ => batches.compare(self, &mut op).unwrap_or_else(Answer::Wrong),
+            _ => batches.compare(self, &mut op).await.unwrap_or_else(Answer::Wrong),
         };
         self.record(start, end, op, answer);
         outcome.map(|()| batches)
@@ -89,10 +89,10 @@ impl Batches {
     }
 
     /// All bytes are compared only now, so that a batch that has changed under the later ones shows.
-    fn compare(&mut self, caller: &Caller<'_>, op: &mut Op) -> Result<Answer, String> {
+    async fn compare(&mut self, caller: &Caller<'_>, op: &mut Op) -> Result<Answer, String> {
         let [earlier @ .., last] = &self.pinned[..] else { return Err("a stream had no batch".into()) };
         for batch in &self.pinned {
-            self.blocks.extend(contents::identify(caller.cache().namespace(), batch)?);
+            self.blocks.extend(contents::identify_aside(caller.cache().namespace(), batch).await?);
         }
         let (given, missed, stale) = (self.blocks.len(), last.missed(), last.stale());
         let is_turn = matches!(op, Op::Context { .. });

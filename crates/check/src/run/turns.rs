@@ -53,8 +53,9 @@ impl Caller<'_> {
         };
         let (epoch, diverged) = (handle.map(|handle| handle.epoch), inner.has_diverged());
         let op = Op::Context { session: turn.session, epoch, keys: numbers.to_vec(), diverged };
-        let batches =
-            Self { fetch_limit: turn.fetch_limit, ..*self }.record_batches(start, op, batches, outcome)?;
+        let batches = Self { fetch_limit: turn.fetch_limit, ..*self }
+            .record_batches(start, op, batches, outcome)
+            .await?;
         turn.context.clone_from(&batches.blocks);
         turn.listed = handle.filter(|_| !diverged).map_or(0, |handle| handle.len);
         Ok(batches)

@@ -1,0 +1,12 @@
+# The check made its own calls seem late
+
+**How it showed.** In one of about sixty runs in an emulated guest, three reads of a crowd "went on long after their timeout". They began together, and ended 4 s apart.
+
+**Cause.** A crowd's reads share one task. Each compared its 14 MiB there, which by those gaps took 4 s in the guest, and the others could not note their end meanwhile.
+The watcher of the caller's stalls runs on another thread, and saw only part of that.
+
+**Fix.** A view of 256 KiB or more is compared on a thread of its own. No rule or limit has changed.
+
+**Test.** `a_large_view_is_compared_without_holding_up_its_task` in `run::contents`.
+
+**Cost.** None to the system.
