@@ -3,7 +3,8 @@
 //! One segment is filled at a time, the emptiest first. A large record starts on a free page, so that it can be
 //! discarded without touching a neighbour. Small ones follow each other. The gaps in pages that are partly used are
 //! filled only when no page is free and they make up a tenth of the file, since each costs the write of a whole page.
-//! A record is cut into as many pieces as it takes, so nothing ever has to be moved.
+//! A record is cut into as many pieces as it takes, so nothing ever has to be moved. A small one is cut only as a last
+//! resort: its pieces would leave smaller gaps, which cut more records, and each piece takes room in the index.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -87,6 +88,14 @@ impl Space {
             after_tail.filter(|hole| small && hole.start == self.tail && holds(hole)).or_else(|| {
                 if self.segments[self.emptiest()].free.pages > 0 {
                     return self.holes_from(segment, 0).map(pages_inside).find(|pages| !pages.is_empty());
+                }
+                if small && left == body_bytes {
+                    let whole = self.holes_from(segment, 0).find(holds);
+                    // A change of segments may cost two summaries, so it must gain much.
+                    let usable_bytes = |segment: usize| self.segments[segment].free.usable_bytes;
+                    if whole.is_some() || 2 * usable_bytes(segment) < usable_bytes(self.emptiest()) {
+                        return whole;
+                    }
                 }
                 let useful =
                     || self.holes_from(segment, 0).filter(|hole| hole.end - hole.start >= MIN_HOLE_BYTES);
@@ -211,4 +220,49 @@ pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> u64 {
 
 fn pages_inside(range: Range<u64>) -> Range<u64> {
     range.start.next_multiple_of(PAGE)..range.end / PAGE * PAGE
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Places a record as the writer does.
+    fn write(space: &mut Space, filling: &mut usize, body_bytes: u64) -> Vec<Extent> {
+        assert!(space.fits(body_bytes));
+        let (mut extents, mut left) = (Vec::new(), body_bytes);
+        while left > 0 {
+            let (offset, bytes) = space.place(*filling, body_bytes, left).unwrap_or_else(|| {
+                *filling = space.emptiest();
+                space.place(*filling, body_bytes, left).unwrap()
+            });
+            let extent = Extent { offset, bytes: (HEADER_BYTES + bytes) as u32, label_bytes: 0 };
+            space.take(extent);
+            extents.push(extent);
+            left -= bytes;
+        }
+        extents
+    }
+
+    #[test]
+    fn small_records_that_come_and_go_stay_in_one_piece() {
+        const RECORDS: usize = 18_000;
+        let layout = Layout::new(16 << 20, 0);
+        let (mut space, mut filling) = (Space::new(layout, layout.segments(), &[]), 0);
+        let (mut random, mut records) = (SmallRng::seed_from_u64(1), Vec::<Vec<Extent>>::new());
+
+        for _ in 0..4 * RECORDS {
+            if records.len() == RECORDS {
+                for extent in records.swap_remove(random.random_range(0..RECORDS)) {
+                    space.free(layout.segment_of(extent.offset), &[extent]);
+                }
+            }
+            records.push(write(&mut space, &mut filling, random.random_range(100..1300)));
+        }
+
+        let cut = records.iter().filter(|extents| extents.len() > 1).count();
+        assert!(cut < RECORDS / 100, "{cut}");
+    }
 }
