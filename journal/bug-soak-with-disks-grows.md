@@ -11,13 +11,36 @@
 | records in several pieces | 48 to 205 | free space comes in ever smaller holes, up to a balance |
 | sessions' names | 192 to 316 | probably sessions that move, and so come to more holders. Set-up builds each on one host |
 
-**Fix.** A buffer that was idle for a second is freed, and the notes are in a tree. The last two rows are left: both are bounded by what the drives hold.
+**Fix.** A buffer that was idle for a second is freed, and the notes are in a tree. The last two rows were left: both are bounded by what the drives hold.
 
 **Test.** `the_buffers_of_a_burst_are_freed_and_the_one_in_steady_use_is_kept`. In the same soak the heap then went from 21,248 to 21,361 KiB in minutes 10 to 16.
 After that the machine was so starved that 24,101 turns fell back and one failed. Their chains tripled the directory's entries, and that soak **failed**, on the heap (6.9%) and five other figures. **So no whole soak has confirmed the fix.**
 
-**Still open.** A later soak on a loaded machine starved within three minutes at 64 hosts. One of 16 hosts, 4 of them struck, ran its 45 minutes on a release build of 45b7825.
+**It failed again.** A later soak on a loaded machine starved within three minutes at 64 hosts. One of 16 hosts, 4 of them struck, ran its 45 minutes on a release build of 45b7825.
 No turn of 864,153 failed and no block was wrong, but it **failed** on the heap alone: 19,255, 19,770 and 20,482 KiB by thirds, so 3.6%, and no sign of an end.
-Chunks, copies, entries and descriptors stood still. That is about 40 KiB a minute, half of what it was at 64 hosts. What grows was not traced. The table's last two rows are the first suspects.
+Chunks, copies, entries and descriptors stood still.
 
-**Cost.** The first reads of a burst allocate their buffers anew.
+**The second trace.** Another such build ran the soak on 8 hosts, 2 of them struck, at 70 turns a second for each host instead of 20. So its tenth minute stands for the soak's 35th.
+Means of four nodes over a minute, in KiB:
+
+| | minute 2 | 4 | 6 | 10 | why |
+|---|---|---|---|---|---|
+| memory's table of chunks | 672 | 672 | 672 | **1,344** | the same wear as in the notes. With 16,800 entries, a table doubles after about 170,000 have come and gone. All four did in minutes 8 and 9 |
+| lists of records' further pieces | 95 | 162 | 208 | **266** | the drives were 83% full, and yet 7,800 of 38,500 records were cut, and more each minute |
+| the drives' trees of records | 2,229 | 2,348 | 2,402 | 2,359 | they have an entry for each of those lists |
+| the drives' lists of holes | 128 | 181 | 256 | 256 | a balance, at about 17,000 holes |
+| the history of moves | 97 | 194 | 197 | | full at 2,048 |
+| sessions' names | 147 | 180 | 207 | 200 | they level off with that history |
+
+The first row alone is 3.3% of the heap, and falls into the soak's last third. In a mean over nodes that double one after another it looks like a steady leak.
+A small record was cut unless one of its segment's first 16 gaps held it, and a segment was filled to its last gap. The pieces left smaller gaps, which cut more. In a model that went on for over ten turnovers of the drive, up to a third of the records.
+
+**The second fix.** A full table of chunks is rebuilt at a size that goes by its entries alone. So are the tables of keys, which wear alike but are nearly empty in the soak.
+A small record takes the first gap of its segment that holds it. If there is none, it goes to the emptiest segment, provided that one has over twice the room.
+
+**Its tests.** `the_table_of_chunks_does_not_grow_while_as_many_go_as_come`, `a_table_does_not_grow_while_as_many_keys_go_as_come` and `small_records_that_come_and_go_stay_in_one_piece`.
+
+**Still open.** No soak of 45 minutes has run since, so the known issue stays.
+
+**Cost.** The first reads of a burst allocate their buffers anew. A table is rehashed on the control thread each time it has worn, where it used to double once.
+On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.

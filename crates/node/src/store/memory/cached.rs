@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashMapExt};
 use tensorkeel_core::{ChunkId, ChunkRef, KeyId, Namespace, SessionId};
 use tensorkeel_memory::{Chunk, footprint};
 use tensorkeel_protocol::residency::{Claim, Class, EntryId, Origin, Use};
@@ -30,6 +31,7 @@ impl Memory {
     pub fn refer(self: &Rc<Self>, session: &Arc<SessionId>, chunk: ChunkRef, class: Class) -> Cached {
         let table = &mut self.residency.borrow_mut().table;
         let keyed_in = session.as_chain().map(|_| session.namespace.clone());
+        make_room(&mut self.entries.borrow_mut());
         let entry = *self.entries.borrow_mut().entry(chunk.id).or_insert_with(|| {
             let origin = if keyed_in.is_some() { Origin::Unread } else { Origin::Named };
             table.insert(Tag::of(Some(chunk.id)), Some(session.clone()), origin)
@@ -257,12 +259,49 @@ impl Drop for Cached {
     }
 }
 
+/// Removals leave marks in a hash table, which use up its room. Left alone it would then double, long after the number
+/// of chunks has settled. This rebuilds it at a size that goes by that number alone.
+fn make_room(entries: &mut HashMap<ChunkId, EntryId>) {
+    if entries.len() == entries.capacity() {
+        let worn = std::mem::replace(entries, HashMap::with_capacity(entries.len() + entries.len() / 4 + 1));
+        entries.extend(worn);
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use tensorkeel_core::{BlockInfo, Key, Version};
+    use std::collections::VecDeque;
+
+    use tensorkeel_core::{BlockInfo, Digest, Key, Version};
     use tensorkeel_memory::Arena;
 
     use super::*;
+
+    #[test]
+    fn the_table_of_chunks_does_not_grow_while_as_many_go_as_come() {
+        let memory = Memory::new(Arena::new(16 << 20).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let chain = Arc::new(SessionId::chain(&namespace, KeyId::of(&namespace, b"key")));
+        let block = BlockInfo { key: Key::new(b"key").unwrap(), len: 1, version: Version(1u128.into()) };
+        let any = memory.arena().reserve(&[1]).unwrap().seal(&namespace, &[block]).unwrap().whole();
+        let refer = |number: u32| {
+            let id = ChunkId(Digest::of(&number.to_le_bytes()));
+            memory.refer(&chain, ChunkRef { id, ..any }, Class::Primary)
+        };
+        let mut kept = VecDeque::from_iter((0..1300).map(refer));
+        let settled = memory.entries.borrow().capacity();
+
+        for number in 1300..100_000 {
+            kept.pop_front();
+            kept.push_back(refer(number));
+        }
+
+        let entries = memory.entries.borrow();
+        assert!(entries.capacity() <= settled, "{} after {settled}", entries.capacity());
+        assert!(
+            kept.len() == entries.len() && entries.values().all(|id| kept.iter().any(|it| it.entry == *id))
+        );
+    }
 
     #[test]
     fn few_of_the_chunks_that_share_a_key_are_scored_and_any_can_be_found() {
