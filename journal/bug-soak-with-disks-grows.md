@@ -40,7 +40,11 @@ A small record takes the first gap of its segment that holds it. If there is non
 
 **Its tests.** `the_table_of_chunks_does_not_grow_while_as_many_go_as_come`, `a_table_does_not_grow_while_as_many_keys_go_as_come` and `small_records_that_come_and_go_stay_in_one_piece`.
 
-**Still open.** No soak of 45 minutes has run since, so the known issue stays.
+With the fixes for chunks and records, the same quickened run went on for 16 minutes. The heap was 19,996, 20,439 and 20,012 KiB by thirds, where it had passed 21,600 at minute 10.
+The table stayed at 672 KiB, and about a hundred records or fewer were cut. No turn of 537,597 failed and no block was wrong.
+That run **failed** on etcd's keys and their bytes (5,156 to 5,409), which also rose without the fixes. Probably shards are split at that pace; it was not looked into.
+
+**Still open.** No soak of 45 minutes at the real pace has run since, so the known issue stays.
 
 **Cost.** The first reads of a burst allocate their buffers anew. A table is rehashed on the control thread each time it has worn, where it used to double once.
 On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.
