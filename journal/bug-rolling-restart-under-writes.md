@@ -17,5 +17,10 @@ On two hosts, a stop soon after the other's return can take up to 20 s. A repair
 since only a ping that is answered with open drives ends that. So it made nothing, and the next came up to 2 s later. A host that had failed a write while it opened its drives was also passed over for 10 s.
 Now a stop waits until each member that has started has answered with open drives, which also ends that exclusion, and then for a whole round of its own.
 `one_of_two_hosts_also_waits_for_another_that_has_been_away_for_long` shows it. No test shows the end of the exclusion.
-Every stop of a node that has written without parity now takes that round, which begins within a second. It takes the whole 20 s if a member has started and died before it answered, and another stays.
+Every stop of a node that has written without parity now takes that round, which begins within a second.
+A member that has started is no longer waited for once it has sent nothing during five pings. One that died then made every such stop take the whole 20 s (`a_member_that_has_started_is_expected_only_while_it_speaks`).
 A repair that needs longer is the known issue `two-hosts-restart-outruns-repair`. `LocalCluster::wait_ready` now waits for the drives as `/readyz` does (`a_local_cluster_is_ready_only_once_its_drives_are_open`).
+
+**Nor did it wait for writes in flight.** A write counted as one without parity only once it had ended, and a round sees only what has been written.
+So a chunk that was still being written at the SIGTERM stayed on that host alone. Now a write counts as soon as it is known to lack parity, and the round begins once the chunks
+that were queued have been written. `one_of_two_hosts_also_copies_what_it_is_still_writing_when_it_is_stopped` shows it. Both share the same 20 s.

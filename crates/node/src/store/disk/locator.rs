@@ -176,6 +176,11 @@ impl Locator {
         );
     }
 
+    /// See [`Links::pulse`].
+    pub(super) fn pulse(&self, node: NodeId) -> u32 {
+        self.links.pulse(node)
+    }
+
     /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`].
     pub(super) fn take_heard(&self) -> BTreeMap<NodeId, u32> {
         self.heard.take()

@@ -329,12 +329,21 @@ impl Disks {
 
     /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.
     pub(crate) async fn caught_up(&self) {
-        let Some(rounds) = self.rounds.get().filter(|_| self.writer.has_left_out_parity()) else { return };
+        let Some(rounds) = self.rounds.get() else { return };
         let deadline = Instant::now() + FLUSH_TIME;
+        if rounds.expects_drives() {
+            // That member may yet refuse what is being flushed.
+            drop(timeout_at(deadline, self.writer.settled()).await);
+        }
+        if !self.writer.has_left_out_parity() {
+            return;
+        }
         let may_wait = || !self.handover.is_under_way.get() && Instant::now() < deadline;
         while rounds.expects_drives() && may_wait() {
             sleep(FLUSH_POLL).await;
         }
+        // A round sees only what has been written.
+        drop(timeout_at(deadline, self.writer.settled()).await);
         // Earlier rounds may have ended while the other holder could take nothing.
         rounds.demand(self.holder.look(|references| references.stripes().collect()));
         while rounds.is_behind() && may_wait() {

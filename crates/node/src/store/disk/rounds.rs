@@ -25,6 +25,8 @@ use crate::directory::{Directory, News};
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A member is silent once it has left this many pings in a row unanswered.
 const SILENT_PINGS: u32 = 2;
+/// One that has started is not waited for once it has sent nothing at all during this many.
+const STARTING_PINGS: u32 = 5;
 /// Without any news, a stripe is looked at after this many times the grace.
 const GRACES_A_ROUND: u32 = 20;
 
@@ -61,7 +63,13 @@ struct Pings {
     /// As of the last look.
     members: BTreeSet<NodeId>,
     /// Those that have started since this node, and have not answered yet.
-    starting: BTreeSet<NodeId>,
+    starting: BTreeMap<NodeId, Starter>,
+}
+
+#[derive(Default)]
+struct Starter {
+    pulse: u32,
+    silent_pings: u32,
 }
 
 impl Rounds {
@@ -93,7 +101,7 @@ impl Rounds {
                 {
                     let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
                     pings.note_starts(directory.topology());
-                    rounds.expects_drives.set(!pings.starting.is_empty());
+                    rounds.expects_drives.set(pings.starting.values().any(Starter::is_expected));
                     let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
                     let hit = siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
                     rounds.add(hit, true);
@@ -177,17 +185,17 @@ impl Pings {
             unanswered: BTreeMap::new(),
             losses: BTreeMap::new(),
             members: BTreeSet::new(),
-            starting: BTreeSet::new(),
+            starting: BTreeMap::new(),
         }
     }
 
     fn note_starts(&mut self, topology: &Topology) {
         let members = BTreeSet::from_iter(topology.members().map(|it| it.id));
         if !self.members.is_empty() {
-            self.starting.extend(members.difference(&self.members));
+            self.starting.extend(members.difference(&self.members).map(|node| (*node, Starter::default())));
         }
         self.starting
-            .retain(|node| topology.member(node.key).is_some_and(|it| it.id == *node && !it.stopping));
+            .retain(|node, _| topology.member(node.key).is_some_and(|it| it.id == *node && !it.stopping));
         self.members = members;
     }
 
@@ -195,7 +203,10 @@ impl Pings {
     fn collect(&mut self, locator: &Locator, placer: &Placer) -> Option<BTreeSet<NodeKey>> {
         let heard = (Instant::now() >= self.next).then(|| locator.take_heard())?;
         // Writes that came while it was opening its drives may have failed.
-        self.starting.extract_if(.., |node| heard.contains_key(node)).for_each(|node| placer.readmit(node));
+        self.starting
+            .extract_if(.., |node, _| heard.contains_key(node))
+            .for_each(|(node, _)| placer.readmit(node));
+        self.starting.iter_mut().for_each(|(node, starter)| starter.count(locator.pulse(*node)));
         let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, losses)| (node.key, losses)));
         let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
         self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();
@@ -205,11 +216,40 @@ impl Pings {
     }
 
     fn send(&mut self, locator: &Locator, nodes: BTreeSet<NodeId>) {
-        nodes.union(&self.starting).for_each(|node| locator.ping(*node));
+        nodes
+            .iter()
+            .chain(self.starting.keys().filter(|node| !nodes.contains(node)))
+            .for_each(|node| locator.ping(*node));
         (self.next, self.awaited) = (Instant::now() + INTERVAL, nodes.iter().map(|node| node.key).collect());
     }
 
     fn is_silent(&self, node: NodeId) -> bool {
         self.unanswered.get(&node.key).is_some_and(|pings| *pings >= SILENT_PINGS)
+    }
+}
+
+impl Starter {
+    fn count(&mut self, pulse: u32) {
+        let has_spoken = std::mem::replace(&mut self.pulse, pulse) != pulse;
+        self.silent_pings = if has_spoken { 0 } else { self.silent_pings.saturating_add(1) };
+    }
+
+    fn is_expected(&self) -> bool {
+        self.silent_pings < STARTING_PINGS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_has_started_is_expected_only_while_it_speaks() {
+        let mut starter = Starter::default();
+        let expected = [0, 1, 2, 3, 4, 5, 5, 5, 5, 5, 5, 6].map(|pulse| {
+            starter.count(pulse);
+            starter.is_expected()
+        });
+        assert_eq!((&expected[..10], &expected[10..]), (&[true; 10][..], &[false, true][..]));
     }
 }

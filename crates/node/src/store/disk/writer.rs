@@ -188,6 +188,14 @@ impl Writer {
         }
     }
 
+    /// Waits until the chunks that are in the queue now have left it.
+    pub(super) async fn settled(&self) {
+        let chunks = Vec::from_iter(self.queued.borrow().keys().copied());
+        for chunk in chunks {
+            self.until(|| !self.is_queued(chunk)).await;
+        }
+    }
+
     /// From now on no chunk waits for its batch to fill.
     pub(super) fn flush(&self) {
         self.is_flushing.set(true);
@@ -199,7 +207,7 @@ impl Writer {
         self.is_flushing.get()
     }
 
-    /// Whether it has ever written a batch that the loss of one host would have made unreadable, for want of holders.
+    /// Whether it has ever begun to write a batch that the loss of one host would make unreadable, for want of holders.
     pub(super) fn has_left_out_parity(&self) -> bool {
         self.has_left_out_parity.get()
     }
@@ -272,6 +280,12 @@ impl Writer {
             return Outcome::Unreadable;
         }
         let layout = self.placer.fit(self.layout, &holders);
+        let narrower = || self.placer.fit(self.layout, &self.placer.candidates(stripe, &[]));
+        // A stop may begin before this write has ended.
+        let note = |has_parity: bool| {
+            self.has_left_out_parity.update(|has| has || self.layout.has_parity() && !has_parity);
+        };
+        note(layout.has_parity());
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
         else {
@@ -291,6 +305,7 @@ impl Writer {
                 let Some(&substitute) = candidates.first() else { break };
                 chosen.borrow_mut()[fragment.index()] = substitute;
             }
+            note(narrower().has_parity());
             false
         });
         let refused = join_all(writes).await.into_iter().filter(|is_taken| !is_taken).count();
@@ -298,13 +313,10 @@ impl Writer {
             return Outcome::Unreadable;
         }
         // Repair comes too late if the next host stops as soon as the absent one is back. A flush has no time for this.
-        let narrower = || self.placer.fit(self.layout, &self.placer.candidates(stripe, &[]));
         if refused > 0 && !self.is_flushing() && narrower().has_parity() {
             return Outcome::Exposed;
         }
-        if self.layout.has_parity() && (refused > 0 || !layout.has_parity()) {
-            self.has_left_out_parity.set(true);
-        }
+        note(refused == 0);
         if let Some(budget) = &self.budget {
             let bytes: u64 = batch.iter().map(|(_, chunk, _)| u64::from(chunk.bytes)).sum();
             let saved_bytes = batch.iter().map(|(encoded, ..)| encoded.saved_bytes()).sum();

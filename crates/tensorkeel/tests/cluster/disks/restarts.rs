@@ -45,6 +45,19 @@ async fn one_of_two_hosts_also_waits_for_another_that_has_been_away_for_long() -
 }
 
 #[tokio::test]
+async fn one_of_two_hosts_also_copies_what_it_is_still_writing_when_it_is_stopped() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(1 << 20), ..with_disks(2) }).await?;
+    cluster.terminate(1).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..2, 1 << 20)).await?;
+    cluster.restart(1, false).await?;
+
+    cluster.terminate(0).await?;
+
+    assert_eq!(fragments(&cluster, [1]).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_local_cluster_is_ready_only_once_its_drives_are_open() -> Result<()> {
     let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(1) }).await?;
     cluster.caches[0].open("agent").await?.append(blocks(0..1, 256 << 10)).await?;
