@@ -12,4 +12,5 @@ The records in the end are then moved to any drive, and it is cut off.
 **Test.** `resizing::*` in `crates/disk`, and `a_restart_with_another_size_keeps_what_fits_and_what_is_pinned`.
 
 **Cost.** Files are renamed at the first start, and an earlier release deletes them. A crash while a file grows can lose that host's fragments in one segment.
+That is the last one, if it was short. Parity covers it, and [no promise](../docs/semantics.md#the-cache-on-disk) says that a file outlasts a crash.
 A file that shrinks keeps its old size meanwhile, and for as long as pinned sessions do not fit. A record that is absent is looked up twice.

@@ -364,6 +364,21 @@ mod tests {
         assert_eq!([before, after].map(|it| it.unwrap_err().kind()), [io::ErrorKind::ConnectionReset; 2]);
     }
 
+    /// Expected to fail: the README lists it as a known issue.
+    #[tokio::test]
+    #[should_panic(expected = "the write waited out its timeout")]
+    async fn a_write_to_a_forgotten_stream_breaks_before_its_timeout() {
+        let story = |streams: Streams, callee| {
+            let mut stream = streams.connect(callee, Service::Chunks)?;
+            echo(&mut stream, 0)?;
+            stream.set_timeout(Duration::from_secs(3))?;
+            forget(&stream)?;
+            io::Result::Ok(stream.write_all(&vec![0; 256 << 20], Urgency::Turn))
+        };
+        let error = with_callee(story).await.unwrap().unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset, "the write waited out its timeout");
+    }
+
     #[tokio::test]
     async fn a_callee_that_is_only_slow_is_waited_for() {
         let story = |streams: Streams, callee| echo(&mut streams.connect(callee, Service::Chunks)?, 4);
