@@ -29,3 +29,7 @@ The runs in `cluster/check.rs` make hundreds of each kind. Of 25 records from gu
 `the_promises_hold_under_faults_and_a_doctored_record_fails` asserts that no turn outlasts the watchers.
 
 **Cost.** None to the system.
+
+**What remains.** With the new rule, 59 runs in guests that had their two processors gave three failures, which were [another fault of the check](bug-check-makes-its-own-calls-late.md).
+Guests that must share their processors can still fail. Of 21 such runs, two could not set the cluster up, since etcd took over 6 s. Two had a fallback without a cause on record, while calls took 10 s.
+By reading, the watcher notes no stall for a node whose status times out. Run the guests on a machine that is otherwise idle.
