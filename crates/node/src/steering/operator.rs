@@ -171,11 +171,11 @@ impl Operator {
         wanted: &Unlisted,
         deadline: Instant,
     ) -> Result<(Listed, Vec<Unlisted>)> {
-        let overlap = |config: &ShardConfig| {
-            let (first, last) = (wanted.first.max(config.shard.0), wanted.last.min(config.last));
+        let overlap = |(first, last)| {
+            let (first, last) = (wanted.first.max(first), wanted.last.min(last));
             (first <= last).then(|| Unlisted { first, last, after: wanted.after.clone() })
         };
-        let ranges = Vec::from_iter(self.directory.machine().topology().shards().filter_map(overlap));
+        let ranges = Vec::from_iter(self.directory.machine().topology().spans().filter_map(overlap));
         let max_bytes = PAGE_BYTES / ranges.len().max(1);
         let pages =
             stream::iter(ranges).map(|range| self.page_of_range(range, namespace, max_bytes, deadline));
@@ -218,20 +218,20 @@ impl Operator {
         take: fn(OperatorResponse) -> Option<Vec<T>>,
         deadline: Instant,
     ) -> Result<Vec<T>> {
-        let shards: Vec<_> = self.directory.machine().topology().shards().cloned().collect();
-        let lists = stream::iter(&shards).map(|config| self.list_range(config, &question, take, deadline));
+        let spans = Vec::from_iter(self.directory.machine().topology().spans());
+        let lists = stream::iter(spans).map(|span| self.list_range(span, &question, take, deadline));
         lists.buffer_unordered(AT_ONCE).try_concat().await
     }
 
-    /// Lists the slots of `range`, however they change hands or are split meanwhile.
+    /// Lists the slots from `first` to `last`, however they change hands or are split meanwhile.
     async fn list_range<T>(
         &self,
-        range: &ShardConfig,
+        (first, last): (Slot, Slot),
         question: impl Fn(ShardConfig) -> Question,
         take: fn(OperatorResponse) -> Option<Vec<T>>,
         deadline: Instant,
     ) -> Result<Vec<T>> {
-        let (mut next, mut sessions) = (range.shard.0, Vec::new());
+        let (mut next, mut sessions) = (first, Vec::new());
         while Instant::now() < deadline {
             let config = self.directory.machine().topology().shard_at(next).cloned();
             if let Some(config) = config
@@ -240,7 +240,7 @@ impl Operator {
                 && let Some(more) = take(answer)
             {
                 sessions.extend(more);
-                if config.last >= range.last {
+                if config.last >= last {
                     return Ok(sessions);
                 }
                 next = Slot(config.last.0 + 1);
@@ -248,7 +248,7 @@ impl Operator {
                 sleep(RETRY_PAUSE).await;
             }
         }
-        Err(Error::Unavailable(format!("the owner of shard {} does not answer", range.shard)))
+        Err(Error::Unavailable(format!("the owner of shard {} does not answer", ShardId(first))))
     }
 
     fn list_here(

@@ -52,9 +52,16 @@ impl Topology {
             && self.shards().all(|config| config.owner != node)
     }
 
-    /// Every shard, in order.
+    /// Every shard, in order. While only one half of a split is known, they leave a gap or overlap: see [`Self::spans`].
     pub fn shards(&self) -> impl ExactSizeIterator<Item = &ShardConfig> {
         self.shards.values()
+    }
+
+    /// Every slot exactly once, in order, as a first and a last. A new span begins with each known shard.
+    pub fn spans(&self) -> impl Iterator<Item = (Slot, Slot)> {
+        let cuts = || self.shards.keys().map(|shard| shard.0).filter(|first| first.0 > 0);
+        let lasts = cuts().map(|next| Slot(next.0 - 1)).chain([Slot(u32::MAX)]);
+        [Slot(0)].into_iter().chain(cuts()).zip(lasts)
     }
 
     /// One shard.
@@ -191,6 +198,23 @@ mod tests {
         assert!(!topology.is_deposed(life(1)));
         topology.learn_member(member(life(2)));
         assert!(!topology.is_deposed(life(2)));
+    }
+
+    #[test]
+    fn the_spans_have_every_slot_once_whichever_part_of_a_split_is_known() {
+        const MAX: u32 = u32::MAX;
+        let spans = |news: &[ShardConfig]| {
+            let mut topology = Topology::default();
+            let before = [config(0, 19, 1, 1), config(20, MAX, 1, 2)];
+            before.iter().chain(news).for_each(|it| _ = topology.learn_config(it));
+            Vec::from_iter(topology.spans().map(|(first, last)| (first.0, last.0)))
+        };
+
+        assert_eq!(spans(&[config(0, 9, 2, 3)]), [(0, 19), (20, MAX)]);
+        assert_eq!(spans(&[config(20, 29, 2, 3)]), [(0, 19), (20, MAX)]);
+        assert_eq!(spans(&[config(10, 19, 2, 3)]), [(0, 9), (10, 19), (20, MAX)]);
+        assert_eq!(spans(&[config(0, 9, 2, 3), config(10, 19, 2, 3)]), [(0, 9), (10, 19), (20, MAX)]);
+        assert!(Topology::default().spans().eq([(Slot(0), Slot(MAX))]));
     }
 
     #[test]
