@@ -44,7 +44,10 @@ With the fixes for chunks and records, the same quickened run went on for 16 min
 The table stayed at 672 KiB, and about a hundred records or fewer were cut. No turn of 537,597 failed and no block was wrong.
 That run **failed** on etcd's keys and their bytes (5,156 to 5,409), which also rose without the fixes. Probably shards are split at that pace; it was not looked into.
 
+**Only small tables are rebuilt.** A model of the table with 1.4 million chunks was rebuilt after every 2 million that came and went, and each time took about as long as a lease.
+So a table of over 65,536 chunks, or one of the 64 tables of keys with over 8,192, doubles once as it did before, perhaps late. `a_large_table_of_chunks_is_not_rebuilt` shows it.
+
 **Still open.** No soak of 45 minutes at the real pace has run since, so the known issue stays.
 
-**Cost.** The first reads of a burst allocate their buffers anew. A table is rehashed on the control thread each time it has worn, where it used to double once.
+**Cost.** The first reads of a burst allocate their buffers anew. A small table is rehashed on the control thread each time it has worn, where it used to double once.
 On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.

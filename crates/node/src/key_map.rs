@@ -8,6 +8,8 @@ use tensorkeel_core::KeyId;
 
 /// How many tables there are.
 const TABLES: usize = 64;
+/// A larger table is left to double once. The time to rebuild it goes by the square of the values that share a key.
+const MAX_REBUILT_ENTRIES: usize = 1 << 13;
 
 /// Any number of values for each key.
 pub(crate) struct KeyMap<V>(Box<[HashTable<(u32, V)>; TABLES]>);
@@ -32,7 +34,7 @@ impl<V: Copy + PartialEq> KeyMap<V> {
             table.insert_unique(spread(entry.0), entry, |(tag, _)| spread(*tag));
         };
         // Marks of removals may be what fills it. Left alone it would double, although it has no more keys than before.
-        if table.len() == table.capacity() {
+        if table.len() == table.capacity() && table.len() <= MAX_REBUILT_ENTRIES {
             let worn = std::mem::replace(table, HashTable::with_capacity(table.len() + table.len() / 4 + 1));
             worn.into_iter().for_each(|entry| insert(table, entry));
         }

@@ -259,10 +259,13 @@ impl Drop for Cached {
     }
 }
 
+/// A larger table is left to double once. Rebuilding it again and again would hold the control thread for too long.
+const MAX_REBUILT_ENTRIES: usize = 1 << 16;
+
 /// Removals leave marks in a hash table, which use up its room. Left alone it would then double, long after the number
 /// of chunks has settled. This rebuilds it at a size that goes by that number alone.
 fn make_room(entries: &mut HashMap<ChunkId, EntryId>) {
-    if entries.len() == entries.capacity() {
+    if entries.len() == entries.capacity() && entries.len() <= MAX_REBUILT_ENTRIES {
         let worn = std::mem::replace(entries, HashMap::with_capacity(entries.len() + entries.len() / 4 + 1));
         entries.extend(worn);
     }
@@ -301,6 +304,19 @@ mod tests {
         assert!(
             kept.len() == entries.len() && entries.values().all(|id| kept.iter().any(|it| it.entry == *id))
         );
+    }
+
+    #[test]
+    fn a_large_table_of_chunks_is_not_rebuilt() {
+        let memory = Memory::new(Arena::new(16 << 20).unwrap(), Memory::RELEASE_WAIT);
+        let entry = memory.residency.borrow_mut().table.insert(Tag::of(None), None, Origin::Named);
+        let mut entries = HashMap::with_capacity(MAX_REBUILT_ENTRIES + 1);
+        let full = entries.capacity();
+        entries.extend((0..full).map(|number| (ChunkId(Digest::of(&number.to_le_bytes())), entry)));
+
+        make_room(&mut entries);
+
+        assert_eq!((entries.len(), entries.capacity()), (full, full));
     }
 
     #[test]
