@@ -201,9 +201,14 @@ def main():
     parser.add_argument("--binary", default=Path(__file__).parent.parent / "target/release/tensorkeel")
     parser.add_argument("--minutes", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
+    # --young shows the heap's warm-up: 4,197 to 5,686 KiB, against 5,771 to 6,057 without it
+    # (journal/the-soak.md). Off because that looks like a leak. Turn it on only to study the warm-up.
     parser.add_argument(
         "--young", action="store_true", help="sets each session up in one append, to show warm-up"
     )
+    # --disk also soaks the disk tier, where it found a heap that grew by 4.8%:
+    # journal/bug-soak-with-disks-grows.md. Off because nodes have no such tier by default. Turn it on after a
+    # change to it.
     parser.add_argument("--disk", type=int, default=0, metavar="MIB", help="gives each host a cache disk")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:

@@ -45,6 +45,8 @@ spec:
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       # The node must see its engines die. Before Linux 6.5 that takes hostPID: true.
+      # It then lets the node reclaim a dead engine's memory (journal/engine-gateway.md). Off because it shows
+      # the node all of the host's processes. No gain was measured.
       hostPID: false
       automountServiceAccountToken: false
       # Their variables could be taken for settings.

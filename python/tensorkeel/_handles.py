@@ -28,6 +28,10 @@ class CacheHandle:
         """The namespace."""
         return self._native.namespace
 
+    # A limit bounds waits in overload: the longest call of `workday --load 2` took 4.5 s instead of 13.3. Off
+    # because 11 to 15% were then missed instead of 2%, and the tail was no shorter
+    # (journal/second-round-benchmarks.md). Set one for sessions whose waits must be bounded, and never for
+    # requests by keys (journal/shedding.md).
     def with_fetch_limit(self, limit: FetchLimit | None) -> Self:
         """The same cache, whose resolves, streams and reads miss what cannot arrive within ``limit``.
 

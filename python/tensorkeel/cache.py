@@ -27,6 +27,8 @@ class Cache(CacheHandle):
         """Creates the session, or brings it to this host. Earlier handles, on any host, are superseded."""
         return Session(self._native.open(name, timeout).wait())
 
+    # `verify` finds rotten local blocks, and is off because it reads every byte. Use it where memory is in
+    # doubt. Only its cost was measured: see `Session.resolve` and journal/engine-client.md.
     def read(self, name: str, *, verify: bool = False, timeout: float | None = None) -> Blocks:
         """As `Session.resolve`, from any host and without moving the session. `Miss` if there is none."""
         return Blocks(self._native.read(name, verify, timeout).wait())
@@ -70,7 +72,13 @@ class Cache(CacheHandle):
         keys: Iterable[bytes],
         buffers: Iterable[Buffer],
         *,
+        # This keeps a conversation's blocks in one chain. Off because only the caller knows that key; give it
+        # whenever you do. The node otherwise guesses it, and `workday` by keys had about the same tail either
+        # way (journal/one-store.md).
         after: bytes | None = None,
+        # This lets a free remove what was put for its session. Off because such a put takes up to two more
+        # commits (journal/bug-free-leaves-fallen-back-blocks.md). Use it for blocks that must not outlive the
+        # session. The gain was not measured.
         freed_with: tuple[str, str] | None = None,
         timeout: float | None = None,
     ) -> list[bytes]:
@@ -93,6 +101,8 @@ class Cache(CacheHandle):
         keys: Iterable[bytes],
         versions: Iterable[bytes] | None = None,
         *,
+        # `verify` finds rotten local blocks, and is off because it reads every byte. Use it where memory is
+        # in doubt. Only its cost was measured: see `Session.resolve` and journal/engine-client.md.
         verify: bool = False,
         timeout: float | None = None,
     ) -> Blocks:
@@ -134,6 +144,9 @@ class Cache(CacheHandle):
         """Frees the session once it has been idle for ``after`` seconds. It is not pinned then."""
         self._native.retain(name, False, after, timeout).wait()
 
+    # A quota keeps one namespace from evicting the others. There is none at first, so that each can use all
+    # memory. Set one where namespaces share nodes. The gain was not measured; journal/policies.md says only
+    # where quotas are kept.
     def set_quota(self, bytes_per_node: int | None, *, timeout: float | None = None) -> None:
         """Limits what the namespace holds on each node. At its quota it evicts its own blocks."""
         self._native.set_quota(bytes_per_node, timeout).wait()

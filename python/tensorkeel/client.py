@@ -120,6 +120,8 @@ class Client(ClientHandle):
         return self._native.decisions(timeout).wait()
 
 
+# `lightly` saves mapping the whole arena. Off because an engine would then pay at its first touch of each
+# page. Use it in routers and tools. The gain was not measured: journal/local-clusters.md.
 def connect(socket: StrPath | None = None, *, lightly: bool = False, timeout: float | None = None) -> Client:
     """Connects to the node at ``socket``: by default ``$TENSORKEEL_SOCKET``, or else where a node listens.
 

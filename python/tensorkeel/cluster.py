@@ -41,13 +41,28 @@ class LocalCluster:
         hosts: int = 3,
         memory: int | str = "256MiB",
         *,
+        # Gives the nodes the disk tier, which cut the tail of `workday` from 9,030 to 511 ms
+        # (journal/disk-tier.md). Off because it takes space on a drive. Set it to try sessions that outgrow
+        # memory.
         disk: int | str | None = None,
+        # Imitates slower drives, as in journal/runs-on-separate-machines.md. Off because it only slows the
+        # cache. Set it to test drives that fall behind. No gain was measured.
         disk_rate: int | str | None = None,
+        # Shows what sparing the drives costs: on `workday`, 9.1 MB/s cut wear from 1.03 to 0.40, and raised
+        # the tail from 511 to 5,650 ms (journal/disk-tier.md). Off for that cost. Set it to model drives that
+        # bear few writes.
         write_budget: int | str | None = None,
+        # Imitates a real link, which loopback is not. Off because it only slows the cluster. Set it to try
+        # relays or rollouts. No gain was measured, only that the cap holds: journal/links-and-rates.md.
         link_rate: int | str | None = None,
         metadata_members: int = 3,
         lease: float | None = None,
+        # Runs the cluster as in production. Off because nodes have no certificates by default. They cost 6 to
+        # 9% of `p99_ms` on `harbor` (journal/security.md). Turn it on to test a secured cluster. Only that
+        # cost was measured.
         secure: bool = False,
+        # Serves the page and the metrics. Off, like a node's own setting. Set it to look at the cluster. The
+        # gain was not measured, and journal/looking-at-a-cluster.md has the cost.
         http: str | None = None,
         node_args: Sequence[str] = (),
         binary: StrPath | None = None,

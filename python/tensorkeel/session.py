@@ -41,7 +41,14 @@ class Session(SessionHandle):
         self,
         *,
         limit: int | None = None,
+        # This lets an engine begin before the last block has arrived. Off because the caller must then ask
+        # again for the rest. Use it for long fetches, or use a stream. Its gain was not measured; that of
+        # streams, 7 to 14 ms, was within the noise (journal/streaming.md).
         at_least: int | None = None,
+        # This finds a local block that has rotted or been overwritten. Off because it reads every byte: a
+        # resolve of 667 blocks of 2 MiB took 25 ms on eight threads instead of 147 µs
+        # (journal/engine-client.md). Use it where memory or other engines are in doubt. Only the cost was
+        # measured.
         verify: bool = False,
         timeout: float | None = None,
     ) -> Blocks:

@@ -120,6 +120,9 @@ class Weights(WeightsHandle):
     keeps all of these shards in memory until it is dropped.
     """
 
+    # `verify` finds shards that have changed in memory. Off because it hashes every byte again, although each
+    # was checked on arrival. Use it where memory or other engines are in doubt. No gain was measured, and no
+    # journal entry covers it.
     def wait(self, *, verify: bool = False, timeout: float | None = None) -> None:
         """Waits for all shards. ``verify`` hashes them again, and raises `Miss` if one has rotted."""
         self._native.wait(verify, timeout).wait()

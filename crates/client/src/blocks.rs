@@ -154,6 +154,10 @@ impl Blocks {
         })
     }
 
+    // This finds a local block that has rotted or been overwritten. Off because it reads every byte: a
+    // resolve of 667 blocks of 2 MiB took 25 ms on eight threads instead of 147 µs
+    // (journal/engine-client.md). Use it where memory or other engines are in doubt. Only the cost was
+    // measured.
     /// Hashes every block again, and blocks until that is done. Large views are spread over a few threads.
     ///
     /// A block that does not match its version is an [`Error::Miss`], and the node is told to drop it.

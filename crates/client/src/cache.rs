@@ -31,6 +31,10 @@ impl Cache {
         Self::new(self.client.for_one_call(), self.namespace.clone())
     }
 
+    // A limit bounds waits in overload: the longest call of `workday --load 2` took 4.5 s instead of 13.3.
+    // Off because 11 to 15% were then missed instead of 2%, and the tail was no shorter
+    // (journal/second-round-benchmarks.md). Set one for sessions whose waits must be bounded, and never for
+    // requests by keys (journal/shedding.md).
     /// The same cache, whose resolves and reads miss what cannot arrive within `limit`. Its sessions inherit it.
     ///
     /// An open starts to fetch only that much. Forks, moves and prefetches are never cut short.

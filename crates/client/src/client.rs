@@ -51,6 +51,8 @@ impl Client {
         Self::open(socket.as_ref(), timeout, Paging::Upfront).await
     }
 
+    // This saves mapping the whole arena. Off because an engine would then pay at its first touch of each
+    // page. Use it in routers and tools. The gain was not measured: journal/local-clusters.md.
     /// As [`Self::connect_within`], for routers and operators, who touch few blocks or none.
     ///
     /// Connecting costs the same whatever the size of the arena, and the first touch of each page costs more.

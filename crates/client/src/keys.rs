@@ -17,6 +17,9 @@ impl Cache {
         self.put_after(None, blocks).await
     }
 
+    // `after` keeps a conversation's blocks in one chain. Off because only the caller knows that key; give it
+    // whenever you do. The node otherwise guesses it, and `workday` by keys had about the same tail either
+    // way (journal/one-store.md).
     /// As [`Self::put`], for blocks that follow the key `after` in their prefix.
     ///
     /// That lets the node keep a conversation's blocks together. A wrong, unknown or evicted key costs
@@ -25,6 +28,9 @@ impl Cache {
         self.put_with(after, blocks, None).await
     }
 
+    // This lets a free remove what was put for its session. Off because such a put takes up to two more
+    // commits (journal/bug-free-leaves-fallen-back-blocks.md). Use it for blocks that must not outlive the
+    // session. The gain was not measured.
     /// As [`Self::put`], for blocks that belong to the session `name` in `namespace`, which has been opened.
     ///
     /// Its free removes those that this stores, unless a put for another session or for none has named any of their keys.

@@ -25,6 +25,9 @@ impl Client {
         self.operate(OperatorRequest::Drain(Name::new(node)?, draining)).await
     }
 
+    // Lets a drain end although the other drives are full. Off because it costs misses: an eighth of all
+    // blocks in journal/bug-drain-full-drives.md. Call it when the host must go and its drain is stuck for
+    // room.
     /// Lets `node`, which is draining, make the others evict from their drives if those are full. That costs misses.
     ///
     /// It holds until the node restarts or its drain is undone.
@@ -76,6 +79,9 @@ impl Cache {
         }
     }
 
+    // A quota keeps one namespace from evicting the others. There is none at first, so that each can use all
+    // memory. Set one where namespaces share nodes. The gain was not measured; journal/policies.md says only
+    // where quotas are kept.
     /// Limits what this namespace holds on each node, or no longer. At its quota it evicts its own blocks.
     pub async fn set_quota(&self, bytes: Option<u64>) -> Result<()> {
         self.client.operate(OperatorRequest::Quota(self.namespace().clone(), bytes)).await

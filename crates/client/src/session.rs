@@ -151,6 +151,9 @@ impl Session {
         self.resolve_early(limit, limit).await
     }
 
+    // This lets an engine begin before the last block has arrived. Off because the caller must then ask again
+    // for the rest. Use it for long fetches, or use a stream. Its gain was not measured; that of streams, 7
+    // to 14 ms, was within the noise (journal/streaming.md).
     /// As [`Self::resolve_first`], but returns once `at_least` blocks are local. See [`Blocks::arriving`].
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
         let (session, handle) = (self.shared.id.clone(), self.handle());

@@ -40,15 +40,23 @@ struct Options {
     /// Bare streams. A fetch uses three for every four cores, and at most 24.
     #[arg(long, default_value_t = 24)]
     streams: usize,
+    // Shows how closely a cap holds, such as 124.6 of 125 MB/s: journal/links-and-rates.md. Off because it
+    // hides the fetch's own speed. Set it after a change to the shaper.
     /// Caps both nodes' links, though not the bare sockets.
     #[arg(long)]
     link_bytes_per_s: Option<u64>,
+    // Shows what background traffic gets of a cap, such as 2.405 GB/s against a turn's 2.494:
+    // journal/links-and-rates.md. Off because the example is about turns. Turn it on with a cap.
     /// Fetches as a spare copy would.
     #[arg(long)]
     background: bool,
+    // Shows what certificates cost a fetch: 0.36 CPU s/GB against 0.31-0.41 (journal/security.md). Off, like
+    // a node's own setting. Set it after a change to TLS.
     /// Gives the nodes the certificates in this directory, such as `node` from `tensorkeel certs`.
     #[arg(long)]
     certs: Option<PathBuf>,
+    // Shows what encryption costs a fetch: 1.15 CPU s/GB against 0.36 (journal/security.md). Off, like a
+    // node's own setting. Turn it on to learn that cost on your processors.
     /// Encrypts the fetch, though not the bare sockets.
     #[arg(long, requires = "certs")]
     encrypt_payloads: bool,

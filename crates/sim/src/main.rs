@@ -23,9 +23,15 @@ enum Command {
         /// How many to run at once.
         #[arg(long, default_value_t = 10)]
         threads: usize,
+        // Checks eviction and migration, which the directory's seeds leave out. Off because a campaign runs
+        // one or the other. Turn it on after a change to residency. 72 of its first 400 seeds failed:
+        // journal/bugs-found-by-simulation.md.
         /// Run residency on real arenas, instead of the directory.
         #[arg(long)]
         memory: bool,
+        // Reaches the takeovers that only large shards have:
+        // journal/bug-large-shard-takeover-takes-seconds.md. Turn it on after a change to those. The gain was
+        // not measured, and no reason is recorded for leaving it off.
         /// Begin with large shards.
         #[arg(long, conflicts_with = "memory")]
         large: bool,

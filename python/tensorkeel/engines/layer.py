@@ -54,6 +54,9 @@ class Layer:
     @classmethod
     def from_options(cls, options: Mapping[str, Any], *, lightly: bool = False) -> Self:
         """Takes ``socket``, ``timeout`` and ``fetch_limit`` from an engine's extra configuration."""
+        # A limit bounds waits in overload: the longest call of `workday --load 2` took 4.5 s instead of 13.3.
+        # Off because 11 to 15% were then missed instead of 2% (journal/second-round-benchmarks.md). Set it
+        # only if requests have sessions and their waits must be bounded. It was not measured with an engine.
         limit = options.get("fetch_limit")
         if limit is not None:
             fields = limit if isinstance(limit, Mapping) else {"max": limit}

@@ -58,8 +58,14 @@ class TensorkeelStorage(HiCacheStorage):
 
     def register_mem_pool_host(self, pool: Any) -> None:
         super().register_mem_pool_host(pool)
+        # With `interface_v1`, bytes go between SGLang's pool and the node in one copy. It is SGLang's own
+        # switch, and so off unless given. Set it, with a `page_first` layout (docs/sglang.md). No gain was
+        # measured, and no journal entry covers it.
         zero_copy = bool(self._options.get("interface_v1"))
         self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
+        # `weights` names the weights, and so saves hashing them. Off because a name that outlives its
+        # contents gives stale blocks (journal/engine-adapters.md). Set it if they come from no local file,
+        # and change it with the weights. The gain was not measured.
         self._namespace = _namespace(self._config, pool, self._options.get("weights"), self._parts)
         if self._namespace is None:
             logger.warning("tensorkeel: the weights or their files have changed since they were loaded")

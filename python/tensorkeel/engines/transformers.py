@@ -36,6 +36,9 @@ _KNOWN_LAYERS = (
 )
 
 
+# `shared` saves each process its own copy of the parameters. Off because a change in place then ends the
+# process. Turn it on where several processes only run one model (docs/transformers.md). No gain was measured,
+# and no journal entry covers it.
 def load(
     client: tk.Client, model: str, version: str = "latest", *, shared: bool = False, **options: Any
 ) -> Any:
@@ -71,6 +74,9 @@ class Sessions:
     ``weights`` names them. After changing them, make a new one.
     """
 
+    # `weights` names the weights, and so saves hashing them. Off because a name that outlives its contents
+    # gives stale blocks (journal/engine-adapters.md). Set it if hashing the parameters takes too long, and
+    # change it with the weights. The gain was not measured.
     def __init__(
         self, model: Any, layer: Layer, *, block_tokens: int = 32, weights: str | None = None
     ) -> None:

@@ -39,6 +39,9 @@ pub struct Settings {
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_HOST")]
     pub host: Option<String>,
+    // Lets the cluster outlast the loss of a rack. Off because only the operator knows the racks; set it on
+    // every node if hosts fail together. With three or two racks, stripes write 1.5 or 2 times what is
+    // appended instead of 1.33. The gain was not measured: journal/losing-hosts-and-racks.md.
     /// The rack or zone: backups, saved weights and stripes on disk are spread over several [default: none]
     #[arg(help_heading = "The node")]
     #[arg(long, env = "TENSORKEEL_RACK")]
@@ -85,6 +88,9 @@ pub struct Settings {
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    // With a rate, background traffic yields to turns, and packing and relays go by it. Off because it is
+    // also a cap. Set it to the link's rate if rollouts share that with turns, or to imitate a slower link.
+    // The gain was not measured, only that the cap holds: journal/links-and-rates.md.
     /// Limits traffic with peers to this many bytes a second, such as 12.5GB [default: no limit]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_LINK_RATE", value_name = "SIZE")]
@@ -95,12 +101,19 @@ pub struct Settings {
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_PACKING", value_name = "WHEN")]
     pub packing: Option<String>,
+    // Meant to spare the cores that TCP spends on copying. Off because it has run only on emulated devices,
+    // so its gain was not measured: journal/rdma.md. Turn it on with InfiniBand or RoCE cards, once
+    // `tensorkeel doctor --rdma` passes and `tensorkeel bandwidth` shows a gain.
     /// Sends payloads by RDMA where it works: off, auto for all devices, or their names, such as mlx5_0,mlx5_1 [default: off]
     #[arg(help_heading = "The network")]
     #[arg(long, env = "TENSORKEEL_RDMA", value_name = "DEVICES")]
     #[arg(num_args = 0..=1, default_missing_value = "auto")]
     pub rdma: Option<String>,
 
+    // Off by default on a node with working drives, whose stripes already cover a crash. Without drives,
+    // standbys cut the `miss_ratio` of `failover` from 0.00095 to 0.00049-0.00079, and do nothing for the
+    // tail: journal/spare-copies.md. Beside drives the gain was not measured. Say `always` there if memory is
+    // idle and stripes have no parity.
     /// Whether sessions get standby copies in other hosts' idle memory: always or never [default: always, or with a cache on disk only where that fails]
     #[arg(help_heading = "Sessions")]
     #[arg(long, env = "TENSORKEEL_SPARE_COPIES", value_name = "WHEN")]
@@ -120,6 +133,9 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_RELEASE_WAIT", value_name = "DURATION")]
     pub release_wait: Option<String>,
 
+    // Sessions that memory cannot keep are read back, not recomputed: on `workday` the tail fell from 9,030
+    // to 511 ms, and misses from 9.0% to none (journal/disk-tier.md). Off because it takes and wears drives,
+    // which the operator must size. Turn it on if sessions pause for longer than memory keeps them.
     /// How much disk the cache may use, in all its directories together, such as 14TB [default: 0, which is none]
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_DISK", value_name = "SIZE")]
@@ -129,11 +145,17 @@ pub struct Settings {
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_DIRS", value_name = "PATH", value_delimiter = ',')]
     pub cache_dirs: Option<Vec<PathBuf>>,
+    // Leaves some of the drives' bandwidth to others, or imitates slower drives, as in
+    // journal/runs-on-separate-machines.md. Off because a cap slows the cache's own reads. Set it if the
+    // drives are shared. No gain was measured.
     /// Limits the cache's reads and writes together to this many bytes a second, such as 14GB [default: no limit]
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_DISK_RATE", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub cache_disk_rate: Option<String>,
+    // Spares the drives: on `workday`, 9.1 MB/s for each host cut wear from 1.03 to 0.40 times what was
+    // appended. Off because the tail rose from 511 to 5,650 ms: journal/disk-tier.md. Set it only where the
+    // drives bear less than engines append.
     /// Spares the drives: the cache writes at most this many bytes a second in the long run [default: no limit]
     #[arg(help_heading = "The cache on disk")]
     #[arg(long, env = "TENSORKEEL_CACHE_WRITE_BUDGET", value_name = "SIZE")]
@@ -148,22 +170,34 @@ pub struct Settings {
     #[arg(help_heading = "Engines")]
     #[arg(long, env = SOCKET_VARIABLE, value_name = "PATH")]
     pub socket: Option<PathBuf>,
+    // Lets engines run as another user than the node, so that they are no administrators. Off because each
+    // member can read and write the whole arena. Set it in production (docs/security.md). No gain was
+    // measured, and no journal entry covers it.
     /// A group whose members may use the socket, and with it all of the arena [default: only this user and root]
     #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_SOCKET_GROUP", value_name = "GID")]
     #[serde(deserialize_with = "text")]
     pub socket_group: Option<String>,
+    // Lets operators drain, drop and delete without being root or the node's user. Off because those calls
+    // affect the whole cluster. Set it if operators have accounts of their own (docs/security.md). No gain
+    // was measured, and no journal entry covers it.
     /// A group whose members may also change policies, aliases and rollouts, and delete [default: only this user and root]
     #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_ADMIN_GROUP", value_name = "GID")]
     #[serde(deserialize_with = "text")]
     pub admin_group: Option<String>,
+    // Keeps one engine from pinning the whole arena. Off because one engine usually has the node to itself
+    // (docs/security.md); set it where several share one. No gain was measured. See "Engines" in
+    // journal/security.md.
     /// The most that one engine may hold in views and reservations, such as 100GB [default: no limit]
     #[arg(help_heading = "Engines")]
     #[arg(long, env = "TENSORKEEL_ENGINE_QUOTA", value_name = "SIZE")]
     #[serde(deserialize_with = "text")]
     pub engine_quota: Option<String>,
 
+    // Keeps strangers out, and encrypts messages. Off because the certificates must be made first. Set it
+    // whenever the node listens beyond loopback. Only the cost was measured: 6 to 9% of `p99_ms` on `harbor`,
+    // and more on a disturbed machine (journal/security.md).
     /// The node's directory from `tensorkeel certs`. With it, only members are talked to, and etcd over TLS
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_CERTS", value_name = "DIR")]
@@ -172,18 +206,25 @@ pub struct Settings {
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ETCD_CERTS", value_name = "DIR")]
     pub etcd_certs: Option<PathBuf>,
+    // Keeps whoever is on the network's path from reading or replacing blocks. Off because a fetch then takes
+    // 1.15 CPU s/GB instead of 0.36: journal/security.md. Turn it on unless you trust that path. Only the
+    // cost was measured.
     /// Encrypts blocks and weights between nodes too, which costs CPU time. Messages always are, given --certs
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ENCRYPT_PAYLOADS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub encrypt_payloads: Option<String>,
+    // Saves making certificates, and their cost of 6 to 9% of `p99_ms` on `harbor`: journal/security.md. Off
+    // because whoever reaches the port can then do anything. Turn it on only for trials on a closed network.
     /// Listens beyond loopback without certificates, so that whoever reaches the port can do anything
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_INSECURE", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub insecure: Option<String>,
+    // Lets tests cut links without a firewall. Off because a caller could then partition a real cluster. Turn
+    // it on only in tests. No gain was measured, and no journal entry covers it.
     /// Lets engines inject partitions. For tests only
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ALLOW_FAULTS", value_name = "BOOL")]
@@ -191,20 +232,32 @@ pub struct Settings {
     #[serde(deserialize_with = "text")]
     pub allow_faults: Option<String>,
 
+    // Gives probes, Prometheus and people a view of the node. Off because anybody who reaches the port may
+    // ask. Set it in production. The gain was not measured. One viewer of 400 nodes took 22 ms/s of the
+    // control thread, against 1.0 with none: journal/looking-at-a-cluster.md.
     /// Where to serve metrics, health, the read-only API and the live page [default: nowhere]
     #[arg(help_heading = "Monitoring")]
     #[arg(long, env = "TENSORKEEL_HTTP", value_name = "IP:PORT")]
     pub http: Option<String>,
+    // Lets other machines see the page and the API. Off because those name sessions:
+    // journal/looking-at-a-cluster.md. Turn it on for a trusted network, or with a token and HTTPS. No gain
+    // was measured.
     /// Shows the page and the API, with the names of sessions, to anybody who can connect [default: only to localhost]
     #[arg(help_heading = "Monitoring")]
     #[arg(long, env = "TENSORKEEL_HTTP_PUBLIC", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
     #[serde(deserialize_with = "text")]
     pub http_public: Option<String>,
+    // Hides the token and the names of sessions from the network. Off because it needs certificates, and
+    // probes that speak HTTPS. Set it with a token or a public page (docs/security.md). No gain was measured.
+    // The journal has only a bug of it: journal/bug-revocation-reported-but-not-applied.md.
     /// A directory like that of --certs, or that very one. With it, --http serves only HTTPS
     #[arg(help_heading = "Monitoring")]
     #[arg(long, env = "TENSORKEEL_HTTP_CERTS", value_name = "DIR")]
     pub http_certs: Option<PathBuf>,
+    // Keeps metrics, the page and the API from those who lack the token. Off because every scraper then needs
+    // it. Set it if strangers can reach the port (docs/security.md). No gain was measured, and no journal
+    // entry covers it.
     /// A file with a token that --http then requires for all but /healthz and /readyz
     #[arg(help_heading = "Monitoring")]
     #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]

@@ -35,6 +35,9 @@ impl Safeguard {
 
 #[cfg(feature = "safeguard-switches")]
 impl Safeguard {
+    // Shows that a test notices the loss of a rule, as it did for all eight:
+    // journal/bugs-found-by-reading.md. Unset because weights are lost or wrong without the rule. Set it only
+    // in such a test.
     /// Names the one that is off, as `Debug` does.
     pub const VARIABLE: &str = "TENSORKEEL_SAFEGUARD_OFF";
 

@@ -19,6 +19,9 @@ const MAX_WORKERS: usize = 8;
 pub(crate) struct Args {
     /// A trace, such as bench/generate.py writes, or - for standard input
     trace: PathBuf,
+    // `all` compares every byte of every answer. Off because the replayer shares its machine with the nodes
+    // (journal/replayer.md). Run it once for each published figure. Its cost was not measured;
+    // journal/final-measurements.md lists such runs, which found no wrong block.
     /// How much of each answer is compared after the clock has stopped
     #[arg(long, value_enum, default_value_t = Extent::New)]
     verify: Extent,
@@ -28,27 +31,44 @@ pub(crate) struct Args {
     /// How many threads make the engines' calls [default: half of the cores, up to 16]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
+    // Imitates an engine that cannot name a put's predecessor; turn it on to measure those. Off because vLLM
+    // and transformers can. It gains nothing: `workday` by keys and without disks had tails of 8,052 to 9,009
+    // ms with it, and 7,910 to 8,946 without (journal/one-store.md).
     /// Does not tell the layer which key a request's new ones follow
     #[arg(long)]
     no_after: bool,
+    // Imitates a router that is told of stops: the tail of `turns-rolling` was 54 to 240 ms, against 1,084
+    // (journal/rolling-restarts.md). Off because the usual rule tells the router of no fault. Turn it on to
+    // measure a planned restart.
     /// Redirects a host's turns from its SIGTERM until it is ready again [default: once it has been gone for 1 s]
     #[arg(long)]
     announce_stops: bool,
+    // Fewer misses in overload: 2% on `workday --load 2`, against 11 to 15%. Off because the longest call
+    // then took 13.3 s instead of 4.5: journal/second-round-benchmarks.md. Turn it on to measure engines that
+    // give no fetch limit.
     /// Waits for every block that exists, even if recomputing it would be quicker
     #[arg(long)]
     no_shedding: bool,
+    // Shows what sparing the drives costs: on `workday`, 9.1 MB/s cut wear from 1.03 to 0.40, and raised the
+    // tail from 511 to 5,650 ms (journal/disk-tier.md). Off for that cost. Set it to model drives that bear
+    // few writes.
     /// Limits what each host writes to its cache on disk, averaged over the long run
     #[arg(long, value_name = "BYTES_PER_S")]
     write_budget: Option<ByteSize>,
     /// Where to make the directory for disks and logs [default: the temporary directory]
     #[arg(long, value_name = "PATH")]
     dir: Option<PathBuf>,
+    // Runs the cluster as in production. Off because nodes have no certificates by default. They cost 6 to 9%
+    // of `p99_ms` on `harbor` (journal/security.md). Turn it on for figures that are to hold in production.
+    // Only that cost was measured.
     /// Gives the nodes and etcd certificates, as in production
     #[arg(long)]
     secure: bool,
     /// One more flag for every node, such as --node-arg=--lease=200ms. May be repeated
     #[arg(long = "node-arg", value_name = "FLAG", allow_hyphen_values = true)]
     node_args: Vec<String>,
+    // Keeps the logs for reading after a failure; turn it on to trace one. Off so that a run leaves nothing
+    // behind (journal/local-clusters.md). No gain was measured.
     /// Leaves the nodes' disks and logs behind
     #[arg(long)]
     keep_files: bool,

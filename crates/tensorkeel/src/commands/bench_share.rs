@@ -38,12 +38,18 @@ pub(crate) struct Args {
     /// The node's socket [default: that of this machine's node]
     #[arg(long, env = SOCKET_VARIABLE, value_name = "PATH")]
     socket: Option<PathBuf>,
+    // `all` compares every byte of every answer. Off because that takes processors from the node
+    // (journal/replayer.md). Run it once for each published figure. Its cost was not measured.
     /// How much of each answer is compared after the clock has stopped
     #[arg(long, value_enum, default_value_t = Extent::New)]
     verify: Extent,
+    // As in `bench`: turn it on to imitate engines that cannot name a put's predecessor. Off because vLLM and
+    // transformers can. It gained nothing on one machine (journal/one-store.md).
     /// Does not tell the layer which key a request's new ones follow
     #[arg(long)]
     no_after: bool,
+    // As in `bench`: fewer misses in overload, and off because calls then take longer. Turn it on for engines
+    // that give no fetch limit. The figures, from one machine, are in journal/second-round-benchmarks.md.
     /// Waits for every block that exists, even if recomputing it would be quicker
     #[arg(long)]
     no_shedding: bool,

@@ -20,6 +20,9 @@ pub(crate) struct Args {
     /// The names and addresses at which etcd's members are reached and from which they call each other, separated by commas
     #[arg(long, value_name = "HOST", value_delimiter = ',', default_value = "localhost,127.0.0.1")]
     etcd: Vec<String>,
+    // Lets one machine's key be revoked without the others' (journal/revoking-certificates.md). Off because
+    // each machine must then be named, and given its own files. Use it if you may have to shut one out. No
+    // gain was measured.
     /// Gives each of these machines a key of its own, in nodes/NAME, instead of one for all in node
     #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = file_name)]
     nodes: Vec<String>,

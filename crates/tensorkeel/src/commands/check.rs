@@ -22,12 +22,20 @@ pub(crate) struct Args {
     /// Multiplies the lengths of blocks and the nodes' memory and disks, which take at least 60 MiB in all at 1
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
     scale: u32,
+    // `snug` and `roomy` let the judge demand hits that `tight` excuses as evictions. Off because `tight`
+    // presses eviction harder. Use them after a change to migration or drains. The gain was not measured;
+    // journal/shedding.md has what `snug` found.
     /// How much memory there is for the load: tight; snug, where hosts leave only by plan; or roomy
     #[arg(long, default_value = "tight")]
     memory: Memory,
+    // Also judges the disk tier and its faults. Off because nodes have no such tier by default. Turn it on
+    // after a change to disks, drains or repair. The gain was not measured; journal/bugs-found-by-checking.md
+    // has the runs.
     /// Gives the nodes cache disks, and adds their faults: large, full or slow
     #[arg(long, value_name = "KIND")]
     disks: Option<Disks>,
+    // Makes the judge stricter about homes. Off because production runs that policy. Turn it on after a
+    // change to opens or moves. The gain was not measured; journal/bugs-found-by-checking.md has the runs.
     /// Turns the `memory` policy off, so that every change of a session's home must have a cause in the record
     #[arg(long)]
     no_migration: bool,
@@ -37,12 +45,17 @@ pub(crate) struct Args {
     /// Checks a saved record again, and starts nothing
     #[arg(long, value_name = "PATH", conflicts_with_all = ["seconds", "seed", "rate", "scale", "record"])]
     again: Option<PathBuf>,
+    // Also judges the promises over TLS. Off because nodes have no certificates by default. Turn it on after
+    // a change to the transport, and before a release. The gain was not measured;
+    // journal/bugs-found-by-checking.md has the runs.
     /// Gives the nodes and etcd certificates, as in production
     #[arg(long)]
     secure: bool,
     /// One more flag for every node, such as --node-arg=--lease=100ms. May be repeated
     #[arg(long = "node-arg", value_name = "FLAG", allow_hyphen_values = true)]
     node_args: Vec<String>,
+    // Keeps the logs for reading after a failure; turn it on to trace one. Off so that a run leaves nothing
+    // behind (journal/local-clusters.md). No gain was measured.
     /// Leaves the nodes' disks and logs behind
     #[arg(long)]
     keep_files: bool,

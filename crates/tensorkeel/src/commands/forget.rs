@@ -17,6 +17,9 @@ pub(crate) struct Args {
     /// The node's name. Make sure that its process has ended; one that is paused or cut off has not
     #[arg(value_parser = Name::new)]
     node: Name,
+    // Gets past a stranger that has the dead node's port. Off because the cluster takes a forget as proof of
+    // death. Use it only once you know that the process has ended (docs/runbook.md). No gain was measured,
+    // and no journal entry covers it.
     /// Forgets it even though something listens at its address
     #[arg(long)]
     force: bool,

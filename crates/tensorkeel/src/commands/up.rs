@@ -26,9 +26,14 @@ pub(crate) struct Args {
     /// The size of each node's arena
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     memory: ByteSize,
+    // Gives the nodes the disk tier, which cut the tail of `workday` from 9,030 to 511 ms
+    // (journal/disk-tier.md). Off because it takes space on a drive. Set it to try sessions that outgrow
+    // memory.
     /// The size of each node's cache on disk [default: none]
     #[arg(long, value_name = "SIZE")]
     disk: Option<ByteSize>,
+    // Imitates a real link, which loopback is not. Off because it only slows the cluster. Set it to try
+    // relays or rollouts. No gain was measured, only that the cap holds: journal/links-and-rates.md.
     /// Limits each node's traffic with its peers to this many bytes a second
     #[arg(long, value_name = "SIZE")]
     link_rate: Option<ByteSize>,
@@ -38,6 +43,9 @@ pub(crate) struct Args {
     /// How long a silent owner keeps its shards
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     lease: Option<Duration>,
+    // Runs the cluster as in production. Off because nodes have no certificates by default. They cost 6 to 9%
+    // of `p99_ms` on `harbor` (journal/security.md). Turn it on to rehearse a secured cluster. Only that cost
+    // was measured.
     /// Gives the nodes and etcd certificates, as in production
     #[arg(long)]
     secure: bool,
@@ -47,6 +55,8 @@ pub(crate) struct Args {
     /// Where to make the directory for disks and logs [default: the temporary directory]
     #[arg(long, value_name = "PATH")]
     dir: Option<PathBuf>,
+    // Keeps the logs for reading after a failure; turn it on to trace one. Off so that a run leaves nothing
+    // behind (journal/local-clusters.md). No gain was measured.
     /// Leaves that directory behind
     #[arg(long)]
     keep_files: bool,

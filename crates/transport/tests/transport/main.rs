@@ -74,6 +74,8 @@ impl Network {
         link_bytes_per_s: Option<u64>,
         advertised: Option<String>,
     ) -> Node {
+        // The variable runs these tests over verbs. Unset because that needs a device; `make test-rdma` sets
+        // it in guests. Their devices are emulated, so no gain was measured: journal/rdma.md.
         let rdma = std::env::var_os("TENSORKEEL_TEST_RDMA").map(|_| Rdma::open(&[]).unwrap());
         self.start_with(cluster, name, link_bytes_per_s, advertised, rdma)
     }

@@ -46,6 +46,9 @@ def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[
 def weights(config: Any) -> str | None:
     """The identity of the weights that were loaded, or `None` if their files have changed meanwhile."""
     model, load_format = config.model_config, config.load_config.load_format
+    # `weights` names the weights, and so saves hashing them. Off because a name that outlives its contents
+    # gives stale blocks (journal/engine-adapters.md). Set it if they come from no local file, and change it
+    # with the weights. The gain was not measured.
     if name := config.kv_transfer_config.kv_connector_extra_config.get("weights"):
         return str(name)
     if load_format not in _FORMATS_FROM_THE_FOLDER or model.model_weights:

@@ -30,6 +30,8 @@ struct Node {
 impl Node {
     fn start(name: &str, link_bytes_per_s: Option<u64>) -> Self {
         let store = Arena::new(32 << 20).unwrap();
+        // The variable runs these tests over verbs. Unset because that needs a device; `make test-rdma` sets
+        // it in guests. Their devices are emulated, so no gain was measured: journal/rdma.md.
         let rdma = std::env::var_os("TENSORKEEL_TEST_RDMA").map(|_| Rdma::open(&[]).unwrap());
         // SAFETY: the arena is new, and its clone keeps it mapped.
         rdma.iter().for_each(|rdma| unsafe { rdma.register(store.addresses(), store.clone()) }.unwrap());

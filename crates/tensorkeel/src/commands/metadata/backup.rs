@@ -24,15 +24,24 @@ pub(super) struct BackupArgs {
 pub(super) struct RestoreArgs {
     /// A file from `tensorkeel metadata backup`
     file: PathBuf,
+    // Restores into an etcd that is not empty. Off because it discards that etcd's cluster. Use it after etcd
+    // has gone backwards, or was started from its own snapshot (docs/runbook.md). No gain was measured. The
+    // design is in journal/restoring-the-catalog.md.
     /// Discards the cluster that etcd holds, if it holds one
     #[arg(long)]
     replace: bool,
+    // Gets past a stranger that has a member's port, as in journal/bug-recorded-backup-names-live-ports.md.
+    // Off because a node that still runs would go on serving its engines (journal/restoring-the-catalog.md).
+    // Use it only once every node has stopped. No gain was measured.
     /// Goes ahead even though something listens at a member's address
     #[arg(long)]
     force: bool,
     /// The new generation starts to serve once this many hosts have joined [default: as at the cluster's start]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     initial_hosts: Option<u32>,
+    // Gets past an earlier restore of which no note is left. Off because a restore otherwise finds its
+    // generation itself. Give it only when a node refuses the catalog and names the number:
+    // journal/living-without-a-clock.md. No gain was measured.
     /// Begins a generation later than this one, which a node names if it refuses the restored catalog
     #[arg(long, value_name = "NUMBER")]
     after_generation: Option<u32>,
