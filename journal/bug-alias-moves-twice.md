@@ -3,6 +3,8 @@
 **How it showed.** A call's write landed, and its answer was slow or lost. Another caller changed the same thing back. The request's repeat was then answered with that later record,
 so the call took its write for lost and made it again. Readers saw the first value, the second and the first.
 
+**Found by.** The independent audit of saved weights, by reading.
+
 **Cause.** Success was judged by the record as it stood, which says nothing about a write that another has followed.
 
 **Fix.** Such a write also leaves a receipt, in a ring of 64 keys for each model and one for the rules, and the same transaction reads it. If 64 changes have followed, the call is `Unconfirmed`.

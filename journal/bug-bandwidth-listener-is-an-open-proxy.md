@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger named any address as its own, and asked to be relayed to itself. So it read a secured node's API, which is served only to localhost.
 
+**Found by.** The independent audit of security.
+
 **Cause.** The command started a whole transport, without certificates.
 
 **Fix.** Its listener accepts only streams, and refuses links and relays.

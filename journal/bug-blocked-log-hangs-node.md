@@ -2,6 +2,8 @@
 
 **How it showed.** The log's reader stalled and etcd died. The control thread blocked on its warning, and local copies stopped serving.
 
+**Found by.** The independent audit of security.
+
 **Cause.** Each thread wrote its own lines to standard error.
 
 **Fix.** A node and the picker put lines in a queue of 1 MiB, which a thread writes. What does not fit is dropped and counted. An exit or a panic waits a second for the queue. So does the error that `--json` prints, since standard output often has the same reader.

@@ -3,6 +3,8 @@
 **How it showed.** A `drop` or an `expire` was sent to a paused node and cancelled. Another host then made a session. The node resumed, and freed that one or gave it the lifetime.
 In the same way a cancelled `delete_version` deleted a version whose publish had since been acknowledged again, and a cancelled `alias` removed a later alias.
 
+**Found by.** Not recorded.
+
 **Cause.** As for [a free](bug-cancelled-free-hits-later-session.md): the node chose what to hit only when it ran the call, and nothing but the deadline stopped it.
 
 **Fix.** The caller takes two steps, of which the first only looks. A retention names the session's incarnation, and an edit of the catalog names the generation of the model's record.

@@ -2,6 +2,8 @@
 
 **How it showed.** A free was sent to a paused node and cancelled. Another host made the session anew. The node resumed and freed that one.
 
+**Found by.** The independent audit of the client. Also the independent audit of the directory and sessions.
+
 **Cause.** The node learned which incarnation to free only when it ran the call, and nothing but the call's deadline stopped it.
 
 **Fix.** The engine takes both steps. It asks for the incarnation, and then frees exactly that. So what is freed existed before the call ended, whatever any clock says.

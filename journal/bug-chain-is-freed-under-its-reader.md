@@ -2,6 +2,8 @@
 
 **How it showed.** Host 0 put a prompt, host 1 read it ten times a second, and host 0 evicted it. A second later no host found it, and a put replaced it.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** `sessions::upkeep` asked only the holders that the home's copy knew, which dated from its last open. It asked eight at most, about one chunk, and took no answer for "I lack it".
 
 **Fix.** `sessions::census` asks every holder about every own chunk, and then asks the directory for holders that are new, until there are none. Only a "no" or a proved death counts as lacking. The owner's sweep for orphans likewise checks that the holders have not changed while it asked.

@@ -2,6 +2,8 @@
 
 **Seen:** on a node full of idle sessions, four engines opened 160 MiB at once, and three got `Full`. One after the other, all succeeded.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** `Holds::hold` worked out which shards were absent and then waited for memory, so each caller reserved the whole version.
 
 **Fix:** a caller waits, until its deadline, while another is reserving memory for any of its shards. Only then does it work out what is absent. Callers with other shards do not wait.

@@ -3,6 +3,8 @@
 **How it showed.** An append over equal blocks was a `Conflict` while their bytes were on another host or on disk. So was a fork onto a child with the same blocks in other chunks.
 A superseded handle got `ValueError` instead of `Moved` at the end of its unconfirmed append.
 
+**Found by.** The independent audit of the client. Also the independent audit of the directory and sessions.
+
 **Cause.** The directory compares whole chunks, and the node compared only resident blocks, and only for appends. It checked the position before the handle.
 
 **Fix.** `sessions::comparing` decides by chunk ids where it can, and otherwise by manifests from memory, peers or drives. If one cannot be had, the call is a `Miss`.

@@ -2,6 +2,8 @@
 
 **Seen:** a holder lost its disk and ended just after each join. After ten times `repair_after` there was one copy.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** silence was timed for each process, so each incarnation had a fresh grace. A restarted holder was always chosen first, and its silence excused.
 
 **Fix:** `Partners` holds a failure against the node until it gives a receipt, and `Hosts::repair` tries such nodes last, the longest ago first. A listed holder is spared that for `repair_after`

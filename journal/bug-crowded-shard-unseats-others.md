@@ -2,6 +2,8 @@
 
 **How it showed.** A shard with a million sessions took 15 s to take over, in an unoptimised build. The other shards changed hands about six times each meanwhile.
 
+**Found by.** Not recorded.
+
 **Cause.** Several steps passed over all its sessions at once, on the control thread, which outlasted the node's leases: the search for strangers at each staging, the first change after a clone of the state,
 the freeing of a state, and the sweeps for orphans, links and keys on disk. The [three copies](bug-large-shard-takeover-takes-seconds.md) added their load.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Storing a ctypes array, or a buffer without dimensions, raised `BufferError`.
 
+**Found by.** The independent audit of the client saw it once, and that of chains and keys reproduced it.
+
 **Cause.** PyO3 refuses a buffer that gives no strides or no shape.
 
 **Fix.** Such an object is taken through a `memoryview` that is cast to bytes, or else copied.

@@ -2,6 +2,8 @@
 
 **How it showed.** 130 s after a truncate, or after the free of a forked parent, all 14 private blocks were still in the cache's files.
 
+**Found by.** The independent audit of known defects and the checkers' excuses. Also that of disks, drains and memory, by reading.
+
 **Cause.** Holders keep fragments by chunk, and a session may list only the first blocks of one.
 
 **Fix.** If a truncate, an overlapping append or a fork ends inside a chunk that has a stripe, the node copies the blocks that stay to a new chunk. It fetches them if need be.

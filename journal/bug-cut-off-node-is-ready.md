@@ -2,6 +2,8 @@
 
 **How it showed.** A node that was cut off from its peers, but not from etcd, failed every open. `/readyz` gave 200 and `doctor` passed.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause.** Readiness looked at the backups of the node's own shards, and the others had taken those.
 
 **Fix.** `Situation::is_isolated`: a node is not ready if it hears no other host and may not be alone. Nor is it if it owns no shard, and hears none of

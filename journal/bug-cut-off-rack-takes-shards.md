@@ -2,6 +2,8 @@
 
 **How it showed.** One of three racks was cut off from the others, but not from etcd. It kept up to 8 of 36 shards, and the healthy hosts' opens of those failed.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause.** Its nodes regrouped with each other at once, and so raced the healthy racks for each swap.
 
 **Fix.** A node that hears no other rack, while there are at least two others, starts no takeover or regrouping for 10 leases.

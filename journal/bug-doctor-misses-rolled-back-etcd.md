@@ -2,6 +2,8 @@
 
 **How it showed.** Its etcd had gone backwards, or its port was taken.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause.** The doctor compared only the cluster's id with the watermark, and never tried the ports.
 
 **Fix.** It makes the checks of a joining node without writing anything, and looks for a recorded refusal. Unless the node runs, it binds each of its ports for a moment.

@@ -2,6 +2,8 @@
 
 **How it showed.** After drains that were undone, one host's SIGTERM cost misses.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** With no other host free, a drain doubles fragments, and holders that drained together chose the same heir. Nothing spread them again, since repair counted fragments and not hosts.
 
 **Fix.** A drain asks all of the stripe's members, and chooses the heir that `Placement` gives its fragment. An undo makes the holders [compare](bug-growth-loses-sessions-on-disk.md), which moves doubles and drops duplicates.

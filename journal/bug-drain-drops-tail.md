@@ -2,6 +2,8 @@
 
 **How it showed.** A move had evicted a session's head, which was on disk, and the write budget had left its tail out. After a drain or a SIGTERM most of the tail was missed.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** A handoff promised only the resident prefix, here none, and its target stopped waiting at the first absent chunk.
 
 **Fix.** That of [the same bug for chains](bug-drain-leaves-put-blocks-behind.md): a handoff names its holes, and the target must have had every other chunk.

@@ -2,6 +2,8 @@
 
 **How it showed.** With drives 87% full, a drain ended well and an eighth of all blocks were missed after it.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** A handover was an ordinary write, for which a holder evicts. And ordinary writes made a full holder evict while another host, such as one that had been drained, was empty.
 
 **Fix.** A handover evicts nothing, and needs the heir's drives to be under 94% full. Above that it would only use up what was evicted for the next writes, which would evict again.

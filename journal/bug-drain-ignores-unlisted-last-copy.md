@@ -2,6 +2,8 @@
 
 **Seen:** after a restore from a backup that named earlier hosts, both real holders were "drained" within 0.1 s. Stopping them lost the version.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** the tally and its confirmation counted only placement groups whose records list the node.
 
 **Fix:** both count every placement group of a saved version of which the disk has a blob. A surplus copy ceases to count when it is deleted, after two others have vouched for theirs.

@@ -2,6 +2,8 @@
 
 **How it showed.** The draining node stalled for 1.2 s. The command said that it was safe to stop, and all 320 blocks were missed afterwards.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** The target counted a chain's chunks as arrived whether or not they had, because a chain may list chunks that nobody has.
 
 **Fix.** A `Handoff` names the chunks that its sender lacks. The target must have had every other one, or the move fails and is tried again. The sender keeps its copy if one of those holes has been filled meanwhile. A rotten chunk would hold that up for ever, so a receiver of wrong bytes now has their source verify the chunk.

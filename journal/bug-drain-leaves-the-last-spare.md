@@ -2,6 +2,8 @@
 
 **How it showed.** A host had read a session or a prompt. The home died, or evicted it. The reader was drained and stopped, and all of it was missed.
 
+**Found by.** The independent audit of known defects and the checkers' excuses, by reading.
+
 **Cause.** A drain took every spare for a duplicate.
 
 **Fix.** It asks a few holders that stay, and then the home, whether one has each chunk that the spare has only in memory. If none does, the spare is handed over like a former home's copy. It is a spare on its next host too.

@@ -2,6 +2,8 @@
 
 **How it showed.** A node was killed once it was drained, and the chunks in its write queue never reached a drive. The command also gave up if the node stalled for 2 s.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** `Remains` did not count the write queue or open forks. The command took any call without an answer for a failure.
 
 **Fix.** `Remains` has `unwritten_chunks`. The command asks again until `--stall-timeout`.

@@ -2,6 +2,8 @@
 
 **How it showed.** Only one host could open its cache folder. Its drain succeeded, and its sessions were missed.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** With nobody who could ever take a fragment, the drain counted it as passed on, so that it could end.
 
 **Fix.** The fragment stays, and the drain says that no host that stays has drives. [`drain --evict`](bug-drain-full-drives.md) gives it up.

@@ -2,6 +2,8 @@
 
 **How it showed.** A node started while one cache drive did not answer. It used none of its drives, reported no trouble, and could not be drained.
 
+**Found by.** The independent audit of disks, drains and memory, by reading.
+
 **Cause.** Opening waited for every drive.
 
 **Fix.** It waits for a drive only while that ends operations. After 5 s without one it goes on, and the drive counts as failed and hung, so the other hosts make its fragments again.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every write to any drive failed. A session that was appended then was lost with its home.
 
+**Found by.** Not recorded.
+
 **Cause.** Standby copies were turned on only where no drive had opened.
 
 **Fix.** A node offers its sessions to standbys while all its drives count as failed. That is not enough: a failed drive counts as good between its tries,

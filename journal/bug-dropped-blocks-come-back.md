@@ -2,6 +2,8 @@
 
 **How it showed.** A host that had missed a drop put what followed a dropped prompt. From then on every host found the prompt again.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** A new chain inherited whatever the local copy of its predecessor listed, without asking the directory, or even after that had said that it was gone.
 
 **Fix.** A put reads its predecessor's record before it creates a chain, and inherits only the chunks that this lists. If there is no answer within a second, it inherits nothing. A put that overlaps a drop needed [another fix](bug-put-during-a-drop-keeps-the-prompt.md).

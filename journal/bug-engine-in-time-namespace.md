@@ -2,6 +2,8 @@
 
 **How it showed.** With its clock behind, each of its calls had "expired before the node could start it". With its clock ahead, a free that had timed out freed a later session.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** A deadline is an absolute time of `CLOCK_MONOTONIC`, which a time namespace shifts.
 
 **Fix.** Both sides take the offset in `/proc/self/timens_offsets` out. A free [no longer depends on its deadline](bug-cancelled-free-hits-later-session.md) either.

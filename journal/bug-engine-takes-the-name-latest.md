@@ -2,6 +2,8 @@
 
 **How it showed.** A user who may not set aliases published a version called `latest`. Default loads got it, and after its deletion nobody could make the alias.
 
+**Found by.** The independent audit of security.
+
 **Cause.** A version's name is spent for ever, and this one was not reserved.
 
 **Fix.** No new version can have that name.

@@ -2,6 +2,8 @@
 
 **How it showed.** A key was put, and its shard lost its quorum. A turn that had fallen back appended other bytes for that key. Afterwards hosts gave different bytes for it.
 
+**Found by.** The outside check of the promises.
+
 **Cause.** When the first key's shard was down, the turn put all of its blocks behind another key. The first key was thus stored without a claim.
 
 **Fix.** The turn no longer reorders its blocks. Only the first key's shard knows whether that key is taken, so no way of storing it meanwhile is safe.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one busy connection dropped without a word, a read from a ready holder waited for 30 s.
 
+**Found by.** Not recorded.
+
 **Cause.** Only streams that had been idle for a second were probed. The link's pings vouched for the source meanwhile.
 
 **Fix.** A read that has waited for half a second turns on TCP's keepalive. It fails with `ConnectionReset` once the peer's kernel has been

@@ -2,6 +2,8 @@
 
 **How it showed.** With idle connections dropped without a word, a read from a ready holder was `Unavailable` after 30 s.
 
+**Found by.** The independent audit of security.
+
 **Cause.** A pooled stream was used unchecked, and the link's pings vouched for the source.
 
 **Fix.** A pooled stream that has been silent for over a second must answer a TCP keepalive probe within 240 ms. Otherwise the pooled

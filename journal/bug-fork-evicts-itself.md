@@ -2,6 +2,8 @@
 
 **How it showed.** A fork filled three quarters of memory, and its parent was read. An append that should have got `Full` evicted blocks that the two shared.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** A reservation spared the chunks that its session had used last. A chunk remembers only one user.
 
 **Fix.** A claim also names the chunks of its session that others refer to or have used last. Pinning them instead would have kept them from being compacted. Evictions for a quota go by the same claim.

@@ -2,6 +2,8 @@
 
 **How it showed.** On Python 3.11, one thread's large appends timed out while another forked. Now and then a child never returned from `os.fork()`.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** A copying thread dropped the last reference to the caller's buffers, for which it made a Python thread state. The child inherited the lock that this takes.
 
 **Fix.** The runtime's threads queue such buffers, and the process's next call releases them.

@@ -2,6 +2,8 @@
 
 **Seen:** a fork committed, and its reply was lost. Another host freed the child. Then the shard was lost, and the child was there again.
 
+**Found by.** The simulator, with seed 1092131. The independent audit of known defects reproduced it on real processes.
+
 **Cause:** the requester sent its open requests to each new owner. A new generation has no receipts, so it executed the write again. Opens and puts had the same gap.
 
 **Fix:** a write remembers the first generation whose owner it may have reached. A later one is sent its cancellation, and the caller gets `Unconfirmed`.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, with two racks. A large shard was taken over, or adopted by a host in its owner's rack, and acknowledged an append. The new owner's rack lost power, and the shard began again empty.
 
+**Found by.** The simulator.
+
 **Cause.** [To spare a copy](bug-large-shard-takeover-takes-seconds.md), a successor kept a former member as its second backup, even one in its own rack. The only member elsewhere was bare.
 That lasted for a copy and a second handover, and so for any outage of etcd that began meanwhile.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After a free, any host still got the blocks of a fallen-back turn, a hybrid's checkpoints, and the prompt's tokens in `tokens/NAMESPACE`.
 
+**Found by.** The documents already admitted it. The independent audit of known defects reproduced it.
+
 **Cause.** These are put by key, and nothing led from the session to their chains.
 
 **Fix.** Such a put names its session, and gets a chain of its own whose record is *attached* to that session. A link at a made-up key in the session's slot leads to the chain,

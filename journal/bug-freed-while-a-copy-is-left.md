@@ -2,6 +2,8 @@
 
 **How it showed.** A session was prefetched to host 1, which read it every second. Its home evicted it, and freed it two minutes later.
 
+**Found by.** The independent audit of the directory and sessions.
+
 **Cause.** The home never learns of readers, and asked only the holders of its last open.
 
 **Fix.** That of [the same bug for chains](bug-chain-is-freed-under-its-reader.md): every holder in the directory's record must deny having any of it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A reservation of nearly the whole arena was refused, although nothing was pinned.
 
+**Found by.** `tensorkeel check`, with seed 18014. The independent audit of known defects reproduced it.
+
 **Cause.** A chunk's padding was not counted among what evicting it would free.
 
 **Fix.** Residency counts each chunk's footprint, padding included.

@@ -2,6 +2,8 @@
 
 **How it showed.** While views pinned a host's memory, a resolve by keys missed blocks that a running host had. Its engine then recomputed them, and put them in vain.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** A search took `Full` for any other failure of a fetch, from a chain and from a session.
 
 **Fix.** It tries again for up to 4 s from its last progress, or half of its time, and then answers `Full`, as a session's resolve does.

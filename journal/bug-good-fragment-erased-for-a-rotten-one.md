@@ -2,6 +2,8 @@
 
 **How it showed.** A host came back with a file that had rotted. Its stand-in erased the copies that it had been given, and the loss of one more host was a miss.
 
+**Found by.** Not recorded.
+
 **Cause.** A holder took another's word that it had a fragment. That word comes from the index, and rot shows only in a read.
 A drain did the same, and an heir acknowledged a handover of what it had already without writing or reading it.
 For that reason a drain also stalled for good if its only heir had the fragment on an idle drive whose last write had failed: only an operation that succeeds ends the doubt.

@@ -2,6 +2,8 @@
 
 **How it showed.** After 24 hosts had joined 4, half of the sessions on disk were missed. Two minutes later they were freed.
 
+**Found by.** The independent audit of the directory and sessions.
+
 **Cause.** Fragments were sought only on the next 16 members of the ring, and nothing moved when members joined.
 
 **Fix.** Before a chunk is missed or taken for lost, every member is asked. And holders compare where fragments are with where a writer would put them now (`Placement`):

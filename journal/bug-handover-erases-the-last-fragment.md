@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, in three ways, each then shown by a test.
 
+**Found by.** Reading the code. Who read it is not recorded.
+
 **Cause.** A drain erased a fragment whose read had taken 10 s, also if turns or a pause of the node had held it up.
 A holder acknowledged a handover of a fragment that it had and was about to erase, as when one drain is undone and the heir's begins. Both then erased it.
 And a holder erased its copy because another listed one, on a drive that gave only errors.

@@ -4,6 +4,8 @@ This is open. No change was attempted, for the reasons below.
 
 **How it shows.** etcd stops between the seal and the swap of a planned handover. The shard then answers nothing until etcd is back, although no node has failed.
 
+**Found by.** `tensorkeel check`, with seed 21115. The independent audit of known defects reproduced it.
+
 **Cause.** The swap is the moment of issue, and its outcome is unknown. Nodes that cannot reach etcd see the same in three worlds: the swap has landed, it will land later, or somebody else's will.
 
 **Why nothing can serve meanwhile.**

@@ -2,6 +2,8 @@
 
 **How it showed.** The fragments of a dead host that owned no shard were never made again, and the next death cost sessions.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause.** Silence was known only as `Topology::is_deposed`.
 
 **Fix.** Holders ping the nearest members of their stripes each second. One that misses two pings is away.

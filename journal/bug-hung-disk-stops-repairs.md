@@ -2,6 +2,8 @@
 
 **Seen:** a holder's disk hung while its node ran on. Its copy still counted. A healthy host that asked it for a receipt never repaired anything again, and its own engines could not load the version.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** pings did not depend on the disk. A wait for a placement group's lock was reported as progress. A repairer waited for all its jobs before it did anything else. A load from the own disk had no timeout.
 
 **Fix:** `disk::calls` times every call to the file system, and each holder probes its disk with its pings. After 10 to 20 s in one call the node fails pings and refuses orders, and its drain does not wait for

@@ -2,6 +2,8 @@
 
 **How it showed.** A cache drive stopped answering. Within seconds its node served nothing, not even from memory, reported no trouble, and could not be drained.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** Each read of the drive kept one of the threads that all services share. A drive was judged only by operations that had returned.
 
 **Fix.** A drive has at most 16 operations under way. While one is older than 5 s the drive counts as failed, and all others fail, also those that were waiting.

@@ -2,6 +2,8 @@
 
 **How it showed.** Ctrl-C came during an append that was answered a moment later. The call raised, and repeating it added the blocks again.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** Signals were looked for only after 50 ms without a result. The call advanced its handle, and Python raised on its return.
 
 **Fix.** A change leaves its handle alone until the binding has looked for signals. If Python raises between that and the method's return, the handle gets its former length back.

@@ -2,6 +2,8 @@
 
 **How it showed.** `check` passed while known bugs were there, and the judge accepted doctored records that it should have rejected.
 
+**Found by.** The independent audit of known defects and the checkers' excuses.
+
 | cause | fix | test in `doctored.rs` |
 |---|---|---|
 | A handover that had ended 1.5 s before an outage of etcd excused all of it | Its token must be seen no more than 0.1 s before the outage | `a_handover_that_ended_before_an_outage_of_etcd_excuses_no_fallback` |

@@ -2,6 +2,8 @@
 
 **How it showed.** A session on the drives was truncated inside a chunk, and its home was killed just after. Blocks that would have outlasted any one host were missed.
 
+**Found by.** Not recorded.
+
 **Cause.** Such a call [lists a copy](bug-cut-blocks-stay-on-disk.md) of the blocks that stay. That lingered in one host's memory for 1 s, or 1.5 s for a fork.
 A truncate also chose the copy's stripe as for new blocks. So a home without drives took those blocks off the drives for good.
 

@@ -2,6 +2,8 @@
 
 **Seen:** with 2 million chunks a shard, or 200,000 at 1 Gbit/s, a takeover took 20 to 60 s and a hundred epochs. Groups lost their backups, and one crash then lost shards. Beyond 256 MiB a shard was never taken over.
 
+**Found by.** The independent audit of the directory and sessions. Also the independent audit of security.
+
 **Cause:** a state was one message, sent again with each repeated seal or stage, on the link that carries the heartbeats. Live backups seemed silent and were replaced, which sent it again. Nothing bounded a shard.
 
 **Fix:** `directory::transfers` sends it once, in pieces of about 64 KiB and 16 at a time, and each piece counts as a heartbeat. While it travels, the successor's timeouts stand still, and the old group neither replaces it nor serves a rival.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a million chunks in each of a host's shards, at 1 Gbit/s, they answered seconds after its death. Half a second is promised.
 
+**Found by.** Not recorded.
+
 **Cause.** Three copies of the state travelled between the seal and the swap, although both backups had nearly all of it.
 
 **Fix.** For a state of over about 1 MB, each replica keeps its last entries (`directory::tail`). A seal and a stage carry only those that the receiver lacks.

@@ -2,6 +2,8 @@
 
 **How it showed.** A delete's transaction was held on the wire. The version was published again, which was acknowledged. Then the transaction arrived, and the version and its files were gone.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause.** A publish of what is saved already wrote nothing to the model's record, so the delete's comparison still held. Aliases, quotas and switches had the same gap.
 
 **Fix.** A commit, an alias call or a change of the rules that is in effect already rewrites its record once. A delete or an alias call also writes only on a reading from before its deadline.

@@ -3,6 +3,8 @@
 **How it showed.** A node refused an old etcd, but could not write that into it. etcd's latest state came back, the node wrote its refusal there, and all nodes refused it until a restore.
 After a first fix, that node still refused it alone. It also still spoilt it if the newest record that it had read was deleted since, or if it had met an old store with a higher revision while it ran.
 
+**Found by.** Not recorded.
+
 **Cause.** A node could not tell the two histories apart. And it kept the revision of an answer even if that answer made it refuse the store.
 
 **Fix.** [Signatures](bug-rollback-without-a-witness.md) tell them apart, so a node accepts a store that has its latest one. The write of a refusal is conditional on the lack of it, so a late repeat spoils nothing.

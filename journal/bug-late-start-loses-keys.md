@@ -2,6 +2,8 @@
 
 **How it showed.** After a stop of the whole cluster, two of five hosts started 20 s late. A quarter of the keys were still missed alone a minute later.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** The duty to read lost hints from the drives stayed with a node, while the `shards` policy moved the chains to owners that had no such duty.
 A round also rested four times as long as it had waited for the late hosts, and tried an unreadable chunk only twice.
 

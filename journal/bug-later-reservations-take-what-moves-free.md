@@ -2,6 +2,8 @@
 
 **How it showed.** A large reservation waited for sessions to move. Small ones took each piece as it came free, and after 4 s the large one evicted only copies although a peer was empty.
 
+**Found by.** The journal already admitted it, in [shedding and admission](shedding.md). Who first saw it is not recorded.
+
 **Cause.** Later reservations gave way only to one that waited for compaction.
 
 **Fix.** They also give way to a larger one that has waited for a migration for 1 s, as long as sessions are moving. They go on once nothing moves, since their own views may keep sessions here.

@@ -4,6 +4,8 @@
 
 **How it shows.** A session with a lifetime of 3 s is served from disk 12 s after its home was killed. It goes only once that has restarted or is forgotten.
 
+**Found by.** Not recorded.
+
 **Cause.** Only the home knows when it last used a session. A local resolve and a view send no message.
 
 **Why nothing can cure it.** Take two runs. In one the home dies. In the other a firewall cuts it off at the same moment, and its engine holds a view for an hour.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a stop of the whole cluster, a session was served from disk long after its lifetime. The same reproducer shows that [a view did not count as use](bug-lifetime-ignores-a-view.md).
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** The owner looked at the session of a dead home only after `forget_lost_after`.
 
 **Fix.** It looks at the end of the lifetime, if that is sooner. The time counts from when the owner first sees that the home is dead.

@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault, listings during splits gave 293 of 300 sessions, or 125 of 120. A namespace's drop freed 118 of 120 and succeeded.
 
+**Found by.** Not recorded.
+
 **Cause.** A node learns the parts of a split one by one. With only the lower one, its shards leave a gap, for which nobody was asked. With only an upper one, they overlap the old whole, and those slots were asked for twice.
 
 **Fix.** `Topology::spans` cuts all slots at the start of each known shard, so each is in one span. Listings, drops and a drop's search for branched chains go by those, and wait for a shard that they do not know yet.

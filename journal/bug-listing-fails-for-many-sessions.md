@@ -2,6 +2,8 @@
 
 **How it showed.** Listing 36,000 sessions with long names raised "ask for less", which a caller could not do.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** The whole list went into one answer, which has at most 32 MiB. Each owner's share likewise went into one message, also for a namespace's drop.
 
 **Fix.** An answer has about 4 MiB, which the shards share. For each shard that has more it names a range of slots and the last session given, and the client asks for those in turn.

@@ -2,6 +2,8 @@
 
 **How it showed.** A request with an adapter got the plain model's objects from another host. After a release, a server kept the old identity, or gave the new one to an old engine.
 
+**Found by.** The independent audit of the engines' adapters, by reading, for the adapters. Who found the rest is not recorded.
+
 **Cause.** The server sees only a hash of tokens, a path and a salt. It hashed the files at that path, which say nothing of what an engine has loaded.
 
 **Fix.** The plugin for vLLM adds the loaded weights to the model's name, and gives a salt of their own to requests with an adapter, and to all after a reset of the connector. The server reads no files. It shares nothing of an engine without the plugin, unless `weights` and `no_lora` say what that would have said.

@@ -2,6 +2,8 @@
 
 **How it showed.** A folder with `checkpoint-500/`, or with a shard that its index does not name, loaded as the older model, in vLLM and in transformers.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** Both took the union of all `.safetensors` at any depth, in which the first by name counts.
 
 **Fix.** Each chooses shards as its engine does, honouring the index, `subfolder` and `variant`, and opens only those. Two that differ in a tensor are refused.

@@ -3,6 +3,8 @@
 **Seen:** an owner was cut off from its peers but not from etcd, for as little as 0.8 s, or a firewall rejected its connections. It issued groups without backups.
 Its next crash lost its shards, although both former backups had never stopped.
 
+**Found by.** The independent audit of known defects and the checkers' excuses. Also the independent audit of the directory and sessions, and the outside check of the promises.
+
 **Cause:** whether a node could do without a backup was judged by what it heard. A refused connection counted as a process that had ended, and nodes were counted instead of hosts.
 
 **Fix:** only the members' records count (`group::may_be_alone`). On more than two host labels nothing is staged without a backup, unless every member on another host drains.

@@ -2,6 +2,8 @@
 
 **How it showed.** 3,000 sessions on one host had each written one prompt. 64 calls of `prefix_len` from another host cost it all of its shards, and most missed the prompt.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** `local_matches` compared every session in full, for each question, inside the link's handler.
 
 **Fix.** A session is compared in full only if one key shows that it can be among the best three, so the answer is the same.

@@ -2,6 +2,8 @@
 
 **How it showed.** etcd answered in 0.3 s, and one lookup timed out. All later ones were answered from memory, and `tensorkeel rollout` deployed a deleted version without a word.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause.** After a failure a lookup waited only 250 ms, and so failed again. A rollout and a checkout dropped the mark `stale`.
 
 **Fix.** Every lookup gives each of etcd's answers the promised 2 s. A probe in the background would have left a window after each outage. The node, `rollout` and the loaders warn of an answer from memory.

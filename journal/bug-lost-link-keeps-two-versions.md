@@ -2,6 +2,8 @@
 
 **How it showed.** A put continued a conversation, and the shard of its first key was lost. A put on another host won that key, and the first host served its own version for good.
 
+**Found by.** Not recorded.
+
 **Cause.** Only the link, in that shard, said whose the key was. The chain lived on in another shard, and nothing told its holders.
 
 **Fix.** `prefixes::relinking`: a node that hears of a shard's new generation claims the first keys of its chains' chunks there again. If another chain has one by then, with another chunk, the node gives its own up, and those of the same put that follow. Heirs do likewise.

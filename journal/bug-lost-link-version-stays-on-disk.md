@@ -2,6 +2,8 @@
 
 **How it showed.** The shard of a put's first key was lost while its chain's holders were dead. Another put won the key. A host that followed the earlier conversation read the earlier version from the drives, and served it for good.
 
+**Found by.** Not recorded.
+
 **Cause.** Only nodes that held the chain when they heard of the loss [claimed its keys again](bug-lost-link-keeps-two-versions.md). Nothing in the chain's record told a later reader that a link was missing.
 
 **Fix.** A put's first chunk is listed with the generation in which it won its key (`ChunkRef::claimed_in`). If that shard has a later one, a search or a put asks it before it takes the chunk. It claims the key if nobody has, and gives the chunk up if another version has won.

@@ -2,6 +2,8 @@
 
 **Seen:** four hosts held a million empty sessions, in an unoptimised build on a busy machine. After one host's restart, the shards changed hands about ten times a second, and that did not end.
 
+**Found by.** Not recorded.
+
 **Cause:** for each new configuration of any shard, every node hashed the names of all its copies in one go, to find those of that shard. A few such passes outlasted a lease, which caused the next configurations.
 
 **Fix:** the shards are noted, and one task makes one pass for all that have gathered. It lets other tasks run after each 1,024 copies (`upkeep::walk`), and so does the periodic sweep.

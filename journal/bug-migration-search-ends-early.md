@@ -2,6 +2,8 @@
 
 **How it showed.** With a quarter of a host's memory pinned by views, it evicted idle sessions although two other hosts had nothing. A host that had lately lost a sixteenth of its memory also evicted instead of compacting.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** The search for sessions to move ended once it had seen a quarter of the memory, whether or not those sessions could move. A node that overflowed never compacted.
 
 **Fix.** Only sessions that may move count towards that limit. A node that overflows still compacts while far more is free than is asked for.

@@ -2,6 +2,8 @@
 
 **How it showed.** An engine put blocks under the versions of others. Honest puts of those keys on other hosts were then `Unavailable`: the holders would "neither give its blocks nor lack them".
 
+**Found by.** Not recorded.
+
 **Cause.** A holder had the true chunk of that id, which was of another size than the one listed. Asked by id, it said that it had the chunk, but no fetch accepts another size. A handoff owed such a chunk too, and so never ended.
 
 **Fix.** The question about possession names each chunk's size, and a handoff counts a namesake as a hole.

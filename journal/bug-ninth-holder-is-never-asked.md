@@ -2,6 +2,8 @@
 
 **How it showed.** A session was opened on nine hosts that shed its fetch. All of it was then missed, although its first home had every block.
 
+**Found by.** The independent audit of the directory and sessions.
+
 **Cause.** A fetch asks the first eight holders, and so did each repetition.
 
 **Fix.** After a miss, a copy with more holders asks them all who has the chunk, and fetches from the first that does. That holds for resolves, reads, forks, moves, `prefix_len` and chains. A handoff fetches from its sender first.

@@ -2,6 +2,8 @@
 
 **Seen:** one host could not connect to the two holders. All five replicas of a rollout stuck at 79%.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** its neighbours waited for its share, and it kept telling them that it was waiting too. The tracker ignored failures of feeds from holders, which have no place in the broadcast chain.
 
 **Fix:** a replica says that it is `Stranded` when every holder of a shard that it must fetch has failed it twice, or when no holder is a member. The tracker sends it to the back, where the others feed it.

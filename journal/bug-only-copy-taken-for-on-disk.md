@@ -2,6 +2,8 @@
 
 **How it showed.** A move to a full host evicted a session that no drive had: the drives could not be opened, or had evicted it since.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** Memory took every chunk with a stripe for being on disk, for good.
 
 **Fix.** A write that is given up says so. A reservation that may evict no only copy first asks the drives about its victims (`store::disk::audit`). For turns, which do not wait for that, the next eighth of memory is asked about every 5 s.

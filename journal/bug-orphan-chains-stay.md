@@ -2,6 +2,8 @@
 
 **How it showed.** A host had put conversations after a shared prompt, and died. Long after their own blocks had left the drives, their chains were still listed. Each crash added more.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** The owner asked the drives about all of an orphan's chunks. The inherited prompt was in use, and so always there.
 
 **Fix.** It asks only about the orphan's own chunks, as a living home does. The same goes for forks. A fork that has nothing of its own is still judged by what it inherited.

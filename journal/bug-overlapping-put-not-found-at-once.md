@@ -2,6 +2,8 @@
 
 **How it showed.** One host put a and b, and another put b and c after a. A third missed c for up to a second.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** Only a put's first key has a link. A search that has b from the other put never looks b up, and the hint of c was still on its way.
 
 **Fix, in part.** A put whose `after` is not on its host cannot know where its predecessor ends. It now sends all of its hints straight to their owners, and waits for them.

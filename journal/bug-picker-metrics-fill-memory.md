@@ -2,6 +2,8 @@
 
 **How it showed.** A page that did not end took the picker from 21 MiB to 2.4 GB.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause.** The whole body was read.
 
 **Fix.** Reading stops at 16 MiB, and the load is taken from that much.

@@ -2,6 +2,8 @@
 
 **How it showed.** An idle session was pinned, other sessions filled the drive, and all its blocks were missed.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** Holders heard of a pin only in their next sweep, up to 50 s later. After a restart they knew of no pin until the directory had answered.
 
 **Fix.** The home tells the members of the session's stripes before the pin returns. That renews the stamps of the session's references, so a sweep's answer

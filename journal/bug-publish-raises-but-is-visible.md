@@ -2,6 +2,8 @@
 
 **How it showed.** The progress callback raised at the stage `committing`. The caller got that error, and the version was saved all the same.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause.** The error stops a publish by having its future dropped. The word to commit was sent in the same poll as the callback ran.
 
 **Fix.** The publisher yields between the two.

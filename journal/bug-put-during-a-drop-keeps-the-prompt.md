@@ -2,6 +2,8 @@
 
 **How it showed.** A put branched from a prompt while its namespace was being dropped. After both had returned, every host went on finding the prompt.
 
+**Found by.** Not recorded.
+
 **Cause.** The put read the prompt's chain before the drop freed that, and created its own chain after the drop had listed its shard. The two are in different shards, so nothing ordered them.
 
 **Fix.** A chain's record names the chain that it branched from. After its frees, a drop commits a fence in every shard, lists the heirs of what it has freed, and frees those in the same way.

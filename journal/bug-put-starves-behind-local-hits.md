@@ -2,6 +2,8 @@
 
 **How it showed.** Ten engines held views by keys for 0.3 s each. A put of a ninth of the memory got `Full` for as long as it was repeated.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** A resolve whose blocks are all here takes no ticket, so such views could pin everything. A reservation was refused after 200 ms, and what was released meanwhile was pinned again at once.
 
 **Fix.** Admission notes those views, but they keep nobody out: many are of one prompt, and tickets would count it for each. A reservation waits for up to 4 s while recent views and turns in flight cover what it lacks.

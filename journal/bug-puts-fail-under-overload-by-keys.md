@@ -2,6 +2,8 @@
 
 **How it showed.** With 96 conversations on slow links and drives, puts and resolves got `Full` from the twelfth second on.
 
+**Found by.** The README already admitted it. The outside check of the promises saw it too, in its profile `overload`.
+
 **Causes.** A search that had waited for half of its time went on without its ticket, and small ones always had to, since the largest go first. Those searches pinned all of memory.
 A ticket was also sized by the deepest chain of the first round, which for a short conversation is far from its end.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** While 300 reads waited for a shard that was down, their connection could not read a session that was in local memory.
 
+**Found by.** Not recorded.
+
 **Cause.** [An earlier fix](bug-unread-answers-fill-the-heap.md) gave a connection 256 places for reads, whatever their sessions. A read kept its place while it waited for the directory, or for a slow fetch.
 
 **Fix.** Each session has a place of its own, and only further reads of the same session share the other 255 (`engines::places`).

@@ -2,6 +2,8 @@
 
 **How it showed.** No host could write to its `cache_dirs`. All were ready, and a session was lost with its home.
 
+**Found by.** The independent audit of security.
+
 **Cause.** `cache_disk` turned standby copies off, whether or not a drive opened.
 
 **Fix.** A node that has opened no drive offers and accepts standby copies, unless `spare_copies` is `never`. It stays ready, since it

@@ -2,6 +2,8 @@
 
 **Seen:** with `--certs` alone, a proxy without any key answered orders to keep weights with a receipt. Two holders were drained in turn, and both deleted their files.
 
+**Found by.** The independent audit of security.
+
 **Cause:** a stream leaves TLS after its greeting, and orders, receipts and pings travelled on streams.
 
 **Fix:** the caller of a `Service::Saves` stream offers only the encrypted ALPN protocol, which every callee accepts and nobody on the path can alter.

@@ -2,6 +2,8 @@
 
 **How it showed.** A host died before it had written a turn. The engine stored the same bytes again, and they were missed after a clean stop.
 
+**Found by.** The independent audit of known defects and the checkers' excuses.
+
 **Cause.** The directory answers such an append with `AlreadyThere`, and only `Applied` was passed on to the disk tier. The repeat of an unconfirmed append had the same gap.
 
 **Fix.** Those chunks are treated like a fork's, under the stripes that the directory has: the holders are asked, and what they lack is written.

@@ -2,6 +2,8 @@
 
 **How it showed.** An engine had no descriptor to spare while its socket was full. Its appends failed with `Unavailable`, and landed when it dropped an old view, over acknowledged ones.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** Waiting for room in the socket takes a descriptor, and the lack of one broke the connection. A broken connection kept its unsent calls, and a later release flushed them.
 
 **Fix.** Without a descriptor the socket is tried every 5 ms. A connection that breaks for any reason withdraws each call that it reports as undelivered.

@@ -2,6 +2,8 @@
 
 **How it showed.** Fifteen small views lay scattered over 128 MiB. A block of 16 MiB got `Full`, after every idle session had been evicted for it.
 
+**Found by.** The independent audit of the client saw it once, and that of chains and keys reproduced it.
+
 **Cause.** Residency asked whether enough bytes could be freed, and not whether they would leave a hole.
 
 **Fix.** Before the first only copy goes, the arena works out whether evicting would make holes for the request's largest blocks. It follows the order of eviction, and stops as soon as that is so.

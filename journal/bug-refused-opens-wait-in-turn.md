@@ -2,6 +2,8 @@
 
 **How it showed.** Sixteen engines opened a version that did not fit. The last had its `Full` after 6.4 s, although a call waits 4 s at most for memory.
 
+**Found by.** Not recorded.
+
 **Cause.** Since [an earlier fix](bug-concurrent-opens-are-full.md), a caller waits while another reserves any of its shards. Its own reservation then began all its waits anew.
 
 **Fix.** Its waits count from when it began to wait behind the other. It still makes an attempt of its own, so nobody inherits the refusal of a caller who wanted more, or had less time.

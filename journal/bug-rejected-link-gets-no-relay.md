@@ -2,6 +2,8 @@
 
 **How it showed.** With `reject with tcp reset` between two hosts, their opens and reads failed. With `drop` they went through a third.
 
+**Found by.** The independent audit of known defects and the checkers' excuses.
+
 **Cause.** A refused connection was taken for a death, so no helper was sought, for links or for streams.
 
 **Fix.** A link's first refusal waits for the likeliest helper, for 120 ms at most. If that gets through, nobody hears of a death.

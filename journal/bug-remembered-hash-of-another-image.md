@@ -2,6 +2,8 @@
 
 **How it showed.** Two reproducibly built images, mounted in turn at one path, had one identity. So had two folders that differed in their index.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** A hash was remembered by path, inode, size and time of change, all of which an image's builder fixes. The index was not hashed.
 
 **Fix.** A time in whole seconds is not trusted: nothing is remembered on a read-only file system, and on another, such as an overlay, only for this process. 64 samples of the file are part of each note's name. Indexes, processors, quantization settings and code are hashed too.

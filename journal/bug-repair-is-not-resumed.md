@@ -2,6 +2,8 @@
 
 **How it showed.** Lost fragments were never made again if the repairing holder restarted, or if their host died while it drained.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** Repair reacted once to news, which a new life does not have. It knew silence only by the loss of shards, which a draining node has none of.
 
 **Fix.** A holder looks at all that it finds after a start. A stripe stays due until a round has nothing left to do. Silence is told by pings.

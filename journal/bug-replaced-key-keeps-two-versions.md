@@ -2,6 +2,8 @@
 
 **How it showed.** A host had branched from a prompt, and was silent while that was stored again. It and two others served the earlier version for good.
 
+**Found by.** The independent audit of known defects and the checkers' excuses.
+
 **Cause.** A replacement tells the holders of the chunk's own chain. Nothing told a chain that had inherited the chunk, which then announced it.
 
 **Fix.** `prefixes::heirs` asks who owns the keys of chunks that a node has only through an heir: at once, and again in slow rounds. If the owner lists another chunk for such a key, and no owner lists this one, the node's heirs let go of it and do not fetch it again. Rewriting the heir's list was ruled out, since a chain only grows.

@@ -2,6 +2,8 @@
 
 **How it showed.** A rolling restart that doubled `cache_disk` lost 24 of 40 blocks. One more folder in `cache_dirs`, or one fewer, did the same.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** A file's name covered its size, from which its geometry followed. A file of another size was deleted.
 
 **Fix.** The name gives the size of a segment and the checksums' seed, and the length is free. A file grows when it is opened. Only the pieces of a short last

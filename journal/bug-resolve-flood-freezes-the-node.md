@@ -2,6 +2,8 @@
 
 **How it showed.** 20,000 resolves of a session of 2,000 chunks waited for its last blocks. When those came, the node stood still for longer than its lease.
 
+**Found by.** Not recorded.
+
 **Cause.** The runtime runs woken tasks in order, so the heartbeats queued behind all of them. Each resolve also held a reference for every chunk while it waited.
 The reader gave way after 256 calls, however long those took.
 

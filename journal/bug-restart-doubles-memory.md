@@ -2,6 +2,8 @@
 
 **How it showed.** With `memory=256MiB`, a host held 512 MiB after a restart while an engine was idle, or had a view of one byte.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** The arena is a memory file, which lasts as long as its last mapping. Nothing freed a part of it.
 
 **Fix.** The engines punch out what none of them views, after a kill as after an exit. They agree by shared locks on the file, which the kernel ends with their holders: see `memory::tenancy`.

@@ -2,6 +2,8 @@
 
 **Seen:** a version was backed up, deleted and published again. The restored catalog listed its first upload, which loaded from the files of the second. The runbook said to delete those.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** a node repaired only placement groups for which it had a directory.
 
 **Fix:** a node that has files of an upload without a record searches the catalog for saved placement groups with the same blobs, and takes them on. Verifying them links the files into their own directories.

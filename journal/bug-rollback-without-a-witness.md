@@ -2,6 +2,8 @@
 
 **How it showed.** etcd forgot a token, a rival was issued the same epoch, and the first owner went on using that etcd. Or it forgot an acknowledged drain, all nodes were killed within 5 s, and all accepted it.
 
+**Found by.** Not recorded.
+
 **Cause.** A node knew a history only by revisions and records, which another history can repeat. And it noted them on disk every 5 s.
 
 **Fix.** Every write is signed: it also writes `history/<writer>`, a key that its process has chosen at random. Every request demands that the key of the latest write that its node has seen is no older than that write.

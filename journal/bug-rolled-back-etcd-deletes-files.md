@@ -3,6 +3,8 @@
 **How it showed.** etcd came back from a snapshot made during a publish. The holders refused it and were started again. Other nodes joined meanwhile and lifted its revision.
 The holders then joined, took the saved upload for an abandoned one, and deleted both copies.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause.** A refusal lived only in its process, and rested only on the revision. Besides, a commit with over 100 holders sent mere comparisons, which a lagging member answers by itself: that could cause a false refusal.
 
 **Fix.** A node writes its refusal into the store, and every transaction of every node checks for one. It goes with that history, so a restore clears it and the latest state never had it.

@@ -2,6 +2,8 @@
 
 **Seen:** etcd was over its quota, so nodes could join but no shard could change hands. Each restarted node said that it was ready, so the next was restarted too. 12 of 40 sessions were lost.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause:** readiness asked whether every slot had an owner, and not whether that owner was the node's own former life.
 
 **Fix:** a node is not ready while any group names an earlier life of it, as owner or as backup (`Directory::is_settled`). Other nodes' dead lives do not count, so one stuck shard does not make every node unready.

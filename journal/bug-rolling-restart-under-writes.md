@@ -2,6 +2,8 @@
 
 **How it showed.** On four hosts, a session was appended to while one was away. That one came back, the next was stopped, and the session was missed.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** A batch counted as written with three of its four fragments, and the fourth was left to a repair for which nothing waited.
 On two hosts everything that is written meanwhile has one copy. And a node was ready before it had opened its drives.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `.git/config` was published, and the marker of `onnx/` became an empty shard on which `checkout` failed.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause.** The listing had no filter for hidden folders, and took only direct parents for folders.
 
 **Fix.** Hidden folders are left out as the listing arrives, and the prefix and every ancestor count as folders. A listing that is too long

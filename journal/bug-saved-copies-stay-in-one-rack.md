@@ -2,6 +2,8 @@
 
 **Seen:** a rack returned but for two hosts. After 90 s, 20 of 60 versions still had both copies in the other, and `unsettled_shards` was 0.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause:** the two dead hosts came first in a fixed order. Once both had failed, the rack was taken to be down, and when that ran out the same two were tried.
 
 **Fix:** [nodes that have failed are tried last](bug-crash-loop-blocks-repair.md). While copies share a rack, their holders also ping 16 nodes of the other racks in each round, in turn.

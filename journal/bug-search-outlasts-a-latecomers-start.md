@@ -3,6 +3,8 @@
 **How it showed.** Six hosts in three racks were stopped and started again within 1.4 s. A resolve among those starts missed all of its 16 blocks after 0.57 s.
 It shows every time with four hosts, of which one is paused after it has answered, and one starts late amid many reads.
 
+**Found by.** Not recorded.
+
 **Cause.** A search that fell short was repeated only if a member that it lacked had not been heard by its end. But it had asked that member's
 former life. While it waited for another member, the new life answered a later search, and so no longer counted as late.
 

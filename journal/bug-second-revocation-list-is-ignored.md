@@ -2,6 +2,8 @@
 
 **How it showed.** With two authorities and a list for each, a holder that the second revoked was admitted without a warning.
 
+**Found by.** The independent audit of security.
+
 **Cause.** The file was read only to the end of its first list.
 
 **Fix.** All lists are read, in PEM or DER, and a file with a damaged one is refused.

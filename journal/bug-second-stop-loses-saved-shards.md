@@ -2,6 +2,8 @@
 
 **Seen:** all nodes exited on SIGTERM. One was started and at once stopped again, another was started, and the rest came 12 s later. A third of the sessions were gone.
 
+**Found by.** The independent audit of the directory and sessions.
+
 **Cause:** the 20 leases for which a recovery waits began once the owner and a backup were proved dead. A mere join proves that. The owner had never said that it had nothing.
 
 **Fix:** they begin only once the owner and a backup have each answered that they have nothing, or are forgotten (`Recovery::is_in_vain`).

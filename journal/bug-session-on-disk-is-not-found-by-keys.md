@@ -2,6 +2,8 @@
 
 **How it showed.** A session had been evicted to the drives, and its home was up. It was read by name, but `resolve(keys)` found none of it.
 
+**Found by.** The independent audit of chains and keys.
+
 **Cause.** A node indexed and compared only the keys of resident chunks.
 
 **Fix.** A copy lists each chunk's first key, which is enough for its index entries, and to say how far it may match. A node proposes up to three such sessions besides those in memory.

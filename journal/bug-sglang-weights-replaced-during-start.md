@@ -2,6 +2,8 @@
 
 **How it showed.** A release during a replica's start put blocks of the old weights into the namespace of the new ones.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** SGLang imports a backend only when it attaches it, long after the load.
 
 **Fix.** A plugin stamps the model, its adapters and its scales before the scheduler loads them, as [for vLLM](bug-vllm-weights-replaced-during-start.md).

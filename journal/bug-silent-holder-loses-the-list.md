@@ -2,6 +2,8 @@
 
 **How it showed.** A session's home had none of its bytes, and the host that had them all was paused. After two minutes the home freed it.
 
+**Found by.** The independent audit of known defects and the checkers' excuses.
+
 **Cause.** `sessions::upkeep` took a description that did not come for a holder that had nothing.
 
 **Fix.** That of [the same bug for chains](bug-chain-is-freed-under-its-reader.md): a holder that does not answer counts as having the blocks.

@@ -2,6 +2,8 @@
 
 **How it showed.** `drives::a_turn_reads_before_the_background` failed now and then, and always once each read of the drive took 5 ms longer.
 
+**Found by.** CI. The independent audit of the tests that failed now and then reproduced it.
+
 **Cause.** The shaper kept a turn's place for 2 ms after each piece, and a read books its next piece only when the drive has answered. The background then got every other piece.
 
 **Fix.** A turn's read holds its place from its beginning to its end. Under a cap, background work on the same drive waits for it. That on other drives gets only the time that the turn leaves unused, so no drive waits for a slow one.

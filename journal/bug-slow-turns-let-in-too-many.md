@@ -2,6 +2,8 @@
 
 **How it showed.** On a loaded machine, `turns_that_need_more_than_the_memory_together_all_finish` failed now and then with `there is no room here for session`. The build before protocol 9's fixes fails in the same way.
 
+**Found by.** The project's own tests. Who ran them is not recorded.
+
 **Cause.** A ticket lapsed a second after its fetch unless a reservation had already been held up, although its view still pinned the memory. More fetches were let in, and took the room
 for appends. Five views of 6 MiB and a sixth fetch filled 32 MiB, so no turn could end, and after 200 ms the fetch or an append was refused. All four refusals that were traced followed two lapses.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `check --memory snug --disks large` missed blocks that it was owed, with seeds 22029 and 32011.
 
+**Found by.** `tensorkeel check`.
+
 **Cause.** There were several. A drain [evicted](bug-drain-full-drives.md) and [doubled fragments](bug-drain-doubles-fragments.md), and holders evicted while a host that had been drained was empty.
 With those fixed, drives whose live contents took 82% still reached 96% and evicted while a host was drained. The rest was freed blocks: a holder looked for them only after an eighth of its drives had been written, and took at least a second over it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `bench/soak.py --disk 32` failed on a heap that grew by 4.8%, about 80 KiB a minute. See [the soak](the-soak.md).
 
+**Found by.** The soak.
+
 **Cause.** A build that was never committed sampled allocations with their backtraces, in a soak of 32 hosts on a starved machine. Nothing leaked. From minute 5 to 18, in KiB:
 
 | | | why |

@@ -2,6 +2,8 @@
 
 **How it showed.** A longer file took a listed one's name before it was hashed. The publish saved the start of it, and the version's name was spent.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause.** The length came from the listing, and each piece from whatever had the name at that time.
 
 **Fix.** Each read compares the file's inode, length and time of change with the listing's, or an object's size and tag. A difference fails the publish.

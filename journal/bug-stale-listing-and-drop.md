@@ -2,6 +2,8 @@
 
 **How it showed.** A host was cut off and replaced, and was then asked for a namespace's sessions. It listed freed ones and left live ones out, and `drop` was acknowledged with sessions left.
 
+**Found by.** The independent audit of the directory and sessions. Also the independent audit of known defects and the checkers' excuses.
+
 **Cause.** `Operator::list_here` answered from whatever state the node had for the configuration that it was asked about.
 
 **Fix.** The owner first commits an entry that changes nothing. It lists only if that configuration is then still the shard's, and it has not sealed it.

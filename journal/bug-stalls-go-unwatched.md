@@ -3,6 +3,8 @@
 **How it showed.** `test_a_short_check_finds_nothing` failed in emulated guests on a loaded machine, with "a turn fell back although its shard could answer". The fallback came 2.4 s after the last recorded stall.
 With the host's load at 150 to 190, one run in six failed in the same way.
 
+**Found by.** The independent audit of the tests that failed now and then, in a run of `make test-rdma`.
+
 **Cause.** The record was wrong, and not the node. The watchers were part of the load, and stopped as soon as that was told to end. Its last calls went on for seconds, among stalls that nobody noted.
 In both records the stalls, of which there are several a second, cease some seconds before the fallback. In the second, a watcher that did go on saw the whole guest stand still twice more.
 

@@ -3,6 +3,8 @@
 **How it showed.** `guests/test_clusters.py::test_a_short_check_finds_nothing` failed in CI with "stream_keys gave only 8 of 102 blocks".
 In one of six more runs it failed with "only 3 of 38 calls of home succeeded".
 
+**Found by.** CI.
+
 **Cause.** The judge was wrong. It wants a tenth of each kind of call to succeed, and a tenth of the blocks to be given, so that a system which refuses everything cannot pass.
 The guest runs five nodes, three members of etcd and the load on two emulated processors. It records 250 to 600 stalls in a run, and makes only 2 to 90 calls of the rarer kinds. Two things then decided the shares:
 

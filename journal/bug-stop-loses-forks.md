@@ -2,6 +2,8 @@
 
 **How it showed.** Forks of chunks that were not written yet missed them after a clean stop, once their parents were freed.
 
+**Found by.** The independent audit of disks, drains and memory.
+
 **Cause.** The fork slept through its pauses while the holders exited. It then asked the directory, which had gone, and took no answer for a free.
 
 **Fix.** A stop ends the pauses. A fork hears of its own free as the write queue does, and asks nobody. A holder that has written its last notes acknowledges no further reference.

@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger showed 30 KB of unsigned intermediate certificates. The control thread stood still for 5 s, and the node lost its shards.
 
+**Found by.** The independent audit of security.
+
 **Cause.** The verifier tries paths before it checks any signature, and their number is exponential in the chain's length.
 
 **Fix.** `ShortChains` refuses more than three intermediates first: of callers, of callees and of etcd.

@@ -2,6 +2,8 @@
 
 **How it showed.** Sessions that were written before a second rack joined were lost with the first.
 
+**Found by.** The independent audit of racks, readiness, policies and the picker.
+
 **Cause.** Nothing moved fragments. Moving is not enough either: of three fragments in two racks, one rack has two.
 
 **Fix.** Holders [compare](bug-growth-loses-sessions-on-disk.md). A chunk with more fragments than the cluster has racks or hosts is cut anew by its first holder, and the old fragments go once the new ones are all in place.

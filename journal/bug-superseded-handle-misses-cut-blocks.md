@@ -3,6 +3,8 @@
 **How it showed.** A handle replaced 12 blocks by one, and the call was `Unconfirmed` but landed. After another open, it resolved that block and `missed` 11.
 The session never had such a list. The bytes were right.
 
+**Found by.** Not recorded.
+
 **Cause.** A superseded handle was owed its own length, which does not follow an unconfirmed change.
 
 **Fix.** `SessionCopy::len_of` bounds that by the last length of the epoch that truncated. The copy now keeps that length for its current epoch too,

@@ -2,6 +2,8 @@
 
 **How it showed.** Two were found by reading the change that stopped full hosts from moving sessions for the sake of unread chains. The third is seed 38220263 of `campaign --memory`.
 
+**Found by.** The simulator, for the third way. The other two were found by reading, and by whom is not recorded.
+
 **Causes.**
 
 1. A survey withheld all sessions because only chains seemed at stake. If those left no hole that was large enough, it still counted as having found nothing to move.

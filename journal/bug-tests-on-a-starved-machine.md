@@ -2,6 +2,8 @@
 
 Both failed once, in one run of all Rust tests beside eight other builds and test runs, at a load of 100 to 150 on 32 cores.
 
+**Found by.** The project's own tests. Who ran them is not recorded.
+
 **`policies::a_shard_with_all_the_appends_is_split_and_spread`** never saw three owners. No shard is split for under 100 requests a second, by design, so the test needs its writers to make more than that.
 Confined to one core with 2, 6, 14 and 25 busy loops it passes. With 45 its writers make 100 appends a second, nothing is split, and it fails with the same words. The rate in the first failure was not recorded, so that cause is inferred.
 

@@ -3,6 +3,8 @@
 **How it showed.** A turn found 36 MiB by keys on a host of 64 MiB. Its append of one byte got `Full` each time, with no view held.
 By reading, and then by test, a turn's stream also ended in `Full` where its resolve gave the session's blocks.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** The turn pins what it has found, and copied it into its append. Both did not fit.
 
 **Fix.** After `Full`, the turn hashes those blocks where they lie and names them by their views (`Payload::Pinned`). The node lists whole chunks as they are, and copies only those that are cut. It is still one commit.

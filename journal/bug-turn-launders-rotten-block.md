@@ -2,6 +2,8 @@
 
 **How it showed.** A bit of a put prompt flipped. A turn found it by key and appended. Another host then read the damaged bytes, and `verify` passed them.
 
+**Found by.** The independent audit of the client.
+
 **Cause.** The found bytes were sent as new blocks, whose versions are computed afresh.
 
 **Fix.** The new versions are compared with those that the blocks had. If one differs, the append is a `Miss` before it is sent, and the node is told to drop the chunk.

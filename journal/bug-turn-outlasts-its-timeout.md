@@ -2,6 +2,8 @@
 
 **How it showed.** On a slow link, `turn.resolve` and `turn.stream` with `timeout=2.5` took over 4 s.
 
+**Found by.** The independent audit of the client. Also the independent audit of known defects and the checkers' excuses.
+
 **Cause.** A turn's call is made of others, and each made a deadline of its own. So did each batch of a stream, and each page of a watch.
 
 **Fix.** A turn's `resolve`, `prefix_len` and `append` give one deadline to all of their steps, and so does `watch.changes`.

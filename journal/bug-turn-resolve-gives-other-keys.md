@@ -2,6 +2,8 @@
 
 **How it showed.** `turn.resolve(A, at_least=4)` answered early. `turn.resolve(B)` on the same turn then gave the first blocks of A.
 
+**Found by.** The independent audit of the client. Also the independent audit of the directory and sessions.
+
 **Cause.** The turn skipped comparing as many blocks as its last early answer had, whatever the prompt.
 
 **Fix.** Each resolve compares from the first block.

@@ -3,6 +3,8 @@
 **How it showed.** With eight copies on one core, `turns_that_need_more_than_the_memory_together_all_finish` failed 24 of 24 times. With more, it also got "no room", or missed a session's last block.
 A throwaway log of each refusal, survey and eviction showed the last three causes below.
 
+**Found by.** The project's own tests. Who ran them is not recorded.
+
 | cause | fix |
 |---|---|
 | The test's fetches need 2.3 s at best, and a turn was refused after 4.5 s although the queue was moving | Without a fetch limit it waits for half of its timeout |

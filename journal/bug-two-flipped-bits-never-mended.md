@@ -2,6 +2,8 @@
 
 **Seen:** one bit flipped in the first chunk of one copy, and one in the last chunk of the other. Both files stayed damaged, and losing either holder lost the version.
 
+**Found by.** The independent audit of saved weights.
+
 **Cause:** blobs were fetched only whole, and a source hangs up at damage.
 
 **Fix:** if no source has it whole, `salvage` puts the blob together chunk by chunk from all files, even those with a damaged list of hashes. Two readings of one chunk are mixed if they differ in

@@ -2,6 +2,8 @@
 
 **How it showed.** 500 calls that list the sessions, 9 KB in all, held 1.6 GB of a node's heap and cost it its shards.
 
+**Found by.** The independent audit of security.
+
 **Cause.** A call was weighed by its request. All were started before the first answer could stop the reader.
 
 **Fix.** A connection makes four listings at a time, and begins none while 1 MiB of answers wait, or once the engine has gone.

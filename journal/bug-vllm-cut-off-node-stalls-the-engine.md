@@ -2,6 +2,8 @@
 
 **How it showed.** First tokens took 10 s, with all pages held by saves.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** The node answered for its status, so each put was tried, and held its pages for the whole timeout.
 
 **Fix.** `Layer.write` has a circuit breaker, for all adapters. A slow failure skips writes for two timeouts, after which one at a time is tried. Puts and sessions' writes each have their own, and reads have none.

@@ -2,6 +2,8 @@
 
 **How it showed.** An adapter that had been trained further, or was applied to other modules, got the blocks of the first.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** vLLM's keys know an adapter by name and path.
 
 **Fix.** Requests with an adapter neither load nor save. Keys by contents were rejected: vLLM reads an adapter lazily, again after an eviction or in place, and keeps its own old blocks meanwhile.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a trainer's process a reset returned false and `sleep` raised, and new weights then met vLLM's own old blocks. A server's reset failed now and then.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** Only a later step's report freed a save's pages, and vLLM refuses a reset while any page is held.
 
 **Fix.** `vllm/resets.py` wraps the reset. It has the workers finish all loads and saves, frees their pages, and turns loads whose requests have not run into failed ones. Abandoning the saves instead would let them read pages that a sleep has discarded.

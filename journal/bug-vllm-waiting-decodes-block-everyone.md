@@ -2,6 +2,8 @@
 
 **How it showed.** Behind 96 prompts with `do_remote_prefill`, an ordinary request waited half a minute on an idle engine.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** They took all 16 places for finds, and a request waited for a place without a bound.
 
 **Fix.** They get at most half. A request that has had no place for `timeout` waits for no prefiller, and is computed if there is still none.

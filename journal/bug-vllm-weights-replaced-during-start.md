@@ -2,6 +2,8 @@
 
 **How it showed.** A release during a replica's start put blocks of the old weights into the namespace of the new ones.
 
+**Found by.** The independent audit of the engines' adapters.
+
 **Cause.** vLLM makes the connector after the load, and the connector hashed whatever the path then led to.
 
 **Fix.** The plugin takes a stamp (device, inode, size and time of change of each file and link) when the configuration is made, and on other hosts when the worker is. If it differs before or after hashing on any rank, the engine shares nothing. Comparing times with the process's start was rejected: it misses renamed parents and mounts, and trusts a file server's clock.

@@ -2,6 +2,8 @@
 
 **How it showed.** On a full host and without any failure, a resolve gave 0 of 26 blocks. An open gave them all a moment later.
 
+**Found by.** Not recorded.
+
 **Cause.** A drain or the memory policy drops the copy that it has handed over, even if it is in use. A resolve listed a missing copy
 again only before it waited for admission. Afterwards it found no copy, had asked nobody in vain, and so did not ask the directory.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** An engine that spoke the protocol by hand put blocks under the versions of a resident chunk with other lengths. The node panicked in a copy.
 
+**Found by.** The independent audit of security.
+
 **Cause.** The versions of a draft are not checked, and sealing gave the resident chunk of that id, whatever its keys and lengths.
 A put then worked with a chunk that was not its own. With other keys it could contend until its deadline.
 
