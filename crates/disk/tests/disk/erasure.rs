@@ -101,3 +101,31 @@ fn a_record_that_rots_with_its_summary_is_erased_after_a_restart() {
     assert_eq!(found, set(&all[2..]));
     assert!(host.is_all_zeros());
 }
+
+#[test]
+fn an_erasure_gives_none_of_the_files_space_to_others_even_for_a_moment() {
+    use std::os::unix::fs::MetadataExt;
+
+    let host = Host::new(1, 8 * MIB);
+    let (drives, _) = host.open();
+    let file = fs::File::open(host.file(0)).unwrap();
+    if rustix::fs::fstatfs(&file).unwrap().f_type != 0xEF53 {
+        return eprintln!("Skipped: other file systems than ext4 are spared only when they are nearly full.");
+    }
+    let mut least_bytes = u64::MAX;
+
+    std::thread::scope(|scope| {
+        let churn = scope.spawn(|| {
+            for item in items(0..50, 256 * KIB) {
+                write(&drives, &[item]).unwrap();
+                remove(&drives, &[item]);
+                drives.erase_removed().unwrap();
+            }
+        });
+        while !churn.is_finished() {
+            least_bytes = least_bytes.min(file.metadata().unwrap().blocks() * 512);
+        }
+    });
+
+    assert!(least_bytes >= file.metadata().unwrap().len(), "only {least_bytes} bytes were allocated");
+}
