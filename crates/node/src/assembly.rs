@@ -109,6 +109,8 @@ async fn serve(
     let weights = Weights::start(&config, clock, &transport, memory.clone(), saves.clone());
     let store = Store::start(&config, joined.cluster, clock, &transport, directory.clone(), memory);
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
+    let opening = store.clone();
+    spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));
     let sessions = Sessions::start(me, clock, directory.clone(), store.clone());
     let moves = Moves::start(sessions.clone(), links.clone());
     let spares = Spares::start(&config, sessions.clone(), links.clone());

@@ -5,9 +5,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Digest, NodeKey, Protocol, Protocols, frame};
 use tensorkeel_protocol::directory::Checkpoint;
@@ -63,8 +64,7 @@ impl CheckpointFile {
                 count += 1;
             }
         }
-        remove_if_present(&self.draft())?;
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(self.draft())?;
+        let mut file = self.open_draft()?;
         [MAGIC, &Digest::of(&body).0, &body].iter().try_for_each(|part| file.write_all(part))?;
         file.sync_all()?;
         fs::rename(self.draft(), &self.path)?;
@@ -72,9 +72,26 @@ impl CheckpointFile {
         Ok(count)
     }
 
+    /// Sets the space for the next [`Self::write`] aside, or else half of what is free. Returns whether it has all.
+    pub(crate) fn reserve(&self) -> io::Result<bool> {
+        if self.limit_bytes == 0 {
+            return Ok(true);
+        }
+        let file = self.open_draft()?;
+        let (system, held_bytes) = (fstatvfs(&file)?, file.metadata()?.blocks() * 512);
+        let room_bytes = system.f_bavail.saturating_mul(system.f_frsize).saturating_add(held_bytes);
+        let bytes = if room_bytes >= self.limit_bytes { self.limit_bytes } else { room_bytes / 2 };
+        if bytes > 0 {
+            fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
+        }
+        Ok(bytes == self.limit_bytes)
+    }
+
     /// Removes the file, and what a kill during a write may have left.
     pub(crate) fn remove(&self) -> io::Result<()> {
-        remove_if_present(&self.draft()).and(remove_if_present(&self.path))
+        let is_written = fs::metadata(self.draft()).is_ok_and(|draft| draft.len() > 0);
+        let draft = if is_written { remove_if_present(&self.draft()) } else { Ok(()) };
+        draft.and(remove_if_present(&self.path))
     }
 
     fn decode(&self, file: &[u8]) -> Result<Vec<Checkpoint>, &'static str> {
@@ -95,6 +112,17 @@ impl CheckpointFile {
         let header = frames.next().and_then(|header| frame::decode(header).ok()).filter(is_readable);
         let Header { protocol, .. } = header.ok_or("it is from another node, cluster or release")?;
         frames.map(|checkpoint| protocol.decode(checkpoint).map_err(|_| DAMAGED)).collect()
+    }
+
+    /// An empty file. It keeps the space that was reserved beyond its end, unless a write has been cut short.
+    fn open_draft(&self) -> io::Result<File> {
+        let is_reserve = |it: fs::Metadata| it.is_file() && it.len() == 0 && it.mode() & 0o777 == 0o600;
+        if !fs::symlink_metadata(self.draft()).is_ok_and(is_reserve) {
+            remove_if_present(&self.draft())?;
+        }
+        let mut options = File::options();
+        options.write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+        options.open(self.draft())
     }
 
     fn draft(&self) -> PathBuf {

@@ -18,6 +18,7 @@ const SHARING_TIMEOUT: Duration = Duration::from_millis(500);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
 const SHARING_POLL: Duration = Duration::from_millis(5);
 const REMOVAL_POLL: Duration = Duration::from_millis(250);
+const RESERVE_RETRY: Duration = Duration::from_secs(2);
 
 /// This node's saved part of the directory.
 pub(crate) struct Checkpoints {
@@ -52,6 +53,25 @@ impl Checkpoints {
             Ok(saved) if saved == shards => tracing::info!(shards, shared, "saved the directory"),
             Ok(saved) => tracing::warn!(shards, saved, "`cache_disk` is too small for the directory"),
             Err(error) => tracing::warn!(%error, "cannot save the directory"),
+        }
+    }
+
+    /// Sets the file's space aside, so that saved weights cannot take it. The cache's drives get theirs first.
+    pub(crate) async fn reserve(self: Rc<Self>, are_drives_open: impl Fn() -> bool) {
+        while !are_drives_open() {
+            sleep(REMOVAL_POLL).await;
+        }
+        let mut has_warned = false;
+        while !self.is_saving.get() {
+            let error = match self.with_file(CheckpointFile::reserve).await {
+                Ok(true) => return,
+                Ok(false) => io::ErrorKind::StorageFull.into(),
+                Err(error) => error,
+            };
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(%error, "cannot yet reserve all the space for saving the directory at a stop");
+            }
+            sleep(RESERVE_RETRY).await;
         }
     }
 

@@ -1,7 +1,7 @@
 //! The directory across a stop of the whole cluster, and across power loss.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -146,6 +146,27 @@ async fn every_acknowledged_append_outlasts_signals_that_come_apart_under_load()
     for (host, acknowledged) in acknowledged.into_iter().enumerate() {
         let len = cluster.cache(0).await?.open(&format!("busy-{host}")).await?.len();
         assert!((acknowledged..=acknowledged + 1).contains(&len), "{len} blocks of {acknowledged}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_directory_is_saved_into_space_that_was_set_aside_at_the_start() -> Result<()> {
+    let (cluster, listing) = Fixture::with_saved_directory(3).await?;
+    let reserve = cluster.checkpoint_file(0)?.with_extension("new");
+    for _ in 0..2 {
+        let is_reserved = async || Ok(reserve.metadata().is_ok_and(|it| it.blocks() * 512 >= 4 << 20));
+        eventually("an eighth of the cache's size is set aside", is_reserved).await?;
+        // While it is open, no other file can get its number.
+        let reserved = std::fs::File::open(&reserve)?;
+
+        cluster.stop().await?;
+
+        let saved = cluster.checkpoint_file(0)?.metadata()?;
+        assert_eq!(saved.ino(), reserved.metadata()?.ino());
+        assert!(saved.blocks() * 512 >= 4 << 20, "the space would be free for others until the next start");
+        cluster.start_again().await?;
+        assert_eq!(cluster.listing(0).await?, listing);
     }
     Ok(())
 }
