@@ -49,7 +49,17 @@ impl Sessions {
     /// Frees `session` unless it has been opened since `epoch`.
     pub(crate) async fn expire(&self, session: &SessionId, epoch: Stamp, deadline: Instant) -> Result<()> {
         let lock = self.lock(session, deadline).await?;
-        self.commit(lock, SessionOp::Expire(epoch), Vec::new(), deadline).await.map(drop)
+        let (reply, _) = self.commit(lock, SessionOp::Expire(epoch), Vec::new(), deadline).await?;
+        if reply.attached.is_empty() {
+            return Ok(());
+        }
+        self.free_attached(session, reply.attached, deadline).await
+    }
+
+    /// Whether this node has used `session`, or has started, within the last `lifetime`.
+    pub(crate) fn has_used(&self, session: &SessionId, lifetime: Duration) -> bool {
+        let used = self.holdings.with_copy(session, SessionCopy::used).unwrap_or_default();
+        self.now().since(used) < lifetime || self.holdings.is_in_use(session)
     }
 
     /// Ends lifetimes, completes chains, and forgets the copies of which eviction has left nothing.
@@ -65,6 +75,7 @@ impl Sessions {
                     }
                     Role::Home if may_settle(now, id, copy) => due.push(id.clone()),
                     Role::Home => {}
+                    _ if copy.prolongs_lifetime(now) => {}
                     _ if now.since(copy.used()) < EXPIRY_INTERVAL || holdings.holds_any(id, copy) => {}
                     _ => emptied.push(id.clone()),
                 }

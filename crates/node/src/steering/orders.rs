@@ -50,6 +50,8 @@ pub(crate) enum Order {
     Vouch(SessionId),
     /// Only answer.
     Answer,
+    /// Answer `Miss` if you have run for so long without using this session.
+    ConfirmUse(SessionId, Duration),
 }
 
 impl Orders {
@@ -79,7 +81,10 @@ impl Orders {
             Order::Vouch(session) if !self.sessions.holds(&session) => {
                 Err(Error::Miss(format!("nothing of {session} is here")))
             }
-            Order::Vouch(_) | Order::Answer => Ok(()),
+            Order::ConfirmUse(session, lifetime) if !self.sessions.has_used(&session, lifetime) => {
+                Err(Error::Miss(format!("{session} has not been used here")))
+            }
+            Order::Vouch(_) | Order::ConfirmUse(..) | Order::Answer => Ok(()),
         }
     }
 

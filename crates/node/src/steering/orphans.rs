@@ -2,9 +2,10 @@
 //!
 //! The owner waits a good while first. An engine that opens such a session soon after the crash must be told that
 //! its blocks were missed, and not find it empty. No engine opens a chain, so one that is not on disk is judged at once.
-//! A lifetime counts from when the owner first sees that the home is dead.
+//! A lifetime counts from when the owner first sees that the home is dead, or from the last use on the home's host.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,8 +60,7 @@ impl Orphans {
                 let orphan = (id.clone(), session.epoch);
                 let since = before.remove(&orphan).unwrap_or_else(Instant::now);
                 first_seen.insert(orphan, since);
-                let is_in_memory_only =
-                    id.as_chain().is_some() && session.chunks.iter().all(|chunk| chunk.stripe.is_none());
+                let is_in_memory_only = is_in_memory_only(&id, &session);
                 chains += u32::from(is_in_memory_only);
                 let left = match session.retention {
                     Retention::WhileUsed(lifetime) => lifetime.saturating_sub(since.elapsed()),
@@ -78,8 +78,10 @@ impl Orphans {
             } else {
                 Duration::MAX
             });
-            let judge =
-                async |(id, session, since): (_, Arc<_>, Instant)| self.judge(&id, &session, since).await;
+            let silent = RefCell::default();
+            let judge = async |(id, session, since): (_, Arc<_>, Instant)| {
+                self.judge(&id, &session, since, &silent).await
+            };
             stream::iter(due).for_each_concurrent(AT_ONCE, judge).await;
         }
     }
@@ -95,13 +97,43 @@ impl Orphans {
         orphans
     }
 
-    async fn judge(&self, id: &SessionId, session: &Session, since: Instant) {
-        let has_outlived =
-            matches!(session.retention, Retention::WhileUsed(lifetime) if since.elapsed() >= lifetime);
-        if has_outlived || !self.may_be_held(id, session).await {
+    async fn judge(
+        &self,
+        id: &SessionId,
+        session: &Session,
+        since: Instant,
+        silent: &RefCell<BTreeSet<NodeId>>,
+    ) {
+        let has_outlived = match session.retention {
+            Retention::WhileUsed(lifetime) if since.elapsed() >= lifetime => {
+                !self.may_be_used(id, session.home, lifetime, silent).await
+            }
+            _ => false,
+        };
+        let may_be_lost = is_in_memory_only(id, session) || since.elapsed() >= self.grace;
+        if has_outlived || (may_be_lost && !self.may_be_held(id, session).await) {
             // If this fails, the next sweep finds it again.
             drop(self.sessions.expire(id, session.epoch, Instant::now() + TIMEOUT).await);
         }
+    }
+
+    /// Asks the next life of `home`, on which reads and forks make only a spare. One sweep waits once for each that is `silent`.
+    async fn may_be_used(
+        &self,
+        id: &SessionId,
+        home: NodeId,
+        lifetime: Duration,
+        silent: &RefCell<BTreeSet<NodeId>>,
+    ) -> bool {
+        let successor = self.directory.machine().topology().member(home.key).map(|member| member.id);
+        let Some(successor) = successor.filter(|it| *it != home) else { return false };
+        if silent.borrow().contains(&successor) {
+            return true;
+        }
+        let order = Order::ConfirmUse(id.clone(), lifetime);
+        let answer = self.orders.give(successor, order, Instant::now() + TIMEOUT).await;
+        silent.borrow_mut().extend(answer.is_none().then_some(successor));
+        !matches!(answer, Some(Err(Error::Miss(_))))
     }
 
     async fn may_be_held(&self, id: &SessionId, session: &Session) -> bool {
@@ -120,6 +152,10 @@ impl Orphans {
         self.store.disks().may_have_any(own_chunks(id, session)).await
             || !self.sessions.peek_record(id, Instant::now() + TIMEOUT).await.is_ok_and(is_unchanged)
     }
+}
+
+fn is_in_memory_only(id: &SessionId, session: &Session) -> bool {
+    id.as_chain().is_some() && session.chunks.iter().all(|chunk| chunk.stripe.is_none())
 }
 
 /// Those that it did not inherit, or all if there are no others. A prompt that is in use would keep all its heirs.

@@ -19,6 +19,8 @@ pub struct SessionCopy<B> {
     earlier_cut: (Stamp, u32),
     pub(super) as_of: Stamp,
     role: Role,
+    /// Whether its home is this host, in this life or an earlier one.
+    is_on_home_host: bool,
     retention: Retention,
     attached_to: Option<KeyId>,
     len: u32,
@@ -63,6 +65,7 @@ impl<B> SessionCopy<B> {
             earlier_cut: (Stamp::default(), 0),
             as_of: Stamp::default(),
             role: Role::Spare,
+            is_on_home_host: false,
             retention: Retention::default(),
             attached_to: None,
             len: 0,
@@ -191,6 +194,12 @@ impl<B> SessionCopy<B> {
             && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) >= lifetime)
     }
 
+    /// Whether its last use still keeps the session alive. That of a home which has restarted does, although it is a spare.
+    pub fn prolongs_lifetime(&self, now: Time) -> bool {
+        self.is_on_home_host
+            && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) < lifetime)
+    }
+
     pub(crate) fn last_reply(&self) -> Stamp {
         self.last_reply
     }
@@ -300,6 +309,7 @@ impl<B> SessionCopy<B> {
             (false, true) => Role::Needed,
             (false, false) => Role::Spare,
         };
+        self.is_on_home_host = session.home.key == me.key;
         self.retention = session.retention;
         self.attached_to = session.attached_to;
         self.others_needed = session.holders.iter().any(|holder| holder.needed);

@@ -156,3 +156,42 @@ async fn a_lifetime_ends_after_a_stop_of_the_whole_cluster_too() -> Result<()> {
     assert_eq!(read(&cluster, 1, "kept").await?, [0]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_session_that_its_restarted_home_reads_outlives_its_lifetime_until_that_ends() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    append(&cluster, 0, "prompt", 0..1).await?;
+    append(&cluster, 0, "unused", 1..2).await?;
+    for (name, seconds) in [("unused", 10), ("prompt", 8)] {
+        cluster.caches[0].retain(name, Retention::WhileUsed(Duration::from_secs(seconds))).await?;
+    }
+    cluster.stop().await?;
+    cluster.start_again().await?;
+
+    let view = cluster.caches[0].read("prompt").await?;
+    let is_freed = async || Ok(matches!(cluster.caches[1].home("unused").await, Err(Error::Miss(_))));
+    eventually("the unused one is freed", is_freed).await?;
+    assert_eq!(read(&cluster, 1, "prompt").await?, [0]);
+
+    drop(view);
+    eventually("both are freed", async || Ok(cluster.caches[1].sessions().await?.is_empty())).await
+}
+
+#[tokio::test]
+async fn a_lifetime_that_ends_after_a_stop_removes_what_was_put_for_the_session() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    append(&cluster, 0, "brief", 0..1).await?;
+    cluster.caches[0].put_for(NAMESPACE, "brief", blocks(10..11, MIB)).await?;
+    cluster.caches[0].put(blocks(20..21, MIB)).await?;
+    written(&cluster, 0).await?;
+    cluster.caches[0].retain("brief", Retention::WhileUsed(Duration::from_secs(5))).await?;
+
+    cluster.stop().await?;
+    cluster.start_again().await?;
+
+    let found =
+        async |number| Ok::<_, Error>(cluster.caches[1].resolve(&keys(number..number + 1)).await?.len());
+    eventually("it is freed", async || Ok(cluster.caches[1].sessions().await?.is_empty())).await?;
+    eventually("other blocks are found", async || Ok(found(20).await? == 1)).await?;
+    eventually("its block has gone", async || Ok(found(10).await? == 0)).await
+}
