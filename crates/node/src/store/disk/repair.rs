@@ -329,10 +329,19 @@ impl Repair {
     }
 
     async fn hand_over(&self, session: &SessionId) {
-        let puts = self.listed(session, |_| true).await;
-        let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
-        let fragments = stream::iter(self.survey(puts, Goal::Census, true).await);
-        let handovers = fragments.map(async |surveyed| {
+        let survey = async || {
+            let puts = self.listed(session, |_| true).await;
+            let leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
+            (self.survey(puts, Goal::Census, true).await, leaving)
+        };
+        let (mut surveyed, mut _leaving) = survey().await;
+        // A survey makes the session refer to all fragments of its chunks here, also those written for another session.
+        // If those stayed behind, the two would trade them in every pass.
+        if self.holder.look(|references| references.of_session(session).count()) > surveyed.len() {
+            drop(_leaving);
+            (surveyed, _leaving) = survey().await;
+        }
+        let handovers = stream::iter(surveyed).map(async |surveyed| {
             let id = surveyed.put.stored.id;
             Some((id, self.pass_on(self.checked(surveyed, false).await).await?))
         });

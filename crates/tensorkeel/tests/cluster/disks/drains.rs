@@ -163,3 +163,24 @@ async fn a_drain_keeps_its_fragments_if_no_other_host_has_drives() -> Result<()>
     assert_eq!(cluster.command(1, &["drain", "host-0", "--evict"]).await?["drained"], true);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_drain_ends_although_sessions_of_several_hosts_have_the_same_blocks() -> Result<()> {
+    const HOSTS: usize = 7;
+    let cluster = start(with_disks(HOSTS)).await?;
+    for prompt in 0..3 {
+        for host in 0..HOSTS {
+            let session = cluster.caches[host].open(&format!("agent-{prompt}-{host}")).await?;
+            session.append(blocks(prompt..prompt + 1, MIB)).await?;
+            written(&cluster, host).await?;
+        }
+    }
+
+    for host in 1..HOSTS {
+        let name = format!("host-{host}");
+        cluster.clients[0].set_draining(&name, true).await?;
+        eventually("its drives are empty", async || Ok(fragments(&cluster, [host]).await? == [0])).await?;
+        cluster.clients[0].set_draining(&name, false).await?;
+    }
+    Ok(())
+}
