@@ -339,7 +339,8 @@ impl Disks {
             return;
         }
         let may_wait = || !self.handover.is_under_way.get() && Instant::now() < deadline;
-        while rounds.expects_drives() && may_wait() {
+        let began = Instant::now();
+        while (rounds.expects_drives() || rounds.may_have_returned(began)) && may_wait() {
             sleep(FLUSH_POLL).await;
         }
         // A round sees only what has been written.

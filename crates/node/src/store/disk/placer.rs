@@ -1,6 +1,7 @@
 //! Gets fragments onto a holder's drives, and remembers who could not take any.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +38,15 @@ pub(super) struct Placer {
     excluded: RefCell<HashMap<NodeId, Option<Instant>>>,
     /// When each last had no room, and for how many bytes.
     full: RefCell<HashMap<NodeId, (Instant, u64)>>,
+    exposed: RefCell<Exposed>,
+}
+
+/// The stripes with chunks that have no parity because holders had failed a write.
+#[derive(Default)]
+struct Exposed {
+    stripes: BTreeSet<Stripe>,
+    /// Those that have been excluded for a while since the last look, each until when.
+    awaited: HashMap<NodeId, Instant>,
 }
 
 impl Placer {
@@ -53,6 +63,7 @@ impl Placer {
             locator,
             excluded: RefCell::default(),
             full: RefCell::default(),
+            exposed: RefCell::default(),
         })
     }
 
@@ -82,6 +93,34 @@ impl Placer {
     /// `node` is no longer excluded for a write that it has failed.
     pub(super) fn readmit(&self, node: NodeId) {
         self.excluded.borrow_mut().retain(|it, until| *it != node || until.is_none());
+    }
+
+    /// No holder is excluded any longer for a write that it has failed.
+    pub(super) fn readmit_all(&self) {
+        self.excluded.borrow_mut().retain(|_, until| until.is_none());
+    }
+
+    /// Whether a holder is excluded for a write that it has failed.
+    pub(super) fn backs_off(&self) -> bool {
+        let now = Instant::now();
+        self.excluded.borrow().values().flatten().any(|until| *until > now)
+    }
+
+    /// A chunk of `stripe` has been written without parity, for want of holders that have failed a write.
+    pub(super) fn note_exposed(&self, stripe: Stripe) {
+        self.exposed.borrow_mut().stripes.insert(stripe);
+    }
+
+    /// Those stripes, whenever an exclusion has ended. They are forgotten once the last has.
+    pub(super) fn take_mendable(&self) -> BTreeSet<Stripe> {
+        let (now, Exposed { stripes, awaited }) = (Instant::now(), &mut *self.exposed.borrow_mut());
+        let before = awaited.len();
+        awaited.retain(|node, until| *until > now && !self.is_usable(*node));
+        match awaited.len() {
+            0 => std::mem::take(stripes),
+            left if left < before => stripes.clone(),
+            _ => BTreeSet::new(),
+        }
     }
 
     /// Whether `node` has just had no room for this many bytes.
@@ -133,6 +172,7 @@ impl Placer {
             Err(Refusal::Unable) => Some(Instant::now() + BACKOFF),
         };
         self.excluded.borrow_mut().insert(holder, until);
+        self.exposed.borrow_mut().awaited.extend(until.map(|until| (holder, until)));
         receipt
     }
 

@@ -39,6 +39,9 @@ pub(super) struct Rounds {
     is_awaited: Cell<bool>,
     /// A member has started, and has yet to say that its drives are open.
     expects_drives: Cell<bool>,
+    /// When the pings were sent of which some have gone unanswered, if those are the last that were counted.
+    unanswered_at: Cell<Option<Instant>>,
+    placer: Rc<Placer>,
 }
 
 /// Why and when a stripe is due.
@@ -83,9 +86,17 @@ impl Rounds {
         locator: Rc<Locator>,
         placer: Rc<Placer>,
     ) -> Rc<Self> {
-        let (siblings, due, is_awaited, expects_drives) = Default::default();
+        let (siblings, due, is_awaited, expects_drives, unanswered_at) = Default::default();
         let longest_pause = grace.saturating_mul(GRACES_A_ROUND).max(INTERVAL);
-        let this = Rc::new(Self { longest_pause, siblings, due, is_awaited, expects_drives });
+        let this = Rc::new(Self {
+            longest_pause,
+            siblings,
+            due,
+            is_awaited,
+            expects_drives,
+            unanswered_at,
+            placer: placer.clone(),
+        });
         let (rounds, changed) = (this.clone(), Rc::new(Notify::new()));
         let wake = changed.clone();
         directory.listen(move |news| {
@@ -106,6 +117,9 @@ impl Rounds {
                     let hit = siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
                     rounds.add(hit, true);
                     if let Some(troubled) = troubled {
+                        rounds
+                            .unanswered_at
+                            .set((!pings.unanswered.is_empty()).then(|| pings.next - INTERVAL));
                         let nearest = |stripe: Stripe| siblings.nearest(topology, stripe, layout);
                         let is_hit =
                             |it: &Stripe| nearest(*it).iter().any(|node| troubled.contains(&node.key));
@@ -116,6 +130,7 @@ impl Rounds {
                 // Nothing says what an earlier life has left undone.
                 rounds.add(holder.take_found(), true);
                 rounds.add(holder.take_arrivals(), false);
+                rounds.add(placer.take_mendable(), false);
                 if last_round.elapsed() >= longest_pause {
                     last_round = Instant::now();
                     rounds.add(stripes, false);
@@ -147,8 +162,15 @@ impl Rounds {
         self.expects_drives.get()
     }
 
+    /// Whether a member counts as silent only by pings from before `now`, so that it may be back.
+    pub(super) fn may_have_returned(&self, now: Instant) -> bool {
+        self.unanswered_at.get().is_some_and(|at| at < now)
+    }
+
     /// Makes `stripes` due. This holder [is behind](Self::is_behind) until a round that begins from now on has ended.
     pub(super) fn demand(&self, stripes: Vec<Stripe>) {
+        // A holder that failed a write may well take one now.
+        self.placer.readmit_all();
         self.add(stripes, false);
         self.due.borrow_mut().values_mut().for_each(|due| due.is_awaited = true);
     }
@@ -207,6 +229,11 @@ impl Pings {
             .extract_if(.., |node, _| heard.contains_key(node))
             .for_each(|(node, _)| placer.readmit(node));
         self.starting.iter_mut().for_each(|(node, starter)| starter.count(locator.pulse(*node)));
+        // So may those that came while it was silent.
+        heard
+            .keys()
+            .filter(|node| self.unanswered.contains_key(&node.key))
+            .for_each(|node| placer.readmit(*node));
         let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, losses)| (node.key, losses)));
         let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
         self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();

@@ -286,6 +286,7 @@ impl Writer {
             self.has_left_out_parity.update(|has| has || self.layout.has_parity() && !has_parity);
         };
         note(layout.has_parity());
+        let is_exposed = self.layout.has_parity() && !layout.has_parity() && self.placer.backs_off();
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
         let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
         else {
@@ -317,6 +318,9 @@ impl Writer {
             return Outcome::Exposed;
         }
         note(refused == 0);
+        if is_exposed || refused > 0 {
+            self.placer.note_exposed(stripe);
+        }
         if let Some(budget) = &self.budget {
             let bytes: u64 = batch.iter().map(|(_, chunk, _)| u64::from(chunk.bytes)).sum();
             let saved_bytes = batch.iter().map(|(encoded, ..)| encoded.saved_bytes()).sum();

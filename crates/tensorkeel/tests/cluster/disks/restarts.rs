@@ -57,6 +57,36 @@ async fn one_of_two_hosts_also_copies_what_it_is_still_writing_when_it_is_stoppe
     Ok(())
 }
 
+/// Host 1 was paused while host 0 wrote one chunk. Three more have been written since it went on.
+async fn after_a_failed_write() -> Result<Fixture> {
+    let cluster = start(with_disks(2)).await?;
+    // A small chunk waits for its batch to fill.
+    cluster.caches[0].open("earlier").await?.append(blocks(10..11, 64)).await?;
+    cluster.pause(1)?;
+    written(&cluster, 0).await?;
+    cluster.resume(1).await?;
+    cluster.wait_ready().await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    Ok(cluster)
+}
+
+#[tokio::test]
+async fn a_host_that_was_silent_for_a_write_gets_what_has_been_written_without_it() -> Result<()> {
+    let cluster = after_a_failed_write().await?;
+
+    eventually("it has a copy of each", async || Ok(fragments(&cluster, [1]).await? == [4])).await
+}
+
+#[tokio::test]
+async fn one_of_two_hosts_also_waits_for_another_that_has_just_been_silent() -> Result<()> {
+    let cluster = after_a_failed_write().await?;
+
+    cluster.terminate(0).await?;
+
+    assert_eq!(fragments(&cluster, [1]).await?, [4]);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_local_cluster_is_ready_only_once_its_drives_are_open() -> Result<()> {
     let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(1) }).await?;
