@@ -33,6 +33,14 @@ use crate::turns::Turns;
 use crate::weights::Weights;
 use crate::{CacheDisk, Config, NodeError, membership, scrubber};
 
+impl Config {
+    /// Fails as a node would that could not use its HTTP token, or the format of its saved weights.
+    pub fn check_files(&self) -> Result<(), NodeError> {
+        self.http.iter().try_for_each(|http| http.check_token())?;
+        Disk::check_format(&self.data_dir).map_err(NodeError::doing("read the saved weights"))
+    }
+}
+
 /// Runs a node on this thread until it must stop.
 pub fn run(config: Config) -> Result<(), NodeError> {
     // A task that died of a broken invariant would leave the rest answering from a state that nobody vouches for.

@@ -55,6 +55,10 @@ impl Token {
             .map_err(NodeError::doing(format!("use the token in {}", path.display())))
     }
 
+    pub(super) fn check(path: &Path) -> Result<(), NodeError> {
+        digest_in(path).map(drop).map_err(NodeError::doing(format!("use the token in {}", path.display())))
+    }
+
     /// Programs show it as a bearer token. A browser can only ask for a password, so that does too, with any name.
     pub(super) fn is_in(&self, headers: &HeaderMap) -> bool {
         let shown = || match headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {

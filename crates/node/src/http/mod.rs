@@ -61,6 +61,13 @@ pub(crate) struct Http {
     bridge: Arc<Bridge>,
 }
 
+impl HttpConfig {
+    /// Fails as a node would that could not use the token.
+    pub(crate) fn check_token(&self) -> Result<(), NodeError> {
+        self.token_file.as_deref().map_or(Ok(()), Token::check)
+    }
+}
+
 impl Http {
     pub(crate) fn start(config: &HttpConfig, certificates: &Certificates) -> Result<Self, NodeError> {
         let tls = config.certs.as_deref().map(|dir| Tls::follow(dir, certificates)).transpose()?;

@@ -76,9 +76,8 @@ pub(crate) struct BlobFile {
 }
 
 impl Disk {
-    /// Lists what `data_dir` holds, and removes files whose writing was interrupted. Blocks.
-    pub(crate) fn load(data_dir: &Path) -> io::Result<Arc<Self>> {
-        let root = std::path::absolute(data_dir)?.join(format!("{DIRECTORY_PREFIX}{FORMAT}"));
+    /// Fails if `data_dir` has weights in a format that this version does not read. Blocks.
+    pub(crate) fn check_format(data_dir: &Path) -> io::Result<()> {
         for name in names_in(data_dir)? {
             let format = name.strip_prefix(DIRECTORY_PREFIX).and_then(|format| format.parse::<u32>().ok());
             if let Some(format) = format.filter(|&format| format != FORMAT) {
@@ -88,6 +87,13 @@ impl Disk {
                 )));
             }
         }
+        Ok(())
+    }
+
+    /// Lists what `data_dir` holds, and removes files whose writing was interrupted. Blocks.
+    pub(crate) fn load(data_dir: &Path) -> io::Result<Arc<Self>> {
+        let root = std::path::absolute(data_dir)?.join(format!("{DIRECTORY_PREFIX}{FORMAT}"));
+        Self::check_format(data_dir)?;
 
         if root.is_dir()
             && let Err(error) = fs::set_permissions(&root, fs::Permissions::from_mode(MODE))

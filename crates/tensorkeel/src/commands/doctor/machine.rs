@@ -35,6 +35,9 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
     findings.extend(config.cache_disk.iter().flat_map(|disk| drives(disk, is_running)));
     let ports = config.http.iter().map(|http| http.listen).chain([config.listen]);
     findings.extend(ports.filter(|_| !is_running).filter_map(port));
+    if !is_running && let Err(error) = config.check_files() {
+        findings.push(Finding::new("files", error).fail_if(true, "correct that file, or name another"));
+    }
     findings
 }
 

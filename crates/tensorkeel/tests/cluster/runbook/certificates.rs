@@ -72,3 +72,27 @@ async fn the_doctor_warns_a_month_before_a_certificate_expires() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn the_doctor_fails_a_node_that_could_not_use_its_token_or_its_saved_weights() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let fails = async || {
+        let path = dir.path().display();
+        let [data, socket, token] =
+            [("data-dir", "data"), ("socket", "node.sock"), ("http-token-file", "token")]
+                .map(|(flag, name)| format!("--{flag}={path}/{name}"));
+        let arguments =
+            ["doctor", &data, &socket, &token, "--http=127.0.0.1:0", "--etcd-endpoints=127.0.0.1:1"];
+        let output = tensorkeel(&arguments).output().await?;
+        anyhow::Ok(String::from_utf8(output.stdout)?.contains(r#""check":"files","verdict":"failure""#))
+    };
+
+    assert!(fails().await?, "there is no token");
+    fs::write(dir.path().join("token"), "short")?;
+    assert!(fails().await?, "the token is short");
+    fs::write(dir.path().join("token"), "long-enough-to-be-a-token")?;
+    assert!(!fails().await?);
+    fs::create_dir_all(dir.path().join("data/weights-99"))?;
+    assert!(fails().await?, "the weights have a later format");
+    Ok(())
+}
