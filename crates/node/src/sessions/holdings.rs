@@ -288,6 +288,10 @@ impl Holdings {
         self.users.borrow().contains_key(session) || self.locks.is_busy(session)
     }
 
+    pub(super) fn in_use(&self) -> Vec<SessionId> {
+        self.users.borrow().keys().cloned().collect()
+    }
+
     /// Whether a chunk is here or on its way.
     pub(super) fn may_have(&self, held: &Held<Cached>) -> bool {
         is_resident(held) || self.store.is_fetching(held.chunk.id)

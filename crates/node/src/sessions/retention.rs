@@ -62,6 +62,17 @@ impl Sessions {
         self.now().since(used) < lifetime || self.holdings.is_in_use(session)
     }
 
+    /// The sessions with lifetimes that are still in use here although they have moved away.
+    pub(crate) fn used_after_a_move(&self) -> BTreeSet<SessionId> {
+        let has_left = |id: &SessionId| self.holdings.with_copy(id, SessionCopy::has_left_with_a_lifetime);
+        self.holdings.in_use().into_iter().filter(|id| has_left(id) == Some(true)).collect()
+    }
+
+    /// Begins the lifetime of `session` again.
+    pub(crate) fn prolong(&self, session: &SessionId) {
+        self.holdings.touch(session, |_, _| false);
+    }
+
     /// Ends lifetimes, completes chains, and forgets the copies of which eviction has left nothing.
     pub(super) async fn clear_away(self: Rc<Self>) {
         loop {

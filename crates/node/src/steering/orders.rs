@@ -3,6 +3,8 @@
 //! The taker does the work, so nothing is ever begun towards a node that does not answer. An order may arrive late
 //! or twice. It names the configuration that it was meant for, and does nothing to any other.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::policy::Action;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig, ShardId};
 use tensorkeel_protocol::sessions::Handoff;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Clock;
@@ -22,6 +25,7 @@ use crate::steering::gauges::Gauges;
 /// A handover takes milliseconds unless the metadata store is down.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
+const VIEW_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Gives orders to other nodes, and carries out theirs.
 pub(crate) struct Orders {
@@ -52,6 +56,8 @@ pub(crate) enum Order {
     Answer,
     /// Answer `Miss` if you have run for so long without using this session.
     ConfirmUse(SessionId, Duration),
+    /// Count this session as used, since its former home still has a view of it.
+    Prolong(SessionId),
 }
 
 impl Orders {
@@ -60,7 +66,28 @@ impl Orders {
         let this = Rc::new(self);
         let orders = this.clone();
         this.calls.serve(move |order, deadline| orders.clone().obey(order, deadline));
+        spawn_local(this.clone().report_views());
         this
+    }
+
+    /// A session may move while an engine has a view of it. That view still counts as use, up to its end.
+    async fn report_views(self: Rc<Self>) {
+        let (mut before, reporting) = (BTreeSet::new(), Rc::new(RefCell::new(BTreeSet::new())));
+        loop {
+            sleep(VIEW_REPORT_INTERVAL).await;
+            let ended = std::mem::replace(&mut before, self.sessions.used_after_a_move());
+            // Each has a task of its own, so that a shard which is down holds up no other.
+            for session in before.union(&ended).filter(|it| reporting.borrow_mut().insert((*it).clone())) {
+                let (this, reporting, session) = (self.clone(), reporting.clone(), session.clone());
+                spawn_local(async move {
+                    let deadline = Instant::now() + HANDOVER_TIMEOUT;
+                    if let Ok(record) = this.sessions.peek_record(&session, deadline).await {
+                        this.give(record.home, Order::Prolong(session.clone()), deadline).await;
+                    }
+                    reporting.borrow_mut().remove(&session);
+                });
+            }
+        }
     }
 
     /// Returns once `node` has carried out `order`, or `None` if it does not answer.
@@ -83,6 +110,10 @@ impl Orders {
             }
             Order::ConfirmUse(session, lifetime) if !self.sessions.has_used(&session, lifetime) => {
                 Err(Error::Miss(format!("{session} has not been used here")))
+            }
+            Order::Prolong(session) => {
+                self.sessions.prolong(&session);
+                Ok(())
             }
             Order::Vouch(_) | Order::ConfirmUse(..) | Order::Answer => Ok(()),
         }

@@ -21,6 +21,7 @@ pub struct SessionCopy<B> {
     role: Role,
     /// Whether its home is this host, in this life or an earlier one.
     is_on_home_host: bool,
+    has_been_home: bool,
     retention: Retention,
     attached_to: Option<KeyId>,
     len: u32,
@@ -66,6 +67,7 @@ impl<B> SessionCopy<B> {
             as_of: Stamp::default(),
             role: Role::Spare,
             is_on_home_host: false,
+            has_been_home: false,
             retention: Retention::default(),
             attached_to: None,
             len: 0,
@@ -200,6 +202,11 @@ impl<B> SessionCopy<B> {
             && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) < lifetime)
     }
 
+    /// Whether the session has a lifetime and has moved away, so that its home does not see the views that are held here.
+    pub fn has_left_with_a_lifetime(&self) -> bool {
+        self.has_been_home && self.role != Role::Home && matches!(self.retention, Retention::WhileUsed(_))
+    }
+
     pub(crate) fn last_reply(&self) -> Stamp {
         self.last_reply
     }
@@ -310,6 +317,7 @@ impl<B> SessionCopy<B> {
             (false, false) => Role::Spare,
         };
         self.is_on_home_host = session.home.key == me.key;
+        self.has_been_home |= self.role == Role::Home;
         self.retention = session.retention;
         self.attached_to = session.attached_to;
         self.others_needed = session.holders.iter().any(|holder| holder.needed);

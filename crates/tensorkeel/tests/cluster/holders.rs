@@ -272,6 +272,26 @@ async fn a_lifetime_begins_again_when_a_view_ends() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_view_still_counts_as_use_once_its_session_has_been_moved() -> Result<()> {
+    let cluster = small(3).await?;
+    let cache = &cluster.caches[0];
+    let is_freed = async |name| anyhow::Ok(matches!(cache.home(name).await, Err(Error::Miss(_))));
+    let session = cache.open("agent").await?;
+    session.append(blocks(0..2, 4096)).await?;
+    let view = session.resolve().await?;
+    cache.retain("agent", Retention::WhileUsed(Duration::from_secs(8))).await?;
+
+    cache.move_to("agent", "host-1").await?;
+
+    cluster.caches[1].open("unused").await?;
+    cluster.caches[1].retain("unused", Retention::WhileUsed(Duration::from_secs(10))).await?;
+    eventually("a longer lifetime has ended", async || is_freed("unused").await).await?;
+    assert!(!is_freed("agent").await?);
+    drop(view);
+    eventually("it is freed", async || is_freed("agent").await).await
+}
+
+#[tokio::test]
 async fn lifetimes_end_while_another_shard_is_down() -> Result<()> {
     let cluster = small(5).await?;
     let (cache, map) = (&cluster.caches[0], cluster.clients[0].map().await?);
