@@ -132,6 +132,7 @@ impl Catalog {
         let key = self.keys.cluster();
         let before = self.get(key.clone()).await?;
         let present = before.as_ref().and_then(|record| decode::<Founding>(record).ok());
+        let discarded = present.as_ref().map(|it| it.id);
         let known = present.map_or(0, |it| it.id.generation()).max(backup.census.cluster.generation());
         let latest = backup.census.cluster.in_generation(known.max(after_generation));
         let id = latest.in_next_era(rand::random()).ok_or_else(|| {
@@ -142,9 +143,11 @@ impl Catalog {
 
         let unchanged = Compare::modified_at(key.clone(), before.map_or(0, |record| record.mod_revision));
         let clear = self.keys.contents().map(Op::delete_prefix);
+        // A node that came too early has founded that cluster, and must be let into this one.
+        let note = discarded.map(|id| Op::put(self.keys.discarded(id), Bytes::new()));
         self.submit(Txn::when(
             [unchanged],
-            clear.into_iter().chain([Op::put(key.clone(), marker.clone())]),
+            clear.into_iter().chain(note).chain([Op::put(key.clone(), marker.clone())]),
             [],
         ))
         .await?;

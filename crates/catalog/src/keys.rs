@@ -59,6 +59,11 @@ impl Keys {
             .map(|part| self.key(format_args!("{part}/")))
     }
 
+    /// It is there once a restore has replaced the cluster `id`, and outlasts later restores.
+    pub(crate) fn discarded(&self, id: tensorkeel_core::ClusterId) -> Bytes {
+        self.key(format_args!("discarded/{:016x}", id.0))
+    }
+
     pub(crate) fn cluster(&self) -> Bytes {
         self.key(format_args!("cluster"))
     }

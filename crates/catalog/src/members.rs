@@ -145,6 +145,9 @@ impl Catalog {
                      it again, with `--replace --after-generation {seen}`)"
                 )));
             }
+            // One that has known a model stays out, in case the operator has replaced the wrong cluster.
+            Some(mark)
+                if mark.knows_no_model() && self.get(self.keys.discarded(mark.cluster)).await?.is_some() => {}
             Some(_) => {
                 return Err(self.guard.refuse("it holds another cluster than this node belonged to".into()));
             }

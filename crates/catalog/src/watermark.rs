@@ -53,6 +53,10 @@ pub struct Watermark {
 }
 
 impl Watermark {
+    pub(crate) fn knows_no_model(&self) -> bool {
+        self.models.is_empty()
+    }
+
     /// Reads the mark in a node's data directory, if there is one.
     pub fn load(data_dir: &Path) -> io::Result<Option<Self>> {
         let path = data_dir.join(FILE_NAME);

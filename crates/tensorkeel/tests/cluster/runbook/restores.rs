@@ -238,6 +238,43 @@ async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards() -> 
 }
 
 #[tokio::test]
+async fn a_new_node_that_came_before_the_restore_joins_the_restored_cluster() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    publish(&cluster, "1").await?;
+    let file = back_up(&cluster).await?;
+    let _ports = stop_nodes(&cluster, 0..3).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    cluster.restart(2, Disk::Empty).await?;
+    let mark = cluster.data_dir(2)?.join("watermark");
+    eventually("it has noted the cluster that it founded", async || Ok(mark.exists())).await?;
+    cluster.kill(2).await?;
+
+    for _ in 0..2 {
+        succeed(&cluster, &["metadata", "restore", &file, "--replace", "--force"]).await?;
+    }
+
+    start_nodes(&cluster, (0..3).map(|host| (host, Disk::Same))).await?;
+    until_whole_on_two_disks(&cluster, "1").await
+}
+
+#[test]
+fn the_runbook_names_the_socket_and_the_settings_of_the_shipped_unit() {
+    let runbook = include_str!("../../../../../docs/runbook.md");
+    let exported =
+        |name| runbook.split_once(name).and_then(|(_, rest)| rest.split_whitespace().next()).unwrap();
+
+    let (socket, settings) = (exported("TENSORKEEL_SOCKET="), exported("TENSORKEEL_CONFIG="));
+
+    assert!(
+        include_str!("../../../../../deploy/systemd/node.toml").contains(&format!("socket = {socket:?}"))
+    );
+    assert!(
+        include_str!("../../../../../deploy/systemd/tensorkeel.service")
+            .contains(&format!("--config {settings}"))
+    );
+}
+
+#[tokio::test]
 async fn the_doctor_fails_a_node_whose_etcd_has_gone_backwards_or_whose_port_is_taken() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     cluster.metadata().snapshot(Members::All).await?;
