@@ -13,4 +13,10 @@ class Watch(WatchHandle):
         It does not wait for a change, and no pause between calls loses one. A node that is down, or does not
         answer within ``timeout``, holds nothing until it does again.
         """
-        return self._native.changes(timeout).wait()
+        call = self._native.changes(timeout)
+        try:
+            return call.wait()
+        except BaseException:
+            # A signal's handler has raised, perhaps after the changes were taken.
+            call.retract()
+            raise

@@ -1,8 +1,10 @@
 """Following what a node holds."""
 
 import contextlib
+import os
 import random
 import re
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -190,3 +192,38 @@ def test_under_load_and_faults_quick_and_slow_followers_end_with_what_is_there(
     for host in range(3):
         until(lambda: is_true(host))  # noqa: B023
     assert any(follower.tiers() for follower in quick)
+
+
+def test_changes_that_a_signal_has_interrupted_are_given_by_the_next_call(lone_node: tk.LocalCluster) -> None:
+    cache = lone_node.connect().cache("model")
+    watch, pid = cache.watch(), lone_node.pid(0)
+    seen: dict[bytes, str | None] = {}
+    is_waiting = False
+
+    def interrupt(*_: object) -> None:
+        if is_waiting:
+            raise KeyboardInterrupt
+
+    def answer_just_after_a_signal() -> None:
+        signal.raise_signal(signal.SIGINT)
+        os.kill(pid, signal.SIGCONT)
+
+    previous = signal.signal(signal.SIGINT, interrupt)
+    try:
+        for index in range(20):
+            cache.put([b"%d" % index], [b"block"])
+            lone_node.pause(0)
+            (timer := threading.Timer(0.01, answer_just_after_a_signal)).start()
+            try:
+                is_waiting = True
+                changes = watch.changes()
+                is_waiting = False
+            except KeyboardInterrupt:
+                is_waiting, changes = False, []
+            timer.join()
+            seen.update(changes)
+    finally:
+        signal.signal(signal.SIGINT, previous)
+
+    seen.update(watch.changes())
+    assert len(seen) == 20

@@ -1,7 +1,7 @@
 //! Follows which keys this machine's node holds, for those who tell routers.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +23,7 @@ pub struct Watch {
     cache: Cache,
     mirror: Arc<Mutex<Mirror>>,
     is_down: Arc<AtomicBool>,
+    undelivered: Arc<parking_lot::Mutex<Vec<Key>>>,
 }
 
 /// The node's entries, and what they add up to for each key.
@@ -50,7 +51,12 @@ struct Mirrored {
 impl Cache {
     /// Begins to follow what this machine's node holds of the namespace.
     pub fn watch(&self) -> Watch {
-        Watch { cache: self.clone(), mirror: Arc::default(), is_down: Arc::default() }
+        Watch {
+            cache: self.clone(),
+            mirror: Arc::default(),
+            is_down: Arc::default(),
+            undelivered: Arc::default(),
+        }
     }
 }
 
@@ -87,14 +93,31 @@ impl Watch {
                 Ok(changes) => {
                     mirror.apply(changes);
                     mirror.forget_unused();
-                    return mirror.report();
+                    return self.report(&mut mirror);
                 }
                 Err(_) => {
                     mirror.clear();
-                    return mirror.report();
+                    return self.report(&mut mirror);
                 }
             }
         }
+    }
+
+    /// Has the next call report `keys` in any case, because their changes never reached the caller.
+    #[doc(hidden)]
+    pub fn repeat(&self, keys: Vec<Key>) {
+        self.undelivered.lock().extend(keys);
+    }
+
+    fn report(&self, mirror: &mut Mirror) -> Vec<(Key, Option<Tier>)> {
+        let (changes, undelivered) = (mirror.report(), std::mem::take(&mut *self.undelivered.lock()));
+        if undelivered.is_empty() {
+            return changes;
+        }
+        let (mut seen, keys) =
+            (HashSet::new(), undelivered.into_iter().chain(changes.into_iter().map(|(key, _)| key)));
+        let keys = keys.filter(|key| seen.insert(key.clone()));
+        keys.map(|key| (key.clone(), mirror.counts.get(&key).and_then(best))).collect()
     }
 
     async fn ask(&self, mirror: &mut Mirror) -> Result<Changes> {

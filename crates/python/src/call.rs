@@ -15,7 +15,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rustix::event::{EventfdFlags, eventfd};
-use tensorkeel_client::{Committed, Provisional};
+use tensorkeel_client::Committed;
 
 use crate::blocks::version_bytes;
 use crate::errors::{OrRaise, Raise};
@@ -27,7 +27,7 @@ const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The part of a call that needs the GIL.
 type Finish = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
-type Retraction = Mutex<Option<Provisional>>;
+type Retraction = Mutex<Option<Box<dyn FnOnce() + Send>>>;
 
 /// A call that starts when it is first waited for or polled. Dropping it abandons it safely.
 #[pyclass(module = "tensorkeel._native", generic)]
@@ -62,9 +62,25 @@ impl Call {
             let result = future.await;
             Box::new(move |py: Python<'_>| {
                 let (versions, change) = result.or_raise()?.accept_provisionally();
-                *slot.lock() = Some(change);
+                *slot.lock() = Some(Box::new(move || change.retract()));
                 version_bytes(versions).into_py_any(py)
             }) as Finish
+        };
+        Self { retraction: Some(Local::new(retraction)), ..Self::finishing(Box::pin(future)) }
+    }
+
+    /// A call whose result exists only once. It comes with what gives it back, if the caller does not get it after all.
+    pub(crate) fn taking<T, Undo>(future: impl Future<Output = (T, Undo)> + Send + 'static) -> Self
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        Undo: FnOnce() + Send + 'static,
+    {
+        let retraction = Arc::new(Retraction::default());
+        let slot = retraction.clone();
+        let future = async move {
+            let (result, undo) = future.await;
+            *slot.lock() = Some(Box::new(undo));
+            Box::new(move |py: Python<'_>| result.into_py_any(py)) as Finish
         };
         Self { retraction: Some(Local::new(retraction)), ..Self::finishing(Box::pin(future)) }
     }
@@ -128,10 +144,10 @@ impl Call {
         Ok(self.drive(py, &waker, Duration::ZERO)?.map(|result| (result,)))
     }
 
-    /// Gives the handle of a change its former length, because the caller will not get the result after all.
+    /// Gives the handle of a change its former length, or gives back what was taken, because the caller will not get the result after all.
     fn retract(&self) {
-        if let Some(change) = self.retraction.as_ref().and_then(|slot| slot.here()?.lock().take()) {
-            change.retract();
+        if let Some(undo) = self.retraction.as_ref().and_then(|slot| slot.here()?.lock().take()) {
+            undo();
         }
     }
 

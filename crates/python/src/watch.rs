@@ -1,7 +1,7 @@
 //! Following what the node holds.
 
 use pyo3::prelude::*;
-use tensorkeel_client::{Error, Tier};
+use tensorkeel_client::Tier;
 
 use crate::arguments::Timeout;
 use crate::call::Call;
@@ -27,11 +27,10 @@ impl Watch {
 
     fn changes(&self, timeout: Timeout) -> PyResult<Call> {
         let watch = self.0.get()?.with_timeout(timeout.0);
-        Ok(Call::new(async move {
-            let changes = watch.changes().await.into_iter();
-            Ok::<_, Error>(Vec::from_iter(
-                changes.map(|(key, tier)| (key.as_bytes().to_vec(), tier.map(name))),
-            ))
+        Ok(Call::taking(async move {
+            let (keys, tiers): (Vec<_>, Vec<_>) = watch.changes().await.into_iter().unzip();
+            let changes = keys.iter().zip(tiers).map(|(key, tier)| (key.as_bytes().to_vec(), tier.map(name)));
+            (Vec::from_iter(changes), move || watch.repeat(keys))
         }))
     }
 }
