@@ -20,7 +20,7 @@ use super::feed::{Backlog, Batch, Feed};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::places::Places;
-use crate::store::{Memory, Need, Ticket};
+use crate::store::{Allowance, Memory, Need, Ticket};
 
 /// The most views that one engine may hold.
 const MAX_PINS: usize = 65_536;
@@ -146,11 +146,13 @@ impl Engine {
     ) -> Result<Vec<Chunk>> {
         let pinned = self.pinned_parts(namespace, &new)?;
         let rest = &new.blocks[pinned.iter().map(|(_, blocks)| blocks.len()).sum()..];
-        let mut draft = self.draft_of(namespace, rest, &new.payload, session, deadline).await?;
+        let (mut draft, allowance) = self.draft_of(namespace, rest, &new.payload, session, deadline).await?;
         let mut chunks = Vec::new();
         for (chunk, blocks) in pinned {
             chunks.push(Box::pin(self.part_of(namespace, chunk, blocks, session, deadline)).await?);
         }
+        // The copies may have waited at the quota. From here on the blocks count as they are sealed.
+        drop(allowance);
         for blocks in split_into_chunks(rest) {
             chunks.push(self.memory.seal(draft.take_front(blocks.len()), namespace, blocks).await?);
         }
@@ -194,7 +196,7 @@ impl Engine {
         let infos = &chunk.infos()[blocks.clone()];
         let lens = Vec::from_iter(infos.iter().map(|block| block.len));
         let bytes = lens.iter().copied().map(u64::from).sum();
-        let _allowance = self.memory.allow(namespace, bytes, &Need::of_call(session, deadline))?;
+        let _allowance = self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         let mut draft = self.new_draft(&lens, session, deadline).await?;
         draft.blocks_mut().zip(blocks).for_each(|(copy, at)| copy.copy_from_slice(chunk.data(at)));
         // There may be many such parts, and this is the control thread.
@@ -234,7 +236,7 @@ impl Engine {
             Some(_) => None,
         };
         if let Some(namespace) = namespace {
-            self.memory.allow(namespace, bytes, &Need::of_call(session, deadline))?;
+            self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         }
         let draft = self.new_draft(lens, session, deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
@@ -278,23 +280,19 @@ impl Engine {
         payload: &Payload,
         session: Option<&SessionId>,
         deadline: Instant,
-    ) -> Result<Draft> {
+    ) -> Result<(Draft, Allowance)> {
         let lens: Vec<u32> = blocks.iter().map(|block| block.len).collect();
         let draft = match payload {
             Payload::Draft(id) | Payload::Pinned(_, id) => self.take_draft(*id, &lens)?,
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
                 // First, so that other namespaces lose nothing to a call that its quota refuses.
-                self.memory.allow(namespace, bytes.len() as u64, &Need::of_call(session, deadline))?;
+                self.memory.allow(namespace, bytes.len() as u64, &Need::of_call(session, deadline)).await?;
                 copy_in(self.new_draft(&lens, session, deadline).await?, namespace, blocks, bytes)?
             }
         };
-        self.memory.allow(
-            namespace,
-            lens.into_iter().map(u64::from).sum(),
-            &Need::of_call(session, deadline),
-        )?;
-        Ok(draft)
+        let bytes = lens.into_iter().map(u64::from).sum();
+        Ok((draft, self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?))
     }
 
     async fn new_draft(&self, lens: &[u32], session: Option<&SessionId>, deadline: Instant) -> Result<Draft> {

@@ -183,7 +183,7 @@ impl Moves {
         };
         let lacking = session.chunks.iter().filter(may_come).filter(is_lacking);
         let lacking = lacking.map(|chunk| u64::from(chunk.bytes)).sum();
-        if !memory.could_spare(lacking) {
+        if !memory.could_spare(&id.namespace, lacking) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
         let gather = || holdings.gather_from(id, 0, session.len, purpose, tiers);

@@ -48,7 +48,8 @@ impl IncomingChunk {
         need: Need<'_>,
     ) -> Option<Self> {
         let lens: Vec<_> = blocks.iter().map(|block| block.len).collect();
-        let _allowance = memory.allow(&namespace, lens.iter().copied().map(u64::from).sum(), &need).ok()?;
+        let _allowance =
+            memory.allow(&namespace, lens.iter().copied().map(u64::from).sum(), &need).await.ok()?;
         let draft = memory.reserve(&lens, need).await.ok()?;
         Some(Self { id, namespace, partial: Partial::new(blocks, draft), _allowance })
     }

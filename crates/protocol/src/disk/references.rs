@@ -76,6 +76,8 @@ struct Referrer {
     uses: Vec<Use>,
     used: Time,
     activity: Option<u64>,
+    /// The directory has said whether it is pinned.
+    is_judged: bool,
     is_pinned: bool,
 }
 
@@ -115,7 +117,9 @@ impl References {
     pub fn add(&mut self, now: Time, stored: Stored, reference: &Reference) -> bool {
         let (held, is_new) = self.insert(stored, reference);
         held.is_confirmed |= is_new;
-        self.sessions.get_mut(&reference.session).filter(|_| is_new).map(|it| it.used = now).is_some()
+        // The append that has brought it must not count once more, whenever the directory is next asked.
+        let renew = |referrer: &mut Referrer| (referrer.used, referrer.activity) = (now, None);
+        self.sessions.get_mut(&reference.session).filter(|_| is_new).map(renew).is_some()
     }
 
     /// An earlier life has written `stored` for `reference`. It counts once the directory has confirmed it.
@@ -137,6 +141,11 @@ impl References {
     /// Whether `session` refers to anything.
     pub fn knows(&self, session: &SessionId) -> bool {
         self.sessions.contains_key(session)
+    }
+
+    /// Whether `session` is known to be pinned.
+    pub fn is_pinned(&self, session: &SessionId) -> bool {
+        self.sessions.get(session).is_some_and(|referrer| referrer.is_pinned)
     }
 
     /// What a reader is told.
@@ -182,9 +191,9 @@ impl References {
         self.stripes.keys().copied()
     }
 
-    /// The size of the fragments of each namespace that has any.
-    pub fn namespaces(&self) -> impl Iterator<Item = (&Namespace, u64)> {
-        self.namespaces.iter().map(|(namespace, bytes)| (namespace, *bytes))
+    /// The size of the fragments of `namespace`.
+    pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
+        self.namespaces.get(namespace).copied().unwrap_or(0)
     }
 
     /// Takes the directory's word on `session`, from a state that may be old.
@@ -196,6 +205,7 @@ impl References {
             if referrer.activity.replace(activity).is_some_and(|before| before != activity) {
                 referrer.used = now;
             }
+            referrer.is_judged = true;
             // A pin renews the stamps, so an answer from before it cannot undo it.
             referrer.is_pinned = is_pinned || referrer.is_pinned && referrer.uses.iter().any(is_too_old);
         }
@@ -219,11 +229,12 @@ impl References {
 
     /// Releases about `bytes` from the tails of the least recently used sessions, `within` one namespace or all.
     /// Returns how much that was. It spares those of an earlier life until it is known whether they are pinned.
+    /// `within` a namespace it spares new ones too until then, since no write waits for that room.
     pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
         let evictable = self.sessions.iter().filter(|(id, referrer)| {
             !referrer.is_pinned
                 && !self.unconfirmed.contains(*id)
-                && within.is_none_or(|namespace| id.namespace == *namespace)
+                && within.is_none_or(|namespace| id.namespace == *namespace && referrer.is_judged)
         });
         let mut order: Vec<_> = evictable.map(|(id, referrer)| (referrer.used, id.clone())).collect();
         order.sort_unstable();

@@ -417,6 +417,30 @@ mod holders {
     }
 
     #[test]
+    fn a_quota_spares_a_session_until_it_is_known_whether_that_is_pinned() {
+        let (mut references, namespace) = (References::default(), session("agent").namespace);
+        references.add(at(0.0), stored(0), &reference("agent", 1, 0));
+
+        assert_eq!(references.evict(1000, Some(&namespace)), 0);
+
+        judge(&mut references, 1.0, "agent", 1, Some(&[0]));
+        assert_eq!(references.evict(1000, Some(&namespace)), 10);
+    }
+
+    #[test]
+    fn an_append_counts_as_use_when_it_is_written_and_not_again_when_the_directory_is_asked() {
+        let mut references = References::default();
+        references.add(at(0.0), stored(0), &reference("old", 1, 0));
+        judge(&mut references, 1.0, "old", 1, Some(&[0]));
+        references.add(at(2.0), stored(1), &reference("old", 2, 1));
+        references.add(at(3.0), stored(2), &reference("new", 3, 0));
+
+        judge(&mut references, 4.0, "old", 3, Some(&[0, 1]));
+
+        assert_eq!((references.evict(10, None), shown(&references)), (10, vec![0, 2]));
+    }
+
+    #[test]
     fn the_least_recently_used_session_goes_from_its_tail_and_a_pinned_one_stays() {
         let mut references = References::default();
         for (name, first) in [("pinned", 0), ("used elsewhere", 2), ("idle", 4), ("new", 6)] {

@@ -12,11 +12,12 @@ mod admission;
 mod change_log;
 mod compaction;
 mod migration;
+mod quota;
 mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use std::time::Duration;
 pub use admission::{Admission, Demand, TicketId};
 use compaction::Compaction;
 use migration::Migration;
+pub use quota::{Excess, Shed};
 use table::Cursor;
 pub use table::{Class, Entry, EntryId, Origin, Payload, Table, Use};
 use tensorkeel_core::{Namespace, NodeId, SessionId};
@@ -76,6 +78,8 @@ pub struct Residency<A: Allocator, P: Payload, T> {
     /// Nothing migrates before this.
     paused_until: Time,
     evicted_bytes: u64,
+    /// What each quota has lately evicted unwritten, and when it last did.
+    shed_unwritten: BTreeMap<Namespace, (u64, Time)>,
     actions: VecDeque<Action>,
     outcomes: VecDeque<(A::Request, Option<A::Grant>)>,
 }
@@ -194,6 +198,7 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             counted: Time::default(),
             paused_until: Time::default(),
             evicted_bytes: 0,
+            shed_unwritten: BTreeMap::new(),
             actions,
             outcomes,
         }
@@ -253,19 +258,6 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
             self.leaving.push_back((now, payload.bytes(), payload.downgrade()));
         }
         Some(tag)
-    }
-
-    /// Evicts about `bytes` of `namespace`, which is over its quota. Returns whether there was anything to evict.
-    pub fn shed(&mut self, namespace: &Namespace, bytes: u64, claim: &Claim) -> bool {
-        let (mut cursor, mut shed_bytes) = (claim.cursor(), 0);
-        while shed_bytes < bytes
-            && let Some(id) = self.next_victim(&mut cursor, claim)
-        {
-            if self.table.get(id).session().is_some_and(|session| session.namespace == *namespace) {
-                shed_bytes += self.evict(id);
-            }
-        }
-        shed_bytes > 0
     }
 
     /// Memory may have been freed or unpinned, or the time given by [`Self::poll_timeout`] has come.
@@ -357,14 +349,26 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
     }
 
     /// The first `count` entries that `claim` would evict, of those that this node answers for and is not about to write.
-    pub fn next_primaries(&mut self, claim: &Claim, count: usize) -> Vec<EntryId> {
-        let (mut cursor, mut bytes, mut found) = (claim.cursor(), self.allocator.free_bytes(), Vec::new());
+    ///
+    /// `within` a namespace, they are those that its quota would evict.
+    pub fn next_primaries(
+        &mut self,
+        claim: &Claim,
+        within: Option<&Namespace>,
+        count: usize,
+    ) -> Vec<EntryId> {
+        let (mut cursor, mut found) = (claim.cursor(), Vec::new());
+        let mut bytes = if within.is_some() { 0 } else { self.allocator.free_bytes() };
         while bytes < claim.bytes
             && found.len() < count
             && let Some(id) = self.next_victim(&mut cursor, claim)
         {
             let entry = self.table.get(id);
-            bytes += entry.bytes();
+            bytes += match within {
+                None => entry.bytes(),
+                Some(namespace) if entry.is_in(namespace) => entry.quota_bytes(),
+                Some(_) => continue,
+            };
             found.extend((entry.is_primary() && !entry.is_unwritten()).then_some(id));
         }
         found
@@ -722,7 +726,12 @@ impl Claim {
 
     /// Evicting what is pinned would free nothing.
     fn may_evict<P: Payload, T>(&self, id: EntryId, entry: &Entry<P, T>) -> bool {
+        !entry.is_pinned() && !self.spares(id, entry)
+    }
+
+    /// Whether its session needs the entry.
+    fn spares<P: Payload, T>(&self, id: EntryId, entry: &Entry<P, T>) -> bool {
         let is_own = || self.session.is_some() && entry.session().map(|own| &**own) == self.session.as_ref();
-        !entry.is_pinned() && !is_own() && self.shared.binary_search(&id).is_err()
+        is_own() || self.shared.binary_search(&id).is_ok()
     }
 }

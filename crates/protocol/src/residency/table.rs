@@ -33,6 +33,10 @@ pub trait Payload {
 
     /// Its size.
     fn bytes(&self) -> u64;
+    /// How much of that counts against a quota.
+    fn quota_bytes(&self) -> u64 {
+        self.bytes()
+    }
     /// Whether somebody else holds it too, such as an engine's view or a transfer.
     fn is_pinned(&self) -> bool;
     /// Where it lies, if that is known.
@@ -428,6 +432,11 @@ impl<P: Payload, T> Entry<P, T> {
     /// How many references it has.
     pub fn references(&self) -> u32 {
         self.references.iter().sum()
+    }
+
+    /// Whether it has a reference of `class`.
+    pub fn is_referred_as(&self, class: Class) -> bool {
+        self.references[class as usize] > 0
     }
 
     /// How the node holds it, if it does.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::FutureExt;
-use tensorkeel_core::{ChunkId, ChunkRef};
+use tensorkeel_core::{ChunkId, ChunkRef, Namespace};
 use tensorkeel_protocol::disk::Goal;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
@@ -40,19 +40,20 @@ impl Audit {
         let (answered, asking) = Default::default();
         let this = Rc::new(Self { memory: memory.clone(), locator, answered, asking });
         spawn_local(this.clone().run());
-        memory.audit_with(move |bytes| this.clone().before_evicting(bytes).boxed_local());
+        memory.audit_with(move |within, bytes| this.clone().before_evicting(within, bytes).boxed_local());
     }
 
-    /// Returns at a moment when all that would be evicted for `bytes` has just been found on the drives.
-    async fn before_evicting(self: Rc<Self>, bytes: u64) {
+    /// Returns at a moment when all that would be evicted for `bytes`, `within` a quota or not, has just been found on the drives.
+    async fn before_evicting(self: Rc<Self>, within: Option<Namespace>, bytes: u64) {
         // What is freed may lie in pieces.
         let bytes = bytes.saturating_mul(2);
-        let doubtful = || self.unanswered(self.memory.next_striped(bytes, false, usize::MAX), FRESH);
+        let next = |bytes, count| self.memory.next_striped(within.as_ref(), bytes, false, count);
+        let doubtful = || self.unanswered(next(bytes, usize::MAX), FRESH);
         while !doubtful().is_empty() {
             let _asking = self.asking.lock().await;
             let mut chunks = doubtful();
             if !chunks.is_empty() {
-                let further = self.unanswered(self.memory.next_striped(u64::MAX, false, MAX_ITEMS), FRESH);
+                let further = self.unanswered(next(u64::MAX, MAX_ITEMS), FRESH);
                 chunks.extend(further.into_iter().skip(chunks.len()));
                 self.ask(chunks).await;
             }
@@ -64,7 +65,8 @@ impl Audit {
         loop {
             sleep(INTERVAL).await;
             self.answered.borrow_mut().retain(|_, at| at.elapsed() < RECENT);
-            self.ask(self.unanswered(self.memory.next_striped(ahead_bytes, true, MAX_ITEMS), RECENT)).await;
+            self.ask(self.unanswered(self.memory.next_striped(None, ahead_bytes, true, MAX_ITEMS), RECENT))
+                .await;
         }
     }
 

@@ -22,6 +22,7 @@ use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::{error, info, warn};
 
+use super::quotas::{Quotas, Sizes};
 use super::wire::{Put, Reason, Receipt, Refusal};
 use crate::clock::Clock;
 
@@ -60,6 +61,7 @@ pub(super) struct Holder {
 #[derive(Default)]
 struct State {
     references: References,
+    quotas: Quotas,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
     /// A tree, since a hash table doubles some time after its size has settled, as sessions come and go.
@@ -125,7 +127,8 @@ impl Holder {
             let mut state = State::default();
             state.recover(&drives, &with_notes(found));
             info!(fragments = state.references.fragment_count(), "opened the cache's drives");
-            *self.state.lock() = state;
+            let mut own = self.state.lock();
+            *own = State { quotas: std::mem::take(&mut own.quotas), ..state };
             drives
         });
         let Some(drives) = self.drives.get_or_init(|| drives) else { return };
@@ -288,6 +291,13 @@ impl Holder {
         }
         // The drives skip what they have. It gains its reference first, or a sweep of its last session could erase it meanwhile.
         let mut state = self.state.lock();
+        let growth = state.quotas.growth(puts, &state.references);
+        // An offer is not refused, or a namespace at its quota would send each of its fragments to every stand-in.
+        let evicts_nothing = matches!(reason, Reason::Overflow | Reason::Handover | Reason::Upkeep);
+        if evicts_nothing && !state.quotas.allow(&growth, &state.references) {
+            return Err(Refusal::OverQuota);
+        }
+        state.quotas.begin_write(&growth);
         let were_present: Vec<_> = puts.iter().map(is_present).collect();
         for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
             state.refer(self.clock.now(), put.stored, &put.reference);
@@ -298,7 +308,8 @@ impl Holder {
         let written = self.write_records(drives, &records.collect::<Vec<_>>(), reason);
 
         let mut state = self.state.lock();
-        for (Put { stored, reference }, was_present) in
+        state.quotas.end_write(growth, written.is_ok());
+        for (Put { stored, reference, is_pinned }, was_present) in
             puts.iter().zip(were_present).filter(|(put, _)| is_present(put))
         {
             if was_present || state.references.has(stored.id) {
@@ -306,6 +317,9 @@ impl Holder {
             } else {
                 // Its label has this reference.
                 state.references.add(self.clock.now(), *stored, reference);
+            }
+            if *is_pinned {
+                state.references.pin(&reference.session);
             }
         }
         if (reason.is_handover() || reason == Reason::Upkeep) && written.is_ok() {
@@ -374,16 +388,24 @@ impl Holder {
         true
     }
 
-    /// Evicts what each namespace has beyond its quota.
-    pub(super) fn enforce_quotas(&self, quota_bytes: impl Fn(&Namespace) -> Option<u64>) {
-        self.change(|references| {
-            let excess = |(name, bytes): (&Namespace, u64)| {
-                Some((name.clone(), bytes.checked_sub(quota_bytes(name)?)?))
-            };
-            for (namespace, bytes) in Vec::from_iter(references.namespaces().filter_map(excess)) {
-                references.evict(bytes, Some(&namespace));
-            }
-        });
+    pub(super) fn set_quotas(&self, bytes: Sizes) {
+        self.state.lock().quotas.set(bytes);
+    }
+
+    /// The namespaces that are over their quotas, each with a mark for [`Self::enforce_quota`].
+    pub(super) fn over_quota(&self) -> Vec<(Namespace, u64)> {
+        let state = self.state.lock();
+        state.quotas.exceeded(&state.references)
+    }
+
+    /// Evicts what `namespace` has beyond its quota. What has been written since `mark` may have been freed, and does not count yet.
+    pub(super) fn enforce_quota(&self, namespace: &Namespace, mark: u64) {
+        let state = self.state.lock();
+        let excess = state.quotas.excess(namespace, mark, &state.references);
+        drop(state);
+        if excess > 0 {
+            self.change(|references| references.evict(excess, Some(namespace)));
+        }
     }
 
     /// It blocks. A drive may hang while it is being opened, so only some writes wait for that.
@@ -554,6 +576,7 @@ mod tests {
         Put {
             stored: Stored { id, stripe: stripe_of(NodeKey(1)), bytes: BYTES.len() as u32 },
             reference: Reference { session, stamp: Stamp::default(), position },
+            is_pinned: false,
         }
     }
 
@@ -639,6 +662,32 @@ mod tests {
         });
 
         assert_eq!(holder.look(References::fragment_count), filled as usize - 1);
+    }
+
+    #[test]
+    fn a_holder_at_a_quota_refuses_what_may_evict_nothing_of_that_namespace_alone() {
+        let (old, new, mut other) = (put("agent", 0), put("agent", 1), put("agent", 2));
+        other.reference.session.namespace = Namespace::new("other").unwrap();
+        let (_dir, holder) = holder_of(&old);
+        holder.set_quotas([(old.reference.session.namespace.clone(), 2 * BYTES.len() as u64 - 1)].into());
+        let write =
+            |reason| holder.write(std::slice::from_ref(&new), &[vec![&BYTES[..]]], Urgency::Turn, reason);
+
+        assert_eq!(
+            [Reason::Handover, Reason::Upkeep, Reason::Overflow].map(write),
+            [Err(Refusal::OverQuota); 3]
+        );
+
+        assert!(takes_over(&holder, &old) && takes_over(&holder, &other));
+        assert_eq!(write(Reason::ForcedHandover), Ok(()));
+    }
+
+    #[test]
+    fn a_holder_hears_of_a_pin_with_the_first_fragment() {
+        let pinned = Put { is_pinned: true, ..put("agent", 0) };
+        let (_dir, holder) = holder_of(&pinned);
+
+        assert_eq!(holder.change(|references| references.evict(u64::MAX, None)), 0);
     }
 
     #[test]

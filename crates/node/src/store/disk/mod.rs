@@ -4,7 +4,7 @@
 //! | as | a node has | which |
 //! |---|---|---|
 //! | a writer | `writer`, `forks`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
-//! | a holder | `holder`, `sweep`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
+//! | a holder | `holder`, `quotas`, `sweep`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a reader | `reader`, `manifests` | bring chunks back, or say what they hold. Neither needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
@@ -18,6 +18,7 @@ mod holder;
 mod locator;
 mod manifests;
 mod placer;
+mod quotas;
 mod reader;
 mod repair;
 mod rounds;
@@ -25,7 +26,7 @@ mod sweep;
 mod wire;
 mod writer;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -37,6 +38,7 @@ use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stam
 use tensorkeel_disk::{Drives, Options};
 use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
+use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -58,7 +60,7 @@ use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
 
-/// How often notes are written, quotas enforced and idle buffers freed.
+/// How often notes are written and idle buffers freed.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
@@ -73,7 +75,6 @@ pub(crate) struct Disks {
     stripe: Option<Stripe>,
     /// A quota of memory allows this many times as much on the drives.
     quota_factor: f64,
-    quotas: RefCell<BTreeMap<Namespace, u64>>,
     is_closing: Cell<bool>,
     holder: Arc<Holder>,
     exchange: Exchange,
@@ -118,7 +119,6 @@ impl Disks {
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
-            quotas: RefCell::default(),
             is_closing: Cell::new(false),
             holder: holder.clone(),
             exchange: exchange.clone(),
@@ -132,6 +132,7 @@ impl Disks {
         if own.is_some() {
             spawn_local(sweep.clone().confirm());
             spawn_local(sweep.clone().run());
+            spawn_local(sweep.clone().enforce_quotas());
             let grace = config.upkeep.repair_after;
             let rounds = Rounds::start(
                 clock,
@@ -218,11 +219,18 @@ impl Disks {
         deadline: Instant,
     ) {
         let (chunks, references): (Vec<_>, Vec<_>) = striped(session, stamp, 0, chunks).into_iter().unzip();
-        let locator = self.locator.clone();
-        let told =
-            spawn_local(
-                async move { locator.find(&chunks, &references, Goal::Census, Scope::Pinning).await },
-            );
+        let (locator, writer) = (self.locator.clone(), self.writer.clone());
+        let queued = Vec::from_iter(chunks.iter().map(|chunk| chunk.id).filter(|id| writer.is_queued(*id)));
+        let (tell, told) = oneshot::channel();
+        spawn_local(async move {
+            locator.find(&chunks, &references, Goal::Census, Scope::Pinning).await;
+            _ = tell.send(());
+            // A write that has begun does not carry the pin, and its holder may not have known the session yet.
+            if !queued.is_empty() {
+                writer.until(|| !queued.iter().any(|id| writer.is_queued(*id))).await;
+                locator.find(&chunks, &references, Goal::Census, Scope::Pinning).await;
+            }
+        });
         drop(timeout(deadline.saturating_duration_since(Instant::now()) / 2, told).await);
     }
 
@@ -256,7 +264,9 @@ impl Disks {
 
     /// Each is a share of memory, and allows the same share of the drives.
     pub(super) fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
-        self.quotas.replace(quotas.clone());
+        let share =
+            |(name, bytes): (&Namespace, &u64)| (name.clone(), (*bytes as f64 * self.quota_factor) as u64);
+        self.holder.set_quotas(quotas.iter().map(share).collect());
     }
 
     /// The size of the chunks that are being read and have yet to be given memory.
@@ -380,10 +390,6 @@ impl Disks {
     async fn run_upkeep(self: Rc<Self>) {
         loop {
             sleep(UPKEEP_INTERVAL).await;
-            let quota = |namespace: &_| {
-                Some((*self.quotas.borrow().get(namespace)? as f64 * self.quota_factor) as u64)
-            };
-            self.holder.enforce_quotas(quota);
             self.holder.drives().inspect(|drives| drives.trim());
             if self.holder.has_unnoted() {
                 let holder = self.holder.clone();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stripe};
+use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stripe};
 use tensorkeel_protocol::disk::{
     Fragment, FragmentId, Goal, Layout, Locations, Placement, Step, Stored, adds_a_holder, writable,
 };
@@ -43,6 +43,7 @@ const MAX_STEPS: usize = 6;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const NO_ROOM: &str =
     "the other hosts' drives have no room: `drain --evict` has them evict their idlest sessions";
+const NO_QUOTA: &str = "the other hosts' drives have no room within a namespace's quota: raise that, or `drain --evict` has them evict its idlest sessions";
 const NO_DRIVES: &str = "no host that stays has drives: `drain --evict` gives up what is on this one's";
 
 /// This holder's repairs and handovers.
@@ -68,6 +69,8 @@ pub(super) struct Handover {
     /// Why fragments have stayed, in this pass or the last.
     pub(super) obstacle: Cell<Option<&'static str>>,
     is_held_up: Cell<bool>,
+    /// The fewest bytes that each member has refused in this pass, for the quota of each namespace.
+    over_quota: RefCell<BTreeMap<(NodeId, Namespace), u32>>,
 }
 
 /// One look at the stripes that are due.
@@ -77,6 +80,8 @@ struct Round {
     unfinished: RefCell<BTreeSet<Stripe>>,
     /// The members that take nothing for which they may not evict.
     full: RefCell<BTreeSet<NodeId>>,
+    /// Those that do so for one namespace.
+    over_quota: RefCell<BTreeMap<Namespace, BTreeSet<NodeId>>>,
     written: Cell<u64>,
 }
 
@@ -114,6 +119,7 @@ impl Repair {
                 self.look_after(Round { due: self.rounds.take(), ..Round::default() }).await;
                 self.rounds.end();
             }
+            self.handover.over_quota.take();
             if !self.handover.is_held_up.take() {
                 self.handover.obstacle.take();
             }
@@ -165,7 +171,8 @@ impl Repair {
     async fn listed(&self, session: &SessionId, wanted: impl Fn(Stripe) -> bool) -> Vec<Put> {
         let puts = || {
             let all = self.holder.look(|references| Vec::from_iter(references.of_session(session)));
-            let all = all.into_iter().map(|(stored, reference)| Put { stored, reference });
+            let is_pinned = self.holder.look(|references| references.is_pinned(session));
+            let all = all.into_iter().map(|(stored, reference)| Put { stored, reference, is_pinned });
             Vec::from_iter(all.filter(|put| wanted(put.stored.stripe)))
         };
         if !puts().is_empty() {
@@ -248,7 +255,10 @@ impl Repair {
         // A member without room is passed over, unless a lost fragment may make room there.
         match round.due[&stripe].is_hit.then(|| decide(&BTreeSet::new())) {
             Some(step @ (Step::Rebuild { .. }, ..)) => step,
-            _ => decide(&round.full.borrow()),
+            _ => match round.over_quota.borrow().get(&surveyed.put.reference.session.namespace) {
+                Some(over_quota) => decide(&(over_quota | &round.full.borrow())),
+                None => decide(&round.full.borrow()),
+            },
         }
     }
 
@@ -289,6 +299,7 @@ impl Repair {
             round.unfinished.borrow_mut().insert(put.stored.stripe);
             return false;
         };
+        let namespace = &put.reference.session.namespace;
         for (to, fragment, bytes) in made {
             let id = FragmentId { fragment, ..put.stored.id };
             let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored }, ..put.clone() };
@@ -296,6 +307,9 @@ impl Repair {
             match self.placer.give(Arc::new(OneFragment(put, bytes, reason)), to, Urgency::Background).await {
                 Ok(()) => round.written.update(|count| count + 1),
                 Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
+                Err(Refusal::OverQuota) => {
+                    round.over_quota.borrow_mut().entry(namespace.clone()).or_default().insert(to);
+                }
                 Err(Refusal::NoDisk) => {}
                 Err(Refusal::Unable | Refusal::InDoubt) => _ = round.unfinished.borrow_mut().insert(stripe),
             }
@@ -381,9 +395,15 @@ impl Repair {
         // Two fragments on one host are better than one fewer.
         let tiers = [heirs, if is_kept { Vec::new() } else { others }];
         // A drain that is stuck must not read all of its fragments again and again.
-        let is_full = |node: &NodeId| self.placer.is_full(*node, put.stored.bytes.into());
+        let quota_of = |node: &NodeId| (*node, put.reference.session.namespace.clone());
+        let is_at_quota = |node: &NodeId| {
+            self.handover.over_quota.borrow().get(&quota_of(node)).is_some_and(|it| put.stored.bytes >= *it)
+        };
+        let is_full =
+            |node: &NodeId| self.placer.is_full(*node, put.stored.bytes.into()) || is_at_quota(node);
+        let obstacle = |node: &NodeId| if is_at_quota(node) { NO_QUOTA } else { NO_ROOM };
         let nearest = tiers.iter().find(|tier| !tier.is_empty())?;
-        if !is_kept && nearest.iter().all(is_full) && !self.handover.may_evict(NO_ROOM) {
+        if !is_kept && nearest.iter().all(is_full) && !self.handover.may_evict(obstacle(&nearest[0])) {
             return None;
         }
         // A read that is only late says nothing of the drive: turns may have held it up, or a pause of this node.
@@ -401,12 +421,18 @@ impl Repair {
                 match if is_full(&to) { Err(Refusal::NoRoom) } else { give(to, Reason::Handover).await } {
                     Ok(()) => return Some(Fate::Passed),
                     Err(Refusal::NoRoom) => full.push(to),
+                    Err(Refusal::OverQuota) => {
+                        let mut refused = self.handover.over_quota.borrow_mut();
+                        let least = refused.entry(quota_of(&to)).or_insert(u32::MAX);
+                        *least = put.stored.bytes.min(*least);
+                        full.push(to);
+                    }
                     Err(_) => {}
                 }
             }
             // Nothing would spread a double again while its proper heir is full.
             for to in full.into_iter().filter(|_| !is_kept) {
-                if !self.handover.may_evict(NO_ROOM) {
+                if !self.handover.may_evict(obstacle(&to)) {
                     return None;
                 }
                 if give(to, Reason::ForcedHandover).await.is_ok() {

@@ -10,11 +10,12 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, Namespace, SessionId, Stamp};
 use tensorkeel_disk::Usage;
 use tensorkeel_protocol::disk::{Listing, SweepPace};
 use tensorkeel_protocol::state::ShardState;
 use tensorkeel_transport::Channel;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::holder::Holder;
@@ -25,6 +26,12 @@ use crate::directory::{Directory, Peek};
 const MAX_STEP_SESSIONS: usize = 256;
 const FIRST_CONFIRMATION_PAUSE: Duration = Duration::from_millis(10);
 const MAX_CONFIRMATION_PAUSE: Duration = Duration::from_millis(250);
+const MIN_QUOTA_PAUSE: Duration = Duration::from_secs(1);
+const MAX_QUOTA_PAUSE: Duration = Duration::from_secs(20);
+/// Within those bounds, the pause is this many times as long as the questions have taken.
+const QUOTA_PAUSE_FACTOR: u32 = 8;
+/// A quota is enforced after this long, whatever the directory has yet to answer.
+const MAX_QUOTA_QUESTIONS: Duration = Duration::from_secs(20);
 
 /// The start of a chunk's id. If two chunks of one session share it, one may stay on disk for as long as the other.
 type Fingerprint = [u8; 4];
@@ -78,6 +85,33 @@ impl Sweep {
         let wait = |usage: Usage| pace.wait(began.elapsed(), usage.written_bytes, usage.used_bytes);
         while let Some(wait) = wait(self.holder.usage()) {
             drop(timeout(wait, self.holder.has_written.notified()).await);
+        }
+    }
+
+    /// Evicts what namespaces have beyond their quotas. A round may be far from them, so it first asks what has been freed or pinned.
+    pub(super) async fn enforce_quotas(self: Rc<Self>) {
+        let mut took = Duration::ZERO;
+        loop {
+            sleep((took * QUOTA_PAUSE_FACTOR).clamp(MIN_QUOTA_PAUSE, MAX_QUOTA_PAUSE)).await;
+            let began = Instant::now();
+            for (namespace, mark) in self.holder.over_quota() {
+                drop(timeout(MAX_QUOTA_QUESTIONS, self.judge_namespace(&namespace)).await);
+                self.holder.enforce_quota(&namespace, mark);
+            }
+            took = began.elapsed();
+        }
+    }
+
+    async fn judge_namespace(&self, namespace: &Namespace) {
+        let is_in = |session: &&SessionId| session.namespace == *namespace;
+        let mut sessions = self.holder.look(|it| Vec::from_iter(it.sessions(None).filter(is_in).cloned()));
+        // A silent owner then holds up only its own steps.
+        sessions.sort_by_cached_key(|session| {
+            self.directory.machine().topology().shard_at(session.slot()).map(|shard| shard.owner)
+        });
+        for step in sessions.chunks(MAX_STEP_SESSIONS) {
+            self.judge(step).await;
+            yield_now().await;
         }
     }
 

@@ -74,6 +74,8 @@ impl Reason {
 pub(super) struct Put {
     pub(super) stored: Stored,
     pub(super) reference: Reference,
+    /// The session of the reference is pinned. A holder to which it is new would otherwise hear of that only in its next sweep.
+    pub(super) is_pinned: bool,
 }
 
 /// Whether all of a write is on the holder's drives.
@@ -88,6 +90,8 @@ pub(super) enum Refusal {
     Unable,
     /// It would soon have to evict, which their [`Reason`] does not allow.
     NoRoom,
+    /// The same, for the quota of their namespace. It may have room for others.
+    OverQuota,
     /// It is handed one that it has, and is about to erase or cannot read.
     InDoubt,
 }

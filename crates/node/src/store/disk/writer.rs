@@ -78,6 +78,8 @@ enum Outcome {
 #[derive(Clone)]
 struct BatchPart {
     batch: Arc<Vec<(Encoded, ChunkRef, Reference)>>,
+    /// For each. If that is for another session which shares the chunk, the holder's next sweep corrects it.
+    are_pinned: Arc<[bool]>,
     stripe: Stripe,
     fragment: Fragment,
     reason: Reason,
@@ -292,11 +294,21 @@ impl Writer {
         else {
             return Outcome::Unreadable;
         };
-        let urgency = if self.queue.borrow().is_urgent() { Urgency::Turn } else { Urgency::Background };
+        let is_urgent = self.queue.borrow().is_urgent() || self.memory.awaits_writes();
+        let urgency = if is_urgent { Urgency::Turn } else { Urgency::Background };
+        let are_pinned = Arc::<[_]>::from_iter(
+            batch.iter().map(|(_, chunk, _)| self.memory.is_of_pinned_session(chunk.id)),
+        );
         let substitutes = holders.split_off(layout.fragments().len()).len();
         let chosen = RefCell::new(holders);
         let writes = layout.fragments().map(async |fragment| {
-            let part = BatchPart { batch: batch.clone(), stripe, fragment, reason: Reason::New };
+            let part = BatchPart {
+                batch: batch.clone(),
+                are_pinned: are_pinned.clone(),
+                stripe,
+                fragment,
+                reason: Reason::New,
+            };
             for _ in 0..=substitutes {
                 if self.place(&part, &chosen, urgency).await {
                     return true;
@@ -379,11 +391,12 @@ impl Drop for Unwritten {
 
 impl Payload for BatchPart {
     fn fragments(&self) -> (Vec<Put>, Vec<Vec<&[u8]>>) {
-        let Self { batch, stripe, fragment, .. } = self;
-        let fragments = batch.iter().map(|(encoded, chunk, reference)| {
+        let Self { batch, are_pinned, stripe, fragment, .. } = self;
+        let fragments = batch.iter().zip(&**are_pinned).map(|((encoded, chunk, reference), &is_pinned)| {
             let (id, parts) = (FragmentId { chunk: chunk.id, fragment: *fragment }, encoded.parts(*fragment));
             let bytes = parts.iter().map(|part| part.len() as u32).sum();
-            (Put { stored: Stored { id, stripe: *stripe, bytes }, reference: reference.clone() }, parts)
+            let stored = Stored { id, stripe: *stripe, bytes };
+            (Put { stored, reference: reference.clone(), is_pinned }, parts)
         });
         fragments.unzip()
     }

@@ -83,9 +83,18 @@ impl Memory {
     }
 
     /// The first `count` chunks that would be evicted for `bytes`, of those that this node answers for and that have a stripe.
-    pub(crate) fn next_striped(&self, bytes: u64, is_urgent: bool, count: usize) -> Vec<ChunkRef> {
+    ///
+    /// `within` a namespace, they are those that its quota would evict.
+    pub(crate) fn next_striped(
+        &self,
+        within: Option<&Namespace>,
+        bytes: u64,
+        is_urgent: bool,
+        count: usize,
+    ) -> Vec<ChunkRef> {
         let mut residency = self.residency.borrow_mut();
-        let victims = residency.next_primaries(&Claim { bytes, is_urgent, ..Claim::default() }, count);
+        let victims =
+            residency.next_primaries(&Claim { bytes, is_urgent, ..Claim::default() }, within, count);
         let striped = |entry| {
             let tag = &residency.table.get(entry).tag;
             Some(ChunkRef { stripe: Some(tag.stripe?), ..ChunkRef::bare(tag.chunk?, 1, 0) })
@@ -121,6 +130,12 @@ impl Memory {
             .payload()?
             .sound_chunk()
             .cloned()
+    }
+
+    /// Whether a pinned session that is at home here lists a chunk.
+    pub(crate) fn is_of_pinned_session(&self, chunk: ChunkId) -> bool {
+        let table = &self.residency.borrow().table;
+        self.entries.borrow().get(&chunk).is_some_and(|entry| table.get(*entry).is_referred_as(Class::Pinned))
     }
 
     /// Whether anything refers to a chunk.

@@ -87,6 +87,10 @@ impl Payload for Content {
         }
     }
 
+    fn quota_bytes(&self) -> u64 {
+        self.chunk().map_or(0, |chunk| chunk.bytes().into())
+    }
+
     fn is_pinned(&self) -> bool {
         match self {
             Self::Weights(shard) => Arc::strong_count(&shard.0) > 1,

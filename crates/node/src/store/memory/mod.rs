@@ -61,7 +61,7 @@ pub struct Memory {
     lister: OnceCell<Lister>,
 }
 
-type Audit = Box<dyn Fn(u64) -> LocalBoxFuture<'static, ()>>;
+type Audit = Box<dyn Fn(Option<Namespace>, u64) -> LocalBoxFuture<'static, ()>>;
 type Lister = Box<dyn Fn(&SessionId, &mut dyn FnMut(&Cached))>;
 
 /// Who needs memory, and so what may be evicted for it.
@@ -139,7 +139,11 @@ impl Memory {
     }
 
     /// A reservation that may evict no only copy first awaits `audit` of its size, which may call [`Self::set_on_disk`].
-    pub(crate) fn audit_with(&self, audit: impl Fn(u64) -> LocalBoxFuture<'static, ()> + 'static) {
+    /// A quota does so with its namespace and what it is about to evict.
+    pub(crate) fn audit_with(
+        &self,
+        audit: impl Fn(Option<Namespace>, u64) -> LocalBoxFuture<'static, ()> + 'static,
+    ) {
         self.audit.get_or_init(|| Box::new(audit));
     }
 
@@ -176,9 +180,10 @@ impl Memory {
         }
     }
 
-    /// Whether `bytes` are free or could be freed without evicting an only copy.
-    pub(crate) fn could_spare(&self, bytes: u64) -> bool {
-        self.residency.borrow_mut().could_grant(&Claim { bytes, ..Claim::default() })
+    /// Whether `bytes` are free for `namespace`, or could be freed without evicting an only copy.
+    pub(crate) fn could_spare(&self, namespace: &Namespace, bytes: u64) -> bool {
+        self.could_allow(namespace, bytes)
+            && self.residency.borrow_mut().could_grant(&Claim { bytes, ..Claim::default() })
     }
 
     /// What is free, and what spares and replicas take.
@@ -230,7 +235,7 @@ impl Memory {
 
     async fn request(self: &Rc<Self>, shape: Shape, bytes: u64, need: Need<'_>) -> Result<Grant> {
         if let Some(audit) = self.audit.get().filter(|_| !need.is_urgent) {
-            audit(bytes).await;
+            audit(None, bytes).await;
         }
         let (reply, mut outcome) = oneshot::channel();
         let claim = self.claim(bytes, &need);

@@ -1,22 +1,33 @@
-//! Keeps each namespace within its quota, by evicting its own blocks. That never waits: a quota is meant to evict.
+//! Keeps each namespace within its quota, by evicting its own blocks. [`Residency::shed`](super::Residency::shed) decides.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
+use futures::FutureExt;
 use tensorkeel_core::{Error, Namespace, Result};
+use tensorkeel_protocol::residency::{Claim, Excess, Shed};
+use tokio::sync::Mutex;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Memory, Need};
 
-/// A namespace at its quota gives up this fraction of it at once, since finding its blocks takes a search.
-const QUOTA_SLACK_DIVISOR: u64 = 64;
+/// How often a call looks whether the chunks that it waits for have been written.
+const POLL: Duration = Duration::from_millis(2);
+/// A look may pass over all other namespaces, so the pause is at least this many times as long.
+const PAUSE_FACTOR: u32 = 4;
 
 #[derive(Clone)]
 pub(super) struct Quota {
     bytes: u64,
     /// The sum of its [`Allowance`]s.
     allowed: Arc<AtomicU64>,
+    /// Of the calls that wait for writes, only the one that holds this looks.
+    waiting: Rc<Mutex<()>>,
 }
 
 /// Counts bytes against a quota until it is dropped, which should be once they are sealed or given up.
@@ -24,40 +35,106 @@ pub struct Allowance(Option<(Arc<AtomicU64>, u64)>);
 
 impl Memory {
     /// Replaces the quotas, and evicts what is over them.
-    pub fn set_quotas(&self, quotas: &BTreeMap<Namespace, u64>) {
+    pub fn set_quotas(self: &Rc<Self>, quotas: &BTreeMap<Namespace, u64>) {
         let old = self.quotas.take();
         let quota = |(namespace, &bytes): (&Namespace, &u64)| {
-            let allowed = old.get(namespace).map(|quota| quota.allowed.clone()).unwrap_or_default();
-            (namespace.clone(), Quota { bytes, allowed })
+            let (allowed, waiting) =
+                old.get(namespace).map(|it| (it.allowed.clone(), it.waiting.clone())).unwrap_or_default();
+            (namespace.clone(), Quota { bytes, allowed, waiting })
         };
         self.quotas.replace(quotas.iter().map(quota).collect());
-        // What cannot be evicted stays, and keeps new blocks out.
-        quotas.keys().for_each(|namespace| {
-            drop(self.allow(namespace, 0, &Need { is_urgent: true, ..Need::default() }))
-        });
-    }
-
-    /// Evicts from `namespace` until its quota allows `bytes` more, or answers `Full`.
-    pub fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need) -> Result<Allowance> {
-        let Some(Quota { bytes: quota, allowed }) = self.quotas.borrow().get(namespace).cloned() else {
-            return Ok(Allowance(None));
-        };
-        // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
-        let excess = || (allowed.load(SeqCst) + self.arena.bytes_in(namespace) + bytes).saturating_sub(quota);
-        let (claim, slack) = (self.claim(bytes, need), quota / QUOTA_SLACK_DIVISOR);
-        while bytes <= quota
-            && excess() > 0
-            && self.residency.borrow_mut().shed(namespace, excess() + slack, &claim)
-        {}
-        match excess() {
-            0 => {
-                allowed.fetch_add(bytes, SeqCst);
-                Ok(Allowance(Some((allowed, bytes))))
-            }
-            excess => {
-                Err(Error::Full(format!("{namespace} would be {excess} bytes over its quota of {quota}")))
+        for namespace in quotas.keys() {
+            let (this, namespace) = (self.clone(), namespace.clone());
+            let need = Need { is_urgent: true, ..Need::default() };
+            // What cannot be evicted stays, and keeps new blocks out.
+            let mut trim = Box::pin(async move { this.make_room(&namespace, None, &need).await });
+            if trim.as_mut().now_or_never().is_none() {
+                spawn_local(trim);
             }
         }
+    }
+
+    /// Evicts from `namespace` until its quota allows `bytes` more, or evicts nothing and answers `Full`.
+    pub async fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need<'_>) -> Result<Allowance> {
+        if self.excess(namespace, bytes).is_some()
+            && let Some((excess, quota)) = Box::pin(self.make_room(namespace, Some(bytes), need)).await
+        {
+            return Err(Error::Full(format!(
+                "{namespace} would be {excess} bytes over its quota of {quota}"
+            )));
+        }
+        let allowed = self.quotas.borrow().get(namespace).map(|quota| quota.allowed.clone());
+        allowed.iter().for_each(|allowed| _ = allowed.fetch_add(bytes, SeqCst));
+        Ok(Allowance(allowed.map(|allowed| (allowed, bytes))))
+    }
+
+    /// Whether a call waits at its quota for chunks to be written.
+    pub(crate) fn awaits_writes(&self) -> bool {
+        self.quotas.borrow().values().any(|quota| quota.waiting.try_lock().is_err())
+    }
+
+    /// Whether the quota of `namespace` could allow `bytes` more without evicting an only copy.
+    pub(super) fn could_allow(&self, namespace: &Namespace, bytes: u64) -> bool {
+        self.excess(namespace, bytes).filter(|_| bytes > 0).is_none_or(|excess| {
+            self.residency.borrow_mut().could_shed(namespace, excess.bytes, &Claim::default())
+        })
+    }
+
+    /// Evicts for `more` bytes, or without any for a quota that has been lowered. Returns the excess and the quota if that fails.
+    async fn make_room(
+        &self,
+        namespace: &Namespace,
+        more: Option<u64>,
+        need: &Need<'_>,
+    ) -> Option<(u64, u64)> {
+        let (bytes, since) = (more.unwrap_or(0), self.clock.now());
+        let waiting = self.quotas.borrow().get(namespace)?.waiting.clone();
+        let (mut audited_bytes, mut turn, refuse_by) = (0, None, self.claim(0, need).refuse_by);
+        loop {
+            let excess = Excess { takes_part: more.is_none(), ..self.excess(namespace, bytes)? };
+            let refusal = Some((excess.bytes, excess.quota_bytes));
+            if bytes > excess.quota_bytes {
+                return refusal;
+            }
+            let is_urgent =
+                need.is_urgent && need.while_held.as_ref().is_none_or(|held| held.strong_count() > 1);
+            if let Some(audit) =
+                self.audit.get().filter(|_| !is_urgent && audited_bytes < excess.wanted_bytes())
+            {
+                audited_bytes = excess.wanted_bytes();
+                audit(Some(namespace.clone()), audited_bytes).await;
+                continue;
+            }
+            let (began, claim) = (Instant::now(), Claim { is_urgent, refuse_by, ..self.claim(bytes, need) });
+            let outcome = self.residency.borrow_mut().shed(self.clock.now(), since, excess, &claim);
+            match outcome {
+                Shed::Done => audited_bytes = 0,
+                Shed::Refused => return refusal.filter(|_| self.excess(namespace, bytes).is_some()),
+                Shed::Waits(until) => {
+                    let (pause, until) =
+                        (POLL.max(began.elapsed() * PAUSE_FACTOR), self.clock.instant(until));
+                    match turn {
+                        None => turn = timeout_at(until, waiting.lock()).await.ok(),
+                        Some(_) => sleep_until(until.min(Instant::now() + pause)).await,
+                    }
+                }
+            }
+        }
+    }
+
+    /// By how much `namespace` would be over its quota with `bytes` more, if it would.
+    fn excess<'a>(&self, namespace: &'a Namespace, bytes: u64) -> Option<Excess<'a>> {
+        let quotas = self.quotas.borrow();
+        let quota = quotas.get(namespace)?;
+        // In this order, a chunk that another thread seals meanwhile is counted twice rather than not at all.
+        let total = quota.allowed.load(SeqCst) + self.arena.bytes_in(namespace) + bytes;
+        let excess = Excess {
+            namespace,
+            bytes: total.saturating_sub(quota.bytes),
+            quota_bytes: quota.bytes,
+            takes_part: false,
+        };
+        (excess.bytes > 0).then_some(excess)
     }
 
     /// The most that `namespace` can have in memory, beside the weights that are in use.
@@ -72,5 +149,125 @@ impl Drop for Allowance {
         if let Some((allowed, bytes)) = &self.0 {
             allowed.fetch_sub(*bytes, SeqCst);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{BlockInfo, Key, Name, SessionId, Version};
+    use tensorkeel_memory::Arena;
+    use tensorkeel_protocol::residency::Class;
+    use tokio::task::LocalSet;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::store::Cached;
+
+    /// It has padding in the arena, which a quota does not count.
+    const LEN: u64 = 100;
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn namespace() -> Namespace {
+        Namespace::new("model").unwrap()
+    }
+
+    /// A namespace that fills its quota with one block of each class, the least recently used first.
+    fn at_quota<const N: usize>(classes: [Class; N]) -> (Rc<Memory>, [Cached; N]) {
+        let memory = Memory::new(Arena::unbacked(1 << 20).unwrap(), Memory::RELEASE_WAIT);
+        memory.set_quotas(&[(namespace(), N as u64 * LEN)].into());
+        let session = Arc::new(SessionId { name: Name::new("idle").unwrap(), namespace: namespace() });
+        let blocks = std::array::from_fn(|number| {
+            let (key, version) = (Key::new(b"key").unwrap(), Version((number as u128).into()));
+            let draft = memory.arena.reserve(&[LEN as u32]).unwrap();
+            let chunk = draft.seal(&namespace(), &[BlockInfo { key, len: LEN as u32, version }]).unwrap();
+            let cached = memory.refer(&session, chunk.whole(), classes[number]);
+            memory.admit(&chunk);
+            memory.touch(&session, [&cached].into_iter());
+            cached
+        });
+        (memory, blocks)
+    }
+
+    async fn append(memory: &Memory, bytes: u64) -> Result<Allowance> {
+        memory.allow(&namespace(), bytes, &Need::of_call(None, Instant::now() + 60 * SECOND)).await
+    }
+
+    fn resident<const N: usize>(blocks: &[Cached; N]) -> [bool; N] {
+        blocks.each_ref().map(Cached::is_resident)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_a_quota_refuses_evicts_nothing() {
+        let (memory, blocks) = at_quota([Class::Pinned, Class::Primary, Class::Primary, Class::Primary]);
+        let _view = blocks[1].get();
+
+        assert!(matches!(append(&memory, 2 * LEN + 1).await, Err(Error::Full(_))));
+
+        assert_eq!(resident(&blocks), [true; 4]);
+        assert!(append(&memory, 2 * LEN).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quota_waits_for_a_write_rather_than_evict_what_is_unwritten() {
+        let (memory, blocks) = at_quota([Class::Unwritten; 2]);
+        let being_written = blocks[0].get();
+        let write = async {
+            sleep(SECOND).await;
+            assert!(memory.awaits_writes());
+            drop(being_written);
+            blocks[0].set_class(Class::Primary);
+        };
+
+        let (allowed, ()) = tokio::join!(append(&memory, LEN), write);
+
+        assert!(allowed.is_ok() && !memory.awaits_writes());
+        assert_eq!(resident(&blocks), [false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quota_that_a_write_pins_refuses_nothing() {
+        let (memory, blocks) = at_quota([Class::Unwritten]);
+        let being_written = blocks[0].get();
+        let write = async {
+            sleep(SECOND).await;
+            drop(being_written);
+            blocks[0].set_class(Class::Primary);
+        };
+
+        assert!(tokio::join!(append(&memory, LEN), write).0.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn drives_that_stay_behind_hold_up_a_quota_only_once() {
+        let ((memory, blocks), began) = (at_quota([Class::Unwritten; 4]), Instant::now());
+
+        let _first = append(&memory, LEN).await.unwrap();
+        let _second = append(&memory, LEN).await.unwrap();
+
+        assert_eq!((began.elapsed().as_secs(), resident(&blocks)), (3, [false, false, true, true]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quota_that_is_lowered_evicts_what_is_unwritten_once_it_is_written() {
+        let (memory, blocks) = at_quota([Class::Primary, Class::Unwritten, Class::Pinned]);
+        let lower = async {
+            memory.set_quotas(&[(namespace(), 1)].into());
+            assert_eq!(resident(&blocks), [false, true, true]);
+            blocks[1].set_class(Class::Primary);
+            sleep(SECOND).await;
+        };
+
+        LocalSet::new().run_until(lower).await;
+
+        assert_eq!(resident(&blocks), [false, false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quota_evicts_no_only_copy_for_a_turn_that_has_gone() {
+        let (memory, blocks) = at_quota([Class::Primary]);
+        let promise = Rc::new(());
+        let need = Need { is_urgent: true, while_held: Some(Rc::downgrade(&promise)), ..Need::default() };
+
+        assert!(memory.allow(&namespace(), LEN, &need).await.is_err() && blocks[0].is_resident());
     }
 }

@@ -51,7 +51,7 @@ impl Memory {
         let (infos, source) = (&chunk.infos()[..blocks], chunk.clone());
         let lens = Vec::from_iter(infos.iter().map(|block| block.len));
         let bytes: u32 = lens.iter().sum();
-        let _allowance = self.allow(namespace, bytes.into(), &need)?;
+        let _allowance = self.allow(namespace, bytes.into(), &need).await?;
         let mut draft = self.reserve(&lens, need).await?;
         let copy = move || {
             draft.blocks_mut().zip(source.blocks()).for_each(|(to, from)| to.copy_from_slice(from));

@@ -108,7 +108,7 @@ async fn with_a_full_heir() -> Result<Fixture> {
 }
 
 /// The drain of host 0 hands over all but its fragments, and fails for a reason that has `why` in it.
-async fn is_stuck(cluster: &Fixture, why: &str) -> Result<()> {
+pub(super) async fn is_stuck(cluster: &Fixture, why: &str) -> Result<()> {
     cluster.clients[1].set_draining("host-0", true).await?;
     eventually("only fragments are left", async || {
         let remains = cluster.clients[1].remains("host-0").await?;

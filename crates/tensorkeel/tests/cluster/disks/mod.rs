@@ -6,6 +6,7 @@ mod drives;
 mod faults;
 mod only_copies;
 mod placement;
+mod quotas;
 mod restarts;
 mod stops;
 mod upkeep;

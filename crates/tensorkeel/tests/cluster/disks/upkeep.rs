@@ -37,6 +37,30 @@ async fn a_full_disk_evicts_the_idlest_session_from_its_tail_and_spares_a_pinned
 }
 
 #[tokio::test]
+async fn a_full_disk_spares_what_is_appended_to_a_session_that_was_pinned_before() -> Result<()> {
+    let cluster =
+        start(ClusterOptions { memory_bytes: 64 << 20, disk_bytes: 10 << 20, ..with_disks(4) }).await?;
+    // So many make the sweep slow.
+    for number in 100..1500 {
+        cluster.caches[0].open(&number.to_string()).await?.append(blocks(number..number + 1, 256)).await?;
+    }
+    written(&cluster, 0).await?;
+    let (pinned, flood) = (cluster.caches[0].open("pinned").await?, blocks(10..58, MIB));
+    cluster.caches[0].retain("pinned", Retention::Pinned).await?;
+    pinned.append(blocks(0..2, MIB)).await?;
+
+    for (number, part) in flood.chunks(4).enumerate() {
+        cluster.caches[0].open(&format!("flood-{number}")).await?.append(part.to_vec()).await?;
+    }
+
+    written(&cluster, 0).await?;
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    assert_eq!(read(&cluster, 1, "pinned").await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_full_disk_spares_a_chain_that_another_host_has_just_read() -> Result<()> {
     let node_args = vec!["--cache-stripe=1+0".into()];
     let cluster =

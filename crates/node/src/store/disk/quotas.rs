@@ -1,0 +1,77 @@
+//! What each namespace may have on this node's drives, and what is on its way there.
+
+use std::collections::BTreeMap;
+
+use tensorkeel_core::Namespace;
+use tensorkeel_protocol::disk::References;
+
+use super::wire::Put;
+
+/// The namespaces that have a quota.
+#[derive(Default)]
+pub(super) struct Quotas {
+    bytes: BTreeMap<Namespace, u64>,
+    /// The size of the writes that are under way.
+    arriving: Sizes,
+    /// The size of all writes that have succeeded.
+    arrived: Sizes,
+}
+
+/// So many bytes of each namespace.
+pub(super) type Sizes = BTreeMap<Namespace, u64>;
+
+impl Quotas {
+    pub(super) fn set(&mut self, bytes: Sizes) {
+        self.arrived.retain(|namespace, _| bytes.contains_key(namespace));
+        self.bytes = bytes;
+    }
+
+    /// What `puts` would add to the namespaces that have a quota.
+    pub(super) fn growth(&self, puts: &[Put], references: &References) -> Sizes {
+        let mut growth = Sizes::new();
+        for Put { stored, reference, .. } in puts {
+            if self.bytes.contains_key(&reference.session.namespace) && !references.has(stored.id) {
+                *growth.entry(reference.session.namespace.clone()).or_default() += u64::from(stored.bytes);
+            }
+        }
+        growth
+    }
+
+    /// Whether nothing would have to be evicted for `growth`.
+    pub(super) fn allow(&self, growth: &Sizes, references: &References) -> bool {
+        growth.iter().all(|(namespace, bytes)| {
+            let taken = references.bytes_in(namespace) + self.arriving.get(namespace).unwrap_or(&0);
+            self.bytes.get(namespace).is_none_or(|quota| taken + bytes <= *quota)
+        })
+    }
+
+    /// Counts `growth` until [`Self::end_write`].
+    pub(super) fn begin_write(&mut self, growth: &Sizes) {
+        growth.iter().for_each(|(name, bytes)| *self.arriving.entry(name.clone()).or_default() += bytes);
+    }
+
+    pub(super) fn end_write(&mut self, growth: Sizes, is_written: bool) {
+        for (namespace, bytes) in growth {
+            self.arriving.entry(namespace.clone()).and_modify(|arriving| *arriving -= bytes);
+            *self.arrived.entry(namespace).or_default() += if is_written { bytes } else { 0 };
+        }
+        self.arriving.retain(|_, bytes| *bytes > 0);
+    }
+
+    /// The namespaces that are over their quotas, each with a mark for [`Self::excess`].
+    pub(super) fn exceeded(&self, references: &References) -> Vec<(Namespace, u64)> {
+        let over = self.bytes.iter().filter(|(namespace, quota)| references.bytes_in(namespace) > **quota);
+        over.map(|(namespace, _)| (namespace.clone(), self.arrived(namespace))).collect()
+    }
+
+    /// By how much `namespace` is over its quota, without what has been written since `mark`.
+    pub(super) fn excess(&self, namespace: &Namespace, mark: u64, references: &References) -> u64 {
+        let later = self.arrived(namespace).saturating_sub(mark);
+        let earlier = references.bytes_in(namespace).saturating_sub(later);
+        self.bytes.get(namespace).map_or(0, |quota| earlier.saturating_sub(*quota))
+    }
+
+    fn arrived(&self, namespace: &Namespace) -> u64 {
+        self.arrived.get(namespace).copied().unwrap_or(0)
+    }
+}
