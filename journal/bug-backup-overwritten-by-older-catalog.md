@@ -10,4 +10,4 @@
 
 **Test.** `a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards`.
 
-**Cost.** None. The format is the same. Quotas and switches are not compared.
+**Cost.** None. The format is the same. Quotas and switches were [compared only later](bug-backup-forgets-quotas.md).

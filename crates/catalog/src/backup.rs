@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tensorkeel_core::policy::Rules;
 use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadState};
 use tensorkeel_core::{ClusterId, Digest, Member};
 
@@ -58,6 +59,15 @@ impl Backup {
     pub fn forgets<'a>(&self, earlier: &'a Self) -> Option<&'a ModelName> {
         let follows = |name, known| self.models.get(name).is_some_and(|model| model.follows(known));
         earlier.models.iter().find(|(name, known)| !follows(*name, known)).map(|(name, _)| name)
+    }
+
+    /// Whether `earlier` knows a change of a quota or a switch that this one has lost.
+    pub fn forgets_rules(&self, earlier: &Self) -> bool {
+        let rules = |backup: &Self| {
+            backup.rules.as_ref().and_then(|it| postcard::from_bytes::<Rules>(it).ok()).unwrap_or_default()
+        };
+        let (own, known) = (rules(self), rules(earlier));
+        own.version <= known.version && own != known
     }
 
     /// The contents of a file: a magic line, the format, a digest and the records.

@@ -78,10 +78,14 @@ fn protect(file: &Path, backup: &Backup) -> anyhow::Result<Option<PathBuf>> {
         new == old || new.succeeds(old),
         "{shown} is of another cluster than etcd holds: name a new file"
     );
-    let Some(model) = backup.forgets(&earlier) else { return Ok(None) };
+    let lost = match backup.forgets(&earlier) {
+        Some(model) => model.to_string(),
+        None if backup.forgets_rules(&earlier) => "a quota or a switch".into(),
+        None => return Ok(None),
+    };
     ensure!(
         new != old,
-        "etcd has gone backwards: {shown} has a change of {model} that etcd has lost. Restore it, or name a new file"
+        "etcd has gone backwards: {shown} has a change of {lost} that etcd has lost. Restore it, or name a new file"
     );
     // An operator has restored an older backup, perhaps by mistake.
     let kept = file.with_added_extension(format!("generation-{}", old.generation()));

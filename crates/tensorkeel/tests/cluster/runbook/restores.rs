@@ -293,3 +293,21 @@ async fn the_doctor_fails_a_node_whose_etcd_has_gone_backwards_or_whose_port_is_
     assert!(String::from_utf8(output.stdout)?.contains(r#""check":"port","verdict":"failure""#));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_lost_only_a_quota() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    cluster.caches[0].set_quota(Some(1 << 20)).await?;
+    back_up(&cluster).await?;
+    cluster.metadata().snapshot(Members::All).await?;
+    cluster.caches[0].set_quota(Some(2 << 20)).await?;
+    let file = back_up(&cluster).await?;
+    let good = std::fs::read(&file)?;
+    let _ports = stop_nodes(&cluster, 0..cluster.hosts()).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Old).await?;
+
+    assert!(refusal(&cluster, &["metadata", "backup", &file]).await?.contains("gone backwards"));
+
+    assert!(std::fs::read(&file)? == good);
+    Ok(())
+}
