@@ -13,4 +13,4 @@ The searcher compares the other keys as the chunks arrive, or for `prefix_len` f
 
 **Cost.** A change of the protocol. A search may read a chunk from each of three sessions of which it uses little or nothing, and it looks at each chunk of the sessions that begin with its first key.
 
-**Limits.** A home that has restarted has no copy, so its sessions are found by keys again only once they have been opened: `known_issues/restarted-home-hides-session-keys.py`. Of sessions on disk that part from a query in the same chunk, three are tried: `known_issues/sessions-on-disk-hide-each-other.py`.
+**What it left.** [A restarted home hid its sessions](bug-restarted-home-hides-session-keys.md), and [sessions on disk hid each other](bug-sessions-on-disk-hide-each-other.md).

@@ -17,6 +17,7 @@ use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::{KeyId, NodeId, SessionId, ShardConfig};
 
+use super::manifests::Manifests;
 use super::message::Question;
 use super::peers::Peers;
 use crate::directory::Directory;
@@ -36,6 +37,7 @@ const MIN_ROOM: usize = 8;
 pub(super) struct IndexEntries {
     directory: Rc<Directory>,
     peers: Rc<Peers>,
+    manifests: Rc<Manifests>,
     inner: RefCell<Inner>,
 }
 
@@ -68,8 +70,8 @@ struct IndexEntry {
 }
 
 impl IndexEntries {
-    pub(super) fn new(directory: Rc<Directory>, peers: Rc<Peers>) -> Self {
-        Self { directory, peers, inner: RefCell::default() }
+    pub(super) fn new(directory: Rc<Directory>, peers: Rc<Peers>, manifests: Rc<Manifests>) -> Self {
+        Self { directory, peers, manifests, inner: RefCell::default() }
     }
 
     /// Brings the index entries of a session in line with its copy. For most turns there is nothing to do.
@@ -80,7 +82,7 @@ impl IndexEntries {
         let inner = &mut *self.inner.borrow_mut();
         let (id, mut indexed) =
             inner.sessions.remove_entry(id).unwrap_or_else(|| (id.clone(), Indexed::default()));
-        inner.follow(&id, &mut indexed, copy);
+        inner.follow(&id, &mut indexed, copy, &self.manifests);
         let told = self.announce(inner.news.drain(..));
         // A fork is found by way of its parent, which takes longer than its own hint needs to arrive.
         if indexed.base == 0 && !told.is_empty() {
@@ -155,7 +157,13 @@ impl IndexEntries {
 }
 
 impl Inner {
-    fn follow(&mut self, id: &SessionId, indexed: &mut Indexed, copy: Option<LocalCopy>) {
+    fn follow(
+        &mut self,
+        id: &SessionId,
+        indexed: &mut Indexed,
+        copy: Option<LocalCopy>,
+        manifests: &Manifests,
+    ) {
         let keys_from = |copy: Option<LocalCopy<'_>>, position: usize, most: usize| -> Vec<KeyId> {
             let parts = copy.into_iter().flat_map(|copy| copy.parts_from(position as u32));
             let keys = parts.flat_map(|(chunk, blocks)| {
@@ -163,9 +171,12 @@ impl Inner {
             });
             let mut keys = Vec::from_iter(keys.take(most));
             if keys.is_empty()
-                && let Some((chunk, 0)) = copy.and_then(|copy| copy.on_disk_at(position as u32))
+                && let Some((chunk, block)) = copy.and_then(|copy| copy.on_disk_at(position as u32))
             {
-                keys.push(chunk.first_key.within(&id.namespace));
+                let all = manifests.keys(chunk.id);
+                let known = all.as_deref().unwrap_or(std::slice::from_ref(&chunk.first_key));
+                let rest = known.iter().take(chunk.blocks as usize).skip(block as usize);
+                keys.extend(rest.take(most).map(|key| key.within(&id.namespace)));
             }
             keys
         };
@@ -202,6 +213,8 @@ impl Inner {
                 if indexed.own.is_empty() { 1 } else { STEP },
             );
             if more.is_empty() {
+                let hidden = copy.and_then(|copy| copy.on_disk_at(base + indexed.own.len() as u32));
+                hidden.into_iter().for_each(|(chunk, _)| manifests.want_for_index(id, chunk));
                 break;
             }
             more.iter().for_each(|key| self.acquire(*key));

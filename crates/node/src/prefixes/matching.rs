@@ -3,8 +3,9 @@
 //! Hints and matches may be out of date. A session counts only once its own shard has confirmed it, so one
 //! whose free was acknowledged before the search began is never found.
 //!
-//! Of a chunk on disk, a node knows only the first key. It proposes such sessions apart from those in memory, which they
-//! so never displace, and the searcher compares the other keys.
+//! Of a chunk on disk, a copy lists only the first key. So the node reads the manifest of the chunk in which a query parts
+//! from a session, and until it has that the match is a guess. Sessions in memory, those on disk and guesses are proposed
+//! apart, so that none displaces a surer one. The searcher compares every key.
 
 use std::cmp::Reverse;
 use std::iter::once;
@@ -17,7 +18,7 @@ use tensorkeel_core::{ChunkRef, Error, KeyHash, KeyId, Name, NodeId, SessionId};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::{Session, prefix};
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::Prefixes;
 use super::message::{Answer, Match, Question};
@@ -48,10 +49,41 @@ pub(super) struct QuietHeads {
     since: Option<Instant>,
 }
 
+/// What one look at the sessions here has found.
+#[derive(Default)]
+struct Candidates {
+    in_memory: Ranking,
+    on_disk: Ranking,
+    guesses: Ranking,
+    /// As far as the keys that are known show, some session has this many blocks in common with the query.
+    assured: u32,
+    /// The last chunks of the guesses, with how far each might reach.
+    unread: Vec<(u32, SessionId, ChunkRef)>,
+}
+
 impl Prefixes {
-    /// The best matches among the copies here. Of equals the shortest comes first: a prompt outlives its forks.
-    pub(super) async fn local_matches(&self, query: &Query) -> Vec<Match> {
-        let Some(head) = query.keys.first() else { return Vec::new() };
+    /// The best matches among the sessions here. Of equals the shortest comes first: a prompt outlives its forks.
+    pub(super) async fn local_matches(&self, query: &Query, deadline: Instant) -> Vec<Match> {
+        let mut found = self.candidates(query).await;
+        let unread = found.unread.drain(..).filter(|(blocks, ..)| *blocks > found.assured);
+        let unread = Vec::from_iter(unread.map(|(_, session, chunk)| (session, chunk)));
+        if !unread.is_empty() {
+            let now = Instant::now();
+            let until = now + deadline.saturating_duration_since(now) / 2;
+            if Box::pin(self.manifests.read(&unread, until)).await {
+                found = Box::pin(self.candidates(query)).await;
+            }
+        }
+        let Candidates { in_memory, mut on_disk, mut guesses, .. } = found;
+        for ranking in [&mut on_disk, &mut guesses] {
+            ranking.0.retain(|(Reverse(blocks), ..)| *blocks > in_memory.most_blocks());
+        }
+        let on_disk = on_disk.into_matches(true, false).chain(guesses.into_matches(true, true));
+        in_memory.into_matches(false, false).chain(on_disk).collect()
+    }
+
+    async fn candidates(&self, query: &Query) -> Candidates {
+        let Some(head) = query.keys.first() else { return Candidates::default() };
         let head = KeyId::of(&query.namespace, head.as_bytes());
         // However many such searches there are, they then take one slice between two turns of everything else.
         let mut _alone = None;
@@ -81,59 +113,81 @@ impl Prefixes {
                 accepted(query, position, &chunk, blocks.start..blocks.start + 1) > 0
             })
         };
-        let may_begin_at = |chunk: ChunkRef, position: u32| {
-            let key = query.keys.get(position as usize).filter(|_| chunk.stripe.is_some());
-            key.is_some_and(|key| KeyHash::of(key.as_bytes()) == chunk.first_key)
+        let has_key_at = |key: KeyHash, position: u32| {
+            query.keys.get(position as usize).is_some_and(|wanted| KeyHash::of(wanted.as_bytes()) == key)
         };
+        let may_begin_at =
+            |chunk: ChunkRef, position| chunk.stripe.is_some() && has_key_at(chunk.first_key, position);
         let may_agree_at = |copy: LocalCopy, position| match copy.on_disk_at(position) {
-            Some((chunk, block)) => {
-                (position as usize) < query.keys.len() && may_begin_at(chunk, position - block)
-            }
+            Some((chunk, block)) => match self.manifests.keys(chunk.id) {
+                Some(keys) => keys.get(block as usize).is_some_and(|key| has_key_at(*key, position)),
+                None => (position as usize) < query.keys.len() && may_begin_at(chunk, position - block),
+            },
             None => agrees_at(copy, position),
         };
+        // How many blocks may be in common. If that is a guess, also the chunk that would tell, and its position.
         let possible_blocks = |copy: LocalCopy| {
-            let mut position = 0;
+            let (mut position, mut last) = (0, None);
             for (chunk, bytes) in copy.chunks() {
-                let common = match bytes {
-                    Some(bytes) => accepted(query, position, &bytes, 0..chunk.blocks),
+                let common = match &bytes {
+                    Some(bytes) => accepted(query, position, bytes, 0..chunk.blocks),
                     None if may_begin_at(chunk, position) => chunk.blocks,
                     None => 0,
                 };
+                // A key stands for all that precedes it, so only the last chunk is in doubt.
+                if common > 0 {
+                    last = bytes.is_none().then_some((chunk, position));
+                }
                 position += common;
                 if common < chunk.blocks {
                     break;
                 }
             }
-            position.min(query.keys.len() as u32)
+            let end = position.min(query.keys.len() as u32);
+            let Some((chunk, start)) = last.filter(|(_, start)| start + 1 < end) else { return (end, None) };
+            let Some(keys) = self.manifests.keys(chunk.id) else { return (end, Some((chunk, start))) };
+            let common = (start..end).zip(keys.iter()).take_while(|(at, key)| has_key_at(**key, *at));
+            (start + common.count() as u32, None)
         };
-        let (mut ranking, mut on_disk, mut began) = (Ranking::default(), Ranking::default(), Instant::now());
+        let offer_on_disk = |found: &mut Candidates, id: &SessionId, copy: LocalCopy| {
+            let admits =
+                |ranking: &Ranking| ranking.admits(&id.name, copy.len(), |at| may_agree_at(copy, at));
+            if !(may_agree_at(copy, found.assured) || admits(&found.on_disk) && admits(&found.guesses)) {
+                return;
+            }
+            let (blocks, unread) = possible_blocks(copy);
+            let ranking = if unread.is_some() { &mut found.guesses } else { &mut found.on_disk };
+            ranking.insert(&id.name, copy.len(), blocks);
+            found.assured = found.assured.max(unread.map_or(blocks, |(_, start)| start + 1));
+            found.unread.extend(unread.map(|(chunk, _)| (blocks, id.clone(), chunk)));
+        };
+        let (mut found, mut began) = (Candidates::default(), Instant::now());
         for id in self.index_entries.sessions_from(head) {
             self.sessions.look_at(&id, |copy| {
                 if let Some(copy) = copy {
+                    let ranking = &mut found.in_memory;
                     ranking.offer(&id.name, copy.len(), |at| agrees_at(copy, at), || common_blocks(copy));
-                    if copy.needs_drives() {
-                        on_disk.offer(
-                            &id.name,
-                            copy.len(),
-                            |at| may_agree_at(copy, at),
-                            || possible_blocks(copy),
-                        );
-                    }
+                    found.assured = found.assured.max(ranking.most_blocks());
                 }
+                self.orphans.look_at(&id, |orphan| {
+                    let orphan = orphan.filter(|list| !self.has_outlasted(&id, *list));
+                    if let Some(copy) = orphan.or(copy).filter(|copy| copy.needs_drives()) {
+                        offer_on_disk(&mut found, &id, copy);
+                    }
+                });
             });
             if began.elapsed() >= SLICE {
                 yield_now().await;
                 began = Instant::now();
             }
         }
-        let in_memory = ranking.0.first().map_or(0, |(Reverse(blocks), ..)| *blocks);
-        on_disk.0.retain(|(Reverse(blocks), ..)| *blocks > in_memory);
-        ranking.into_matches(false).chain(on_disk.into_matches(true)).collect()
+        found
     }
 
     /// The same for another node, which does not wait for long.
     pub(super) async fn matches_for_peer(&self, query: &Query) -> Vec<Match> {
-        timeout(NODE_TIMEOUT, self.local_matches(query)).await.unwrap_or_default()
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        timeout_at(deadline, self.local_matches(query, deadline)).await.unwrap_or_default()
     }
 }
 
@@ -142,11 +196,20 @@ impl Prefixes {
 struct Ranking(Vec<(Reverse<u32>, u32, Name)>);
 
 impl Ranking {
-    fn into_matches(self, is_on_disk: bool) -> impl Iterator<Item = Match> {
-        self.0.into_iter().map(move |(Reverse(blocks), _, session)| Match { session, blocks, is_on_disk })
+    fn into_matches(self, is_on_disk: bool, is_guess: bool) -> impl Iterator<Item = Match> {
+        self.0.into_iter().map(move |(Reverse(blocks), _, session)| Match {
+            session,
+            blocks,
+            is_on_disk,
+            is_guess,
+        })
     }
 
-    /// Compares a session in full only if it agrees at the last position that it needs to get in.
+    fn most_blocks(&self) -> u32 {
+        self.0.first().map_or(0, |(Reverse(blocks), ..)| *blocks)
+    }
+
+    /// Compares a session in full only if it might get in.
     fn offer(
         &mut self,
         name: &Name,
@@ -154,13 +217,21 @@ impl Ranking {
         agrees_at: impl FnOnce(u32) -> bool,
         common_blocks: impl FnOnce() -> u32,
     ) {
-        if let Some((Reverse(blocks), last_len, last_name)) = self.0.get(MAX_MATCHES - 1) {
-            let wins_a_tie = (len, name) < (*last_len, last_name);
-            if blocks.checked_sub(wins_a_tie.into()).is_some_and(|position| !agrees_at(position)) {
-                return;
-            }
+        if self.admits(name, len, agrees_at) {
+            self.insert(name, len, common_blocks());
         }
-        self.0.push((Reverse(common_blocks()), len, name.clone()));
+    }
+
+    /// Whether a session agrees at the last position that it needs to get in.
+    fn admits(&self, name: &Name, len: u32, agrees_at: impl FnOnce(u32) -> bool) -> bool {
+        self.0.get(MAX_MATCHES - 1).is_none_or(|(Reverse(blocks), last_len, last_name)| {
+            let wins_a_tie = (len, name) < (*last_len, last_name);
+            blocks.checked_sub(wins_a_tie.into()).is_none_or(agrees_at)
+        })
+    }
+
+    fn insert(&mut self, name: &Name, len: u32, blocks: u32) {
+        self.0.push((Reverse(blocks), len, name.clone()));
         self.0.sort_unstable();
         self.0.truncate(MAX_MATCHES);
     }
@@ -172,8 +243,9 @@ impl Search<'_> {
         let from = self.len;
         let (on_disk, in_memory): (Vec<_>, _) = matches.into_iter().partition(|found| found.is_on_disk);
         self.follow_in_memory(in_memory).await;
-        if !on_disk.is_empty() {
-            Box::pin(self.follow_on_disk(on_disk)).await;
+        let (guesses, on_disk): (Vec<_>, _) = on_disk.into_iter().partition(|found| found.is_guess);
+        for matches in [on_disk, guesses].into_iter().filter(|matches| !matches.is_empty()) {
+            Box::pin(self.follow_on_disk(matches)).await;
         }
         self.len > from
     }
@@ -272,7 +344,8 @@ impl Search<'_> {
             matches.extend(self.ask(nodes, &mut asked).await);
             // A match on disk may reach beyond the position at which a fork begins.
             let further = matches.iter().filter(|found| found.blocks as usize > position);
-            match further.map(|found| (!found.is_on_disk, found.blocks as usize)).max().map(|(_, end)| end) {
+            let ends = further.map(|found| (!found.is_on_disk, !found.is_guess, found.blocks as usize));
+            match ends.max().map(|(.., end)| end) {
                 Some(furthest) => position = furthest,
                 None => break,
             }

@@ -86,6 +86,8 @@ impl Place {
 pub(super) struct Match {
     pub(super) session: Name,
     pub(super) blocks: u32,
-    /// Some of them are on disk, where only the first key of each chunk was compared. So there may be fewer.
+    /// Some of them are on disk, where not every key was compared. So there may be fewer.
     pub(super) is_on_disk: bool,
+    /// Even of the chunk with the last of them, only the first key was.
+    pub(super) is_guess: bool,
 }

@@ -6,7 +6,7 @@
 //! `heirs` keeps a chain from serving what it has inherited, once that has been replaced. `relinking` makes up for a lost shard.
 //!
 //! What named sessions wrote is found through `index_entries` on the node that has them, the `prefix_index` on the owners of
-//! their keys, and `matching` on the node that looks.
+//! their keys, and `matching` on the node that looks. For those on disk, `manifests` has the keys, and `orphans` stands in for a dead home.
 
 mod announcer;
 mod disk_keys;
@@ -18,8 +18,10 @@ mod index_entries;
 mod key_index;
 mod key_ranges;
 mod lookup;
+mod manifests;
 mod matching;
 mod message;
+mod orphans;
 mod peers;
 mod prefix_index;
 mod put;
@@ -37,8 +39,10 @@ use disk_keys::DiskKeys;
 use forwarding::Forwarding;
 use index_entries::IndexEntries;
 use key_index::KeyIndex;
+use manifests::Manifests;
 use matching::QuietHeads;
 use message::{Answer, Question};
+use orphans::Orphans;
 use peers::Peers;
 use prefix_index::PrefixIndex;
 use recent::RecentResolves;
@@ -54,7 +58,7 @@ use tokio::time::Instant;
 use crate::directory::{Directory, News};
 use crate::engines::Engine;
 use crate::session_lock::SessionLocks;
-use crate::sessions::{Sessions, Spares};
+use crate::sessions::{LocalCopy, Sessions, Spares};
 use crate::store::{Purpose, Store};
 
 /// This node's part in finding blocks by key.
@@ -72,6 +76,8 @@ pub(crate) struct Prefixes {
     /// The keys at which puts are under way, each under the name that its chain would have.
     first_keys: SessionLocks,
     index_entries: IndexEntries,
+    manifests: Rc<Manifests>,
+    orphans: Orphans,
     prefix_index: RefCell<PrefixIndex>,
     quiet_heads: RefCell<QuietHeads>,
     /// Held by the one search that is going through many sessions.
@@ -103,7 +109,8 @@ impl Prefixes {
         );
         spawn_local(announcer.clone().announce_inherited(store.memory().clone()));
         spawn_local(sweep::sweep(directory.clone(), key_index.clone()));
-        let index_entries = IndexEntries::new(directory.clone(), peers.clone());
+        let manifests = Rc::new(Manifests::default());
+        let index_entries = IndexEntries::new(directory.clone(), peers.clone(), manifests.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();
         let generations = Generations::of(directory.machine().topology().shards());
         let this = Rc::new(Self {
@@ -119,6 +126,8 @@ impl Prefixes {
             recent,
             first_keys,
             index_entries,
+            manifests,
+            orphans: Orphans::default(),
             prefix_index,
             quiet_heads,
             long_matching,
@@ -130,10 +139,13 @@ impl Prefixes {
         spawn_local(this.clone().check_new_heirs());
         spawn_local(this.clone().check_all_heirs());
         spawn_local(this.clone().relink_all());
+        spawn_local(this.clone().read_manifests());
+        spawn_local(this.clone().sweep_manifests());
+        spawn_local(this.clone().index_orphans());
         let prefixes = this.clone();
         this.peers.serve(move |from, question| prefixes.clone().answer(from, question));
         let prefixes = this.clone();
-        this.sessions.watch(move |session, copy| prefixes.index_entries.update(session, copy));
+        this.sessions.watch(move |session, copy| prefixes.index(session, copy));
         let prefixes = this.clone();
         this.directory.listen(move |news| prefixes.hear(news));
         let prefixes = this.clone();
@@ -186,6 +198,17 @@ impl Prefixes {
         self.key_index.copy(shard).await
     }
 
+    /// Indexes `session` by its `copy` here, or as an orphan.
+    fn index(&self, session: &SessionId, copy: Option<LocalCopy>) {
+        self.orphans.look_at(session, |orphan| {
+            self.index_entries.update(session, copy.filter(|copy| copy.is_home()).or(orphan).or(copy))
+        });
+    }
+
+    fn index_again(&self, session: &SessionId) {
+        self.sessions.look_at(session, |copy| self.index(session, copy));
+    }
+
     fn hear(self: &Rc<Self>, news: &News) {
         match news {
             News::Recheck(shard) => {
@@ -195,6 +218,9 @@ impl Prefixes {
                 self.index_entries.announce_again(shard);
                 self.announcer.recheck(shard);
                 self.disk_keys.recheck(shard);
+                if shard.owner == self.peers.me() || !self.orphans.is_empty() {
+                    self.orphans.may_have_changed.notify_one();
+                }
                 if self.generations.has_changed(shard) {
                     self.has_lost_shard.notify_one();
                 }
@@ -202,6 +228,7 @@ impl Prefixes {
             News::Members => {
                 self.forwarding.flush_if_draining();
                 self.disk_keys.members_changed();
+                self.orphans.may_have_changed.notify_one();
                 let directory = self.directory.machine();
                 self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
             }
@@ -242,7 +269,7 @@ impl Prefixes {
             Question::IndexEntries { epoch, keys } => self.take_index_entries(from, epoch, keys),
             Question::Crowded(keys) => {
                 for session in self.index_entries.crowded(&keys) {
-                    self.sessions.look_at(&session, |copy| self.index_entries.update(&session, copy));
+                    self.index_again(&session);
                 }
             }
             Question::Ping => {}

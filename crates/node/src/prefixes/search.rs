@@ -191,7 +191,7 @@ impl Search<'_> {
 
     /// Goes on until nothing leads further, or the next block is shed or finds no room.
     async fn follow_leads(&mut self) {
-        let matches = self.prefixes.local_matches(self.query).await;
+        let matches = self.prefixes.local_matches(self.query, self.deadline).await;
         self.follow_best(matches).await;
         self.walk().await;
         while !self.is_done() && !self.is_shed && !self.is_full {

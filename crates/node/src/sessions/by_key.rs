@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use tensorkeel_core::{ChunkRef, Result, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tokio::time::Instant;
@@ -53,7 +53,28 @@ impl Sessions {
     }
 }
 
+impl<'a> From<&'a SessionCopy<Cached>> for LocalCopy<'a> {
+    fn from(copy: &'a SessionCopy<Cached>) -> Self {
+        Self(copy)
+    }
+}
+
 impl<'a> LocalCopy<'a> {
+    /// Whether the session is at home here.
+    pub(crate) fn is_home(self) -> bool {
+        self.0.role() == Role::Home
+    }
+
+    /// The epoch in which it was listed.
+    pub(crate) fn epoch(self) -> Stamp {
+        self.0.handle().epoch
+    }
+
+    /// Whether `chunk` is one of its chunks.
+    pub(crate) fn lists(self, chunk: ChunkId) -> bool {
+        self.0.chunks().iter().any(|held| held.chunk.id == chunk)
+    }
+
     /// Whether another node answers for the session.
     pub(crate) fn is_spare(self) -> bool {
         self.0.role() == Role::Spare

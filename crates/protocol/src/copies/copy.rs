@@ -81,6 +81,18 @@ impl<B> SessionCopy<B> {
         }
     }
 
+    /// What the home of `session` lists, without any bytes. It stands for no copy on this node.
+    pub fn list_of(session: &Session) -> Self {
+        let mut list = Self::empty();
+        list.adopt(Time::default(), session.home, session.epoch, session);
+        list
+    }
+
+    /// Whether it lists all of `session` and no more, in the same epoch.
+    pub fn is_list_of(&self, session: &Session) -> bool {
+        self.epoch == session.epoch && self.chunks.iter().map(|held| &held.chunk).eq(&session.chunks)
+    }
+
     /// What it is to its session.
     pub fn role(&self) -> Role {
         self.role

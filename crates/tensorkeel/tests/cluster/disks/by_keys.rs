@@ -89,3 +89,82 @@ async fn a_session_that_is_only_on_disk_is_found_by_its_keys() -> Result<()> {
     assert_eq!(cluster.caches[3].prefix_len(&keys(0..160)).await?, 0);
     Ok(())
 }
+
+/// Sessions that each append a common prompt and blocks of their own as one chunk, on these hosts in turn.
+async fn agents(cluster: &Fixture, hosts: Range<usize>, count: u32) -> Result<()> {
+    for (agent, host) in (0..count).zip(hosts.clone().cycle()) {
+        let session = cluster.caches[host].open(&format!("agent-{agent}")).await?;
+        session.append([blocks(0..4, 4096), blocks(own(agent), 4096)].concat()).await?;
+    }
+    for host in hosts {
+        written(cluster, host).await?;
+    }
+    Ok(())
+}
+
+fn own(agent: u32) -> Range<u32> {
+    100 + 10 * agent..104 + 10 * agent
+}
+
+/// Each is counted, which leaves it on disk, and then a query that parts from it is resolved.
+async fn agents_are_found(cluster: &Fixture, host: usize, count: u32) -> Result<()> {
+    let cache = &cluster.caches[host];
+    for agent in 0..count {
+        let wanted = [keys(0..4), keys(own(agent))].concat();
+        eventually("it is counted", async || Ok(cache.prefix_len(&wanted).await? == 8)).await?;
+    }
+    for agent in 0..count {
+        let expected = Vec::from_iter((0..4).chain(own(agent).take(2)));
+        let wanted = [keys(0..4), keys(own(agent))[..2].to_vec(), keys(50..52)].concat();
+        eventually("it is found", async || Ok(numbers(&cache.resolve(&wanted).await?) == expected)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn sessions_on_disk_that_part_within_a_chunk_are_all_found() -> Result<()> {
+    let cluster = Fixture::without_spares(with_disks(4)).await?;
+    cluster.switch_migration(false).await?;
+    agents(&cluster, 0..2, 12).await?;
+    for host in 0..2 {
+        push_out(&cluster, host).await?;
+    }
+
+    agents_are_found(&cluster, 3, 12).await
+}
+
+#[tokio::test]
+async fn a_session_on_disk_is_found_by_its_keys_after_its_home_has_restarted_until_it_is_freed() -> Result<()>
+{
+    let cluster = Fixture::without_spares(with_disks(4)).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..150, 4096)).await?;
+    written(&cluster, 0).await?;
+
+    cluster.kill(0).await?;
+    cluster.restart(0, true).await?;
+
+    for cache in &cluster.caches[1..] {
+        eventually("it is counted", async || Ok(cache.prefix_len(&keys(0..160)).await? == 150)).await?;
+    }
+    let resolved = async || anyhow::Ok(numbers(&cluster.caches[1].resolve(&keys(0..160)).await?));
+    eventually("it is found", async || Ok(resolved().await? == Vec::from_iter(0..150))).await?;
+
+    eventually("it is freed", async || Ok(cluster.caches[2].free("agent").await.is_ok())).await?;
+    for cache in &cluster.caches[1..] {
+        assert_eq!(cache.prefix_len(&keys(0..160)).await?, 0);
+        assert_eq!(cache.resolve(&keys(0..160)).await?.len(), 0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restarted_home_s_sessions_are_found_although_a_lookup_of_their_first_key_names_too_few_nodes()
+-> Result<()> {
+    let cluster = Fixture::without_spares(with_disks(7)).await?;
+    agents(&cluster, 0..1, 30).await?;
+
+    cluster.kill(0).await?;
+    cluster.restart(0, true).await?;
+
+    agents_are_found(&cluster, 1, 30).await
+}
