@@ -10,8 +10,6 @@
 
 **Test.** `the_spans_have_every_slot_once_whichever_part_of_a_split_is_known`. It covers the spans, not their use: on real processes the bug is a race.
 
-**Other walks.** Lifetimes, quotas and `forget` do not ask all shards. The sweeps go through a node's own shards again and again. By reading, and not shown: `take_over` in `disk_keys.rs` can skip hints in such a gap, which would cost misses by keys. It is unchanged.
-It takes a shard that changes hands while keys are being read again after a takeover, and a split that the new owner knows only half of.
-A drain's `remains` counts only the shards that its node knows, and etcd confirms only its saved weights. In 36 drains during splits, no node that had said it was drained took that back.
+**Other walks.** Lifetimes, quotas and `forget` do not ask all shards. The sweeps go through a node's own shards again and again. [Two others](bug-half-known-split.md) had the same gap.
 
 **Cost.** A listing waits until its node knows the rest of a split. One on a cluster that has no shards yet waits for them, where it was empty.

@@ -53,6 +53,8 @@ pub(super) struct DiskKeys {
     owners: RefCell<BTreeMap<ShardId, NodeId>>,
     /// The keys that it has taken over without their hints, until it has told the others.
     untold: RefCell<Vec<RangeInclusive<KeyId>>>,
+    /// Chains that were passed to it while it knew only a part of a split, and so not whose they are.
+    unplaced: RefCell<Vec<RangeInclusive<KeyId>>>,
     due: RefCell<Round>,
     is_reading: Cell<bool>,
     /// The chunks that could not be read, by chain.
@@ -80,7 +82,7 @@ impl DiskKeys {
         peers: Rc<Peers>,
         forwarding: Rc<Forwarding>,
     ) -> Rc<Self> {
-        let (owners, untold, due, is_reading, unread, should_retry) = Default::default();
+        let (owners, untold, unplaced, due, is_reading, unread, should_retry) = Default::default();
         let this = Rc::new(Self {
             directory,
             store,
@@ -89,6 +91,7 @@ impl DiskKeys {
             forwarding,
             owners,
             untold,
+            unplaced,
             due,
             is_reading,
             unread,
@@ -118,6 +121,7 @@ impl DiskKeys {
                 spawn_local(self.clone().tell_all());
             }
         }
+        self.unplaced.take().into_iter().for_each(|chains| self.take_over(chains));
     }
 
     /// The new owner of `keys` has none of their hints.
@@ -128,14 +132,16 @@ impl DiskKeys {
 
     /// The last owner of these chains had not said all of their hints again.
     pub(super) fn take_over(self: &Rc<Self>, chains: RangeInclusive<KeyId>) {
-        let (me, machine) = (self.peers.me(), self.directory.machine());
-        for shard in machine.topology().shards() {
-            let all = KeyId::all_in(shard);
-            let part = *all.start().max(chains.start())..=*all.end().min(chains.end());
+        let Some(spans) = self.directory.machine().topology().owned_spans() else {
+            return self.unplaced.borrow_mut().push(chains);
+        };
+        for (first, last, owner) in spans {
+            let (first, last) = (KeyId::in_slot(first, 0), KeyId::in_slot(last, u32::MAX));
+            let part = first.max(*chains.start())..=last.min(*chains.end());
             match part.is_empty() {
                 true => {}
-                false if shard.owner == me => self.due.borrow_mut().taken_over.add(part),
-                false => self.pass_on(shard.owner, part),
+                false if owner == self.peers.me() => self.due.borrow_mut().taken_over.add(part),
+                false => self.pass_on(owner, part),
             }
         }
         self.begin_reading();

@@ -118,12 +118,11 @@ impl Drain {
 
     fn remains(&self) -> Remains {
         let directory = self.directory.machine();
-        let backs_up = |config: &&ShardConfig| config.backups.contains(&self.me);
         Remains {
             draining: self.is_draining(),
             sessions: self.owed().len() as u64,
             shards: self.owned().len() as u64,
-            backup_seats: directory.topology().shards().filter(backs_up).count() as u64,
+            backup_seats: directory.topology().backup_seats(self.me) as u64,
             saved_shards: self.saves.tally().saved_shards,
             // In this order, since a chunk that is written and drives that open both add fragments.
             unwritten_chunks: self.store.disks().unwritten_chunks(),

@@ -64,6 +64,17 @@ impl Topology {
         [Slot(0)].into_iter().chain(cuts()).zip(lasts)
     }
 
+    /// The spans, each with its owner. `None` while some slot is in no known shard.
+    pub fn owned_spans(&self) -> Option<Vec<(Slot, Slot, NodeId)>> {
+        self.spans().map(|(first, last)| Some((first, last, self.shard_at(last)?.owner))).collect()
+    }
+
+    /// How many shards `node` may be a backup of. The unknown rest of a split counts as one.
+    pub fn backup_seats(&self, node: NodeId) -> usize {
+        let has_gap = !self.shards.is_empty() && !self.is_complete();
+        self.shards().filter(|config| config.backups.contains(&node)).count() + usize::from(has_gap)
+    }
+
     /// One shard.
     pub fn shard(&self, shard: ShardId) -> Option<&ShardConfig> {
         self.shards.get(&shard)
@@ -215,6 +226,40 @@ mod tests {
         assert_eq!(spans(&[config(10, 19, 2, 3)]), [(0, 9), (10, 19), (20, MAX)]);
         assert_eq!(spans(&[config(0, 9, 2, 3), config(10, 19, 2, 3)]), [(0, 9), (10, 19), (20, MAX)]);
         assert!(Topology::default().spans().eq([(Slot(0), Slot(MAX))]));
+    }
+
+    #[test]
+    fn the_owners_of_all_slots_are_known_only_once_a_split_leaves_no_gap() {
+        let (lower, upper) =
+            (config(0, 9, 2, 2), ShardConfig { owner: life(2), ..config(10, u32::MAX, 2, 2) });
+        let owners = |news: &[&ShardConfig]| {
+            let mut topology = Topology::default();
+            topology.learn_config(&config(0, u32::MAX, 1, 1));
+            news.iter().for_each(|it| _ = topology.learn_config(it));
+            topology.owned_spans()
+        };
+        let both = Some(vec![(Slot(0), Slot(9), life(1)), (Slot(10), Slot(u32::MAX), life(2))]);
+
+        assert_eq!(owners(&[&lower]), None);
+        assert_eq!(owners(&[&upper]), both);
+        assert_eq!(owners(&[&lower, &upper]), both);
+    }
+
+    #[test]
+    fn a_backup_that_has_left_the_lower_half_of_a_split_may_still_have_a_seat_in_the_upper() {
+        let (backup, mut topology) = (life(2), Topology::default());
+        let with_backup = |config| ShardConfig { backups: [backup].into_iter().collect(), ..config };
+        assert_eq!(topology.backup_seats(backup), 0);
+
+        for (config, seats) in [
+            (with_backup(config(0, u32::MAX, 1, 1)), 1),
+            (config(0, 9, 3, 3), 1),
+            (with_backup(config(10, u32::MAX, 2, 2)), 1),
+            (config(10, u32::MAX, 3, 4), 0),
+        ] {
+            topology.learn_config(&config);
+            assert_eq!(topology.backup_seats(backup), seats, "{config:?}");
+        }
     }
 
     #[test]
