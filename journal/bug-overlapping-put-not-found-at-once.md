@@ -15,3 +15,4 @@
 **Still open.** A put without `after`, or one whose host has the predecessor from a third put, cannot tell that it is overlapped: `known_issues/overlapping-put-not-found-at-once.py`.
 Two complete fixes were weighed and not built. Direct hints for every put are [126,000 messages a second](chains.md#where-hints-are-kept) at Harbor.
 A search could look up the keys with the least hashes among the last 64 that it has passed, and a put announce its own such keys at once. That adds about four lookups and three messages to every turn, and makes a popular prompt's owners hot.
+Direct hints for each put that follows nothing known were weighed too. They would pass the script and leave the case of the third put. The first put of every conversation would then wait for all of its keys' owners.
