@@ -18,6 +18,26 @@ The first test shows the one, and `a_handle_counts_the_blocks_of_its_successor_t
 
 **Cost.** 24 bytes for each copy.
 
-**Still wrong.** That knowledge goes with the copy, or when a second later epoch truncates. `missed` may then be off again, though no block is wrong.
-Neither the engine nor its node need ever have heard whether the change landed, and a free leaves nothing in the directory to ask.
-An exact count would take a record of every epoch, kept for as long as any engine might have its handle. See `freed-handle-counts-its-old-length`.
+## The handle keeps the count
+
+**How it showed.** What the copy knew went with it, or when a second later epoch truncated. A freed handle of one block missed 12.
+A superseded handle also neither gave nor missed the blocks that its `Unconfirmed` change had added.
+
+**Found by.** The first was left open by the fix above. An independent tester of that fix found the second.
+
+**Cause.** Only the handle lasts for as long as it can be asked, and it was never told.
+
+**Fix.** The node keeps an unconfirmed change open until its outcome is known. It now sends that outcome to the engine, as `Response::Landed`, however late.
+The client keeps the length of the handle's blocks apart from the length at which it appends, and names the former in a resolve, a stream or `prefix_len`.
+It also says whether every change is accounted for. If so, the copy's bound no longer lowers the count, which it did wrongly for a handle that had repeated its successor's append.
+A call that was cancelled or interrupted is covered in the same way.
+
+**Tests.** `a_handle_counts_an_unconfirmed_change_whatever_becomes_of_its_session`, `a_freed_handle_counts_a_change_whose_caller_was_interrupted`
+and `a_handle_counts_what_it_has_repeated_after_its_host_has_restarted`.
+
+**Cost.** Three of the engine's messages have a new field, and each append gets a second answer of a few bytes, usually in the same write as the first.
+While a change is under way or unconfirmed, a resolve of that handle takes one more round trip to its node, so that no report lies unread.
+
+**Still wrong.** The node may die before it hears, or the shard may be lost first. The handle then counts as if the change had not landed, unless the directory still has the length at which it truncated.
+No block is wrong. After a free, the run in which the change landed and that in which it did not leave the same state in every process, so no answer is right for both.
+To tell them apart the directory would have to keep a record of every epoch of every freed session, for as long as any engine might have its handle. See `freed-handle-counts-its-old-length`.

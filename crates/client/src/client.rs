@@ -135,18 +135,9 @@ impl Client {
 
     /// A call that is answered by a view of blocks in `namespace`.
     pub(crate) async fn view(&self, namespace: &Namespace, request: Request) -> Result<Blocks> {
-        self.view_on(namespace, |_| request).await
-    }
-
-    /// The same, for a request that depends on who is asked.
-    pub(crate) async fn view_on(
-        &self,
-        namespace: &Namespace,
-        request: impl FnOnce(&Connection) -> Request,
-    ) -> Result<Blocks> {
         let deadline = self.deadline();
         let connection = self.connection(deadline).await?;
-        let response = connection.call(request(&connection), Effect::Reads, deadline).await?;
+        let response = connection.call(request, Effect::Reads, deadline).await?;
         answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), view))
     }
 

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout_at};
 
 use crate::deadline::Deadline;
 use crate::handshake::{self, Paging};
+use crate::length::Length;
 use crate::wire::{Lost, Wire};
 
 /// How soon, at first and later, a connection that has ended looks again for memory to free.
@@ -86,8 +87,20 @@ impl Connection {
         effect: Effect,
         deadline: Deadline,
     ) -> Result<impl Future<Output = Result<Response>>> {
+        self.send_changing(request, None, effect, deadline)
+    }
+
+    /// The same. If it is an append, `length` learns its fate.
+    pub(crate) fn send_changing(
+        &self,
+        request: Request,
+        length: Option<Arc<Length>>,
+        effect: Effect,
+        deadline: Deadline,
+    ) -> Result<impl Future<Output = Result<Response>>> {
         let deadline_us = deadline.node_us.saturating_sub_signed(self.clock_offset_us);
-        let reply = self.wire.call(request, deadline_us).map_err(|lost| self.explain(&lost, effect))?;
+        let reply = self.wire.call_changing(request, length.as_ref(), deadline_us);
+        let reply = reply.map_err(|lost| self.explain(&lost, effect))?;
         Ok(async move {
             let outcome = timeout_at(deadline.at, reply).await.unwrap_or_else(|_| {
                 Err(Lost {

@@ -74,7 +74,7 @@ impl Cache {
     /// The blocks of [`Self::resolve`], or with `versions` of [`Self::resolve_exact`], each as soon as it is local.
     pub fn stream(&self, keys: &[Key], versions: Option<&[Version]>) -> Result<Stream> {
         let request = Request::Keys(KeyRequest::Stream(self.query(keys, versions)?, self.client.fetch_limit));
-        Ok(Stream::new(self.client.clone(), self.namespace().clone(), None, request))
+        Ok(Stream::new(self.client.clone(), self.namespace().clone(), request))
     }
 
     /// How many blocks [`Self::resolve`] would give now. It moves no payload and pins nothing.

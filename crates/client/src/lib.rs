@@ -26,6 +26,7 @@ mod deadline;
 mod handshake;
 mod inspect;
 mod keys;
+mod length;
 mod models;
 mod operator;
 mod payload;

@@ -15,6 +15,7 @@ use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Versi
 use crate::Blocks;
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
+use crate::length::Length;
 use crate::pins::Unlisted;
 
 /// Up to this much is copied by the calling task, in less time than waking a thread and being woken.
@@ -34,6 +35,8 @@ pub(crate) struct Unsent {
     copies: usize,
     /// They are not copied, and `blocks` has only those that follow.
     are_in_place: bool,
+    /// That of the handle which they change, if any.
+    length: Option<Arc<Length>>,
 }
 
 impl Unsent {
@@ -50,6 +53,7 @@ impl Unsent {
             originals: Vec::new(),
             copies: 0,
             are_in_place: false,
+            length: None,
         })
     }
 
@@ -63,6 +67,11 @@ impl Unsent {
         Self { originals: views, copies: count, are_in_place: true, ..self }
     }
 
+    /// Has `length` learn whether they land.
+    pub(crate) fn changing(self, length: Arc<Length>) -> Self {
+        Self { length: Some(length), ..self }
+    }
+
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.
     ///
     /// `session` is the one that they are for, if any.
@@ -74,7 +83,8 @@ impl Unsent {
         wrap: impl FnOnce(NewBlocks) -> Request,
     ) -> Result<(Vec<Version>, Response)> {
         let (originals, copies) = (std::mem::take(&mut self.originals), self.copies);
-        let (are_in_place, namespace) = (self.are_in_place, self.namespace.clone());
+        let (are_in_place, namespace, length) =
+            (self.are_in_place, self.namespace.clone(), self.length.take());
         if are_in_place && originals.iter().any(|view| !Arc::ptr_eq(view.pin().0, &connection)) {
             return Err(Error::Miss("the node has restarted since blocks were found by their keys".into()));
         }
@@ -99,7 +109,7 @@ impl Unsent {
             drop(Box::pin(view.pin().0.call(view.doubt(position), Effect::Reads, deadline)).await);
             return Err(Error::Miss("a block that was found by its key does not match its checksum".into()));
         }
-        let answer = connection.send(wrap(new), Effect::Writes, deadline)?;
+        let answer = connection.send_changing(wrap(new), length, Effect::Writes, deadline)?;
         if let Some(draft) = draft {
             draft.used.store(true, Relaxed);
         }

@@ -10,7 +10,9 @@ use tensorkeel_core::engine::{Append, FetchLimit, Handle, Request, Response, Ses
 use tensorkeel_core::{ClusterId, Key, Name, Result, SessionId, Version};
 
 use crate::connection::{Connection, Effect, answered};
+use crate::deadline::Deadline;
 use crate::keys::check_count;
+use crate::length::Length;
 use crate::payload::Unsent;
 use crate::{Blocks, Cache, Client, Stream, Turn};
 
@@ -30,6 +32,7 @@ struct Shared {
     id: SessionId,
     cluster: ClusterId,
     handle: Mutex<Handle>,
+    length: Arc<Length>,
     /// Held for a whole change, so that the next one starts from its result.
     changing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -70,6 +73,7 @@ impl Session {
                 id,
                 cluster,
                 handle: Mutex::new(handle),
+                length: Length::new(handle.len),
                 changing: Default::default(),
             }),
         }
@@ -156,30 +160,50 @@ impl Session {
     // to 14 ms, was within the noise (journal/streaming.md).
     /// As [`Self::resolve_first`], but returns once `at_least` blocks are local. See [`Blocks::arriving`].
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
-        let (session, handle) = (self.shared.id.clone(), self.handle());
+        let session = self.shared.id.clone();
         let (at_least, fetch_limit) = (at_least.min(limit), self.client.fetch_limit);
-        let request = |connection: &Connection| {
-            let handle = connection.present(self.shared.cluster, handle);
-            Request::Session(SessionRequest::Resolve { session, handle, limit, at_least, fetch_limit })
+        let request = |handle, is_exact| SessionRequest::Resolve {
+            session,
+            handle,
+            is_exact,
+            limit,
+            at_least,
+            fetch_limit,
         };
-        self.client.view_on(&self.shared.id.namespace, request).await
+        self.view(request).await
+    }
+
+    /// The first batch of [`Self::stream`].
+    pub(crate) async fn first_batch(&self, limit: u32) -> Result<Blocks> {
+        let (session, fetch_limit) = (self.shared.id.clone(), self.client.fetch_limit);
+        self.view(|handle, is_exact| SessionRequest::Stream { session, handle, is_exact, limit, fetch_limit })
+            .await
+    }
+
+    async fn view(&self, request: impl FnOnce(Handle, bool) -> SessionRequest) -> Result<Blocks> {
+        let deadline = self.client.deadline();
+        let connection = self.client.connection(deadline).await?;
+        let (handle, is_exact) = self.as_landed(&connection, deadline).await?;
+        let request = Request::Session(request(handle, is_exact));
+        let (response, namespace) =
+            (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
+        answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), view))
+    }
+
+    /// The handle with the changes that are known to have landed, and whether all others are known not to have.
+    async fn as_landed(&self, connection: &Connection, deadline: Deadline) -> Result<(Handle, bool)> {
+        if self.shared.length.awaits_any() {
+            // A report may lie unread in the socket. Any answer comes after it.
+            let question = Request::Session(SessionRequest::IsDown(self.shared.id.slot()));
+            Box::pin(connection.call(question, Effect::Reads, deadline)).await?;
+        }
+        let (len, is_exact) = self.shared.length.get();
+        Ok((connection.present(self.shared.cluster, Handle { len, ..self.handle() }), is_exact))
     }
 
     /// The blocks of [`Self::resolve_first`], each as soon as it is local.
     pub fn stream(&self, limit: u32) -> Stream {
-        let (id, handle) = (&self.shared.id, self.handle());
-        let request = Request::Session(SessionRequest::Stream {
-            session: id.clone(),
-            handle,
-            limit,
-            fetch_limit: self.client.fetch_limit,
-        });
-        Stream::new(
-            self.client.clone(),
-            id.namespace.clone(),
-            Some((id.clone(), self.shared.cluster)),
-            request,
-        )
+        Stream::of_session(self.client.clone(), self.shared.id.clone(), self.clone(), limit)
     }
 
     /// How many of the session's first blocks have these keys, each of which must stand for its whole prefix.
@@ -189,7 +213,7 @@ impl Session {
         check_count(keys)?;
         let (session, deadline) = (self.shared.id.clone(), self.client.deadline());
         let connection = self.client.connection(deadline).await?;
-        let handle = connection.present(self.shared.cluster, self.handle());
+        let (handle, _) = self.as_landed(&connection, deadline).await?;
         let request = Request::Session(SessionRequest::PrefixLen { session, handle, keys: keys.to_vec() });
         answered!(connection.call(request, Effect::Reads, deadline).await?, Response::Count(blocks) => blocks)
     }
@@ -215,11 +239,22 @@ impl Session {
             Position::At(at) => (at, false),
             Position::Replacing(at) => (at, true),
         };
-        let request =
-            |new| Request::Session(SessionRequest::Append(Append { session, handle, at, truncate, new }));
+        let request = |new| {
+            Request::Session(SessionRequest::Append(Append {
+                session,
+                handle,
+                at,
+                truncate,
+                new,
+                wants_report: true,
+                call: 0,
+            }))
+        };
+        let unsent = unsent.changing(self.shared.length.clone());
         let (versions, response) =
             unsent.send(connection, deadline, Some(self.shared.id.clone()), request).await?;
         let after = answered!(response, Response::Session(handle) => handle)?;
+        self.shared.length.confirm(after.len);
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })
     }
 }

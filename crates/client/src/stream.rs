@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tensorkeel_core::engine::{KeyRequest, Request, Response, SessionRequest};
-use tensorkeel_core::{ClusterId, Namespace, Result, SessionId};
+use tensorkeel_core::{Namespace, Result, SessionId};
 use tokio::time::Instant;
 
-use crate::connection::{Connection, Effect, answered};
-use crate::{Blocks, Client};
+use crate::connection::{Effect, answered};
+use crate::{Blocks, Client, Session};
 
 /// The blocks of a resolve, in order and each once. The fetch begins with the first call of [`Self::next`].
 ///
@@ -18,27 +18,32 @@ pub struct Stream {
     /// Its timeout is what the stream has left.
     client: Client,
     namespace: Namespace,
-    /// With the cluster of its handle.
-    session: Option<(SessionId, ClusterId)>,
+    session: Option<SessionId>,
     state: State,
 }
 
 #[derive(Debug)]
 enum State {
     New(Request),
+    /// For at most so many of this handle's blocks.
+    NewOf(Session, u32),
     /// The node keeps the rest with the pin of this batch.
     After(Blocks),
     Ended,
 }
 
 impl Stream {
-    pub(crate) fn new(
-        client: Client,
-        namespace: Namespace,
-        session: Option<(SessionId, ClusterId)>,
-        first: Request,
-    ) -> Self {
-        Self { client, namespace, session, state: State::New(first) }
+    pub(crate) fn new(client: Client, namespace: Namespace, first: Request) -> Self {
+        Self { client, namespace, session: None, state: State::New(first) }
+    }
+
+    pub(crate) fn of_session(client: Client, id: SessionId, handle: Session, limit: u32) -> Self {
+        Self {
+            client,
+            namespace: id.namespace.clone(),
+            session: Some(id),
+            state: State::NewOf(handle, limit),
+        }
     }
 
     pub(crate) fn set_timeout(&mut self, timeout: Duration) {
@@ -52,7 +57,8 @@ impl Stream {
     pub async fn next(&mut self) -> Result<Option<Blocks>> {
         let began = Instant::now();
         let batch = match std::mem::replace(&mut self.state, State::Ended) {
-            State::New(request) => self.first_batch(request).await?,
+            State::New(request) => self.client.view(&self.namespace, request).await?,
+            State::NewOf(handle, limit) => handle.with_client(self.client.clone()).first_batch(limit).await?,
             State::After(last) => self.batch_after(last).await?,
             State::Ended => return Ok(None),
         };
@@ -63,22 +69,10 @@ impl Stream {
         Ok(Some(batch))
     }
 
-    async fn first_batch(&self, mut request: Request) -> Result<Blocks> {
-        let request = |connection: &Connection| {
-            if let (Request::Session(SessionRequest::Stream { handle, .. }), Some((_, cluster))) =
-                (&mut request, &self.session)
-            {
-                *handle = connection.present(*cluster, *handle);
-            }
-            request
-        };
-        self.client.view_on(&self.namespace, request).await
-    }
-
     async fn batch_after(&self, last: Blocks) -> Result<Blocks> {
         let (connection, pin) = last.pin();
         let request = match self.session.clone() {
-            Some((session, _)) => Request::Session(SessionRequest::Next(session, pin)),
+            Some(session) => Request::Session(SessionRequest::Next(session, pin)),
             None => Request::Keys(KeyRequest::Next(pin)),
         };
         let response = connection.call(request, Effect::Reads, self.client.deadline()).await?;

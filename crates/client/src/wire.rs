@@ -19,15 +19,16 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 use tensorkeel_core::engine::{
-    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, Request, Response, View, WeightsResponse,
+    Answer, Call, MAX_FRAME_BYTES, OperatorResponse, Request, Response, SessionRequest, View, WeightsResponse,
 };
-use tensorkeel_core::{Protocol, Result, frame};
+use tensorkeel_core::{Error, Protocol, Result, frame};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use crate::length::{Awaited, Length};
 use crate::pins::Pins;
 
 /// Calls are refused while this much waits for a node that is not reading.
@@ -72,6 +73,8 @@ struct State {
     blocked: bool,
     next_id: u64,
     waiting: HashMap<u64, Waiter>,
+    /// The changes whose fates have yet to be reported, whether or not anybody waits.
+    changes: HashMap<u64, Awaited>,
     /// Calls without an answer, including those whose caller has left.
     unanswered: usize,
     /// No more calls will come.
@@ -119,6 +122,16 @@ impl Wire {
     /// Sends a request, with any that were lingering: now if the node has no other to answer, and
     /// otherwise as soon as its reply is awaited or dropped.
     pub(crate) fn call(&self, request: Request, deadline_us: u64) -> Result<Reply<'_>, Lost> {
+        self.call_changing(request, None, deadline_us)
+    }
+
+    /// The same. If it is an append, `length` learns its fate.
+    pub(crate) fn call_changing(
+        &self,
+        request: Request,
+        length: Option<&Arc<Length>>,
+        deadline_us: u64,
+    ) -> Result<Reply<'_>, Lost> {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
         if let Some(reason) = state.broken.clone() {
@@ -127,9 +140,14 @@ impl Wire {
         if state.backlog() > MAX_BACKLOG_BYTES {
             return Err(Lost { delivered: false, reason: "it is not reading its socket".into() });
         }
+        let change = match (&request, length) {
+            (Request::Session(SessionRequest::Append(append)), Some(length)) => Some(length.expect(append)),
+            _ => None,
+        };
         let start = state.sent_total + state.backlog() as u64;
         let id = state.enqueue(request, deadline_us);
         let end = state.sent_total + state.backlog() as u64;
+        state.changes.extend(change.map(|change| (id, change)));
         state.waiting.insert(id, Waiter { reply, start, end });
         state.unanswered += 1;
         let stage = if state.unanswered == 1 { Stage::Sent } else { Stage::Queued };
@@ -225,6 +243,11 @@ impl Wire {
         }
         let waiter = {
             let mut state = self.state.lock();
+            match answer.result {
+                Ok(Response::Landed(has_landed)) => return state.end_change(answer.id, has_landed),
+                Err(Error::Unconfirmed(_)) => {}
+                _ => state.end_change(answer.id, answer.result.is_ok()),
+            }
             state.unanswered = state.unanswered.saturating_sub(1);
             state.waiting.remove(&answer.id)
         };
@@ -266,8 +289,15 @@ impl State {
         self.next_id
     }
 
+    fn end_change(&mut self, id: u64, has_landed: bool) {
+        if let Some(change) = self.changes.remove(&id) {
+            change.end(has_landed);
+        }
+    }
+
     /// Ends every call. Those that have not left whole are withdrawn, since their callers are told that nothing was written.
     fn fail(&mut self, reason: Arc<str>) {
+        self.changes.clear();
         let reason = self.broken.get_or_insert(reason);
         let mut waiters = Vec::from_iter(self.waiting.drain().map(|(_, waiter)| waiter));
         waiters.sort_unstable_by_key(|waiter| waiter.start);

@@ -218,6 +218,10 @@ pub enum Response {
     Changes(Box<Changes>),
     /// The edit is not in effect: the model's record has this generation.
     Generation(u64),
+    /// Whether an [`Append`] has landed. This comes besides the call's answer, and before it unless that is `Unconfirmed`.
+    ///
+    /// A call that is refused before it has begun has none. Those that have landed are reported in that order.
+    Landed(bool),
 }
 
 /// New blocks on their way from an engine.

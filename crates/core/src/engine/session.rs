@@ -18,6 +18,8 @@ pub enum SessionRequest {
         session: SessionId,
         /// Which of its epochs.
         handle: Handle,
+        /// The handle's length accounts for every change that it has sent.
+        is_exact: bool,
         /// Blocks beyond this many are of no interest.
         limit: u32,
         /// Answer as soon as this many blocks are local, even if more are arriving.
@@ -56,6 +58,8 @@ pub enum SessionRequest {
         session: SessionId,
         /// Which of its epochs.
         handle: Handle,
+        /// The handle's length accounts for every change that it has sent.
+        is_exact: bool,
         /// Blocks beyond this many are of no interest.
         limit: u32,
         /// What waiting for them is worth.
@@ -130,6 +134,11 @@ pub struct Append {
     pub truncate: bool,
     /// May be empty.
     pub new: NewBlocks,
+    /// Also answer with [`Landed`](super::Response::Landed).
+    pub wants_report: bool,
+    /// The id of its call, which the node fills in.
+    #[serde(skip)]
+    pub call: u64,
 }
 
 /// A new session that shares another's first blocks.

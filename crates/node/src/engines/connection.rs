@@ -119,7 +119,10 @@ impl<S: Service> Connection<S> {
                 let error = Error::Unavailable("this engine has too many calls under way".into());
                 self.outbox.push(&Answer { id, result: Err(error) });
             }
-            request => {
+            mut request => {
+                if let Request::Session(SessionRequest::Append(append)) = &mut request {
+                    append.call = id;
+                }
                 self.in_flight_bytes.update(|bytes| bytes + weight);
                 let this = self.clone();
                 let mut call = Box::pin(async move {

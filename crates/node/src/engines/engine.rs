@@ -16,6 +16,7 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::account::{Charge, Permit};
+use super::fate::FateReport;
 use super::feed::{Backlog, Batch, Feed};
 use super::outbox::Outbox;
 use super::pace::Pace;
@@ -39,6 +40,7 @@ pub struct Engine {
     pub(super) pace: Rc<Pace>,
     /// For its resolves and streams that wait for chunks.
     pub(crate) waits: Rc<Places>,
+    outbox: Rc<Outbox>,
 }
 
 /// Memory that an engine may be using. Dropping it frees that memory.
@@ -66,8 +68,13 @@ impl Engine {
         pins: Rc<Cell<u64>>,
         outbox: Rc<Outbox>,
     ) -> Self {
-        let (pace, waits) = (Pace::new(), Places::new(outbox));
-        Self { memory, permit, grants: RefCell::default(), last_id: Cell::new(0), pins, pace, waits }
+        let (pace, waits) = (Pace::new(), Places::new(outbox.clone()));
+        Self { memory, permit, grants: RefCell::default(), last_id: Cell::new(0), pins, pace, waits, outbox }
+    }
+
+    /// Has the engine told what comes of its change `call`.
+    pub(crate) fn report_fate(&self, call: u64) -> Rc<FateReport> {
+        FateReport::new(self.outbox.clone(), call)
     }
 
     /// Keeps `guard`, which holds `bytes`, until the engine releases the pin or dies. The answer must name the pin.

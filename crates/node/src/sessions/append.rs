@@ -9,12 +9,12 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::{AppendStep, Appending};
-use tensorkeel_protocol::state::Verdict;
+use tensorkeel_protocol::state::{Command, Verdict};
 use tokio::time::{Instant, sleep};
 
 use super::Sessions;
 use super::holdings::is_resident;
-use crate::engines::Engine;
+use crate::engines::{Engine, FateReport};
 use crate::session_lock::SessionLock;
 use crate::store::Cached;
 
@@ -25,7 +25,8 @@ impl Sessions {
         append: Append,
         deadline: Instant,
     ) -> Result<Handle> {
-        let Append { session, handle, at, truncate, new } = append;
+        let Append { session, handle, at, truncate, new, wants_report, call } = append;
+        let report = wants_report.then(|| engine.report_fate(call));
         let blocks = new.blocks.len() as u32;
         // First, so that no later append passes this one while it waits for room.
         let lock = self.lock(&session, deadline).await?;
@@ -55,7 +56,7 @@ impl Sessions {
         let appending =
             Appending::new(Handle { len, ..handle }, at - kept_blocks, kept_blocks + blocks, truncate);
         let outcome = self
-            .drive_append(lock, appending, &chunks, kept, &[], || agreement == Ok(true), deadline)
+            .drive_append(lock, appending, &chunks, kept, &[], || agreement == Ok(true), report, deadline)
             .await?;
         let len = outcome.map_err(|verdict| match (verdict, agreement) {
             (Verdict::Conflict, _) if at > len => beyond(),
@@ -83,6 +84,7 @@ impl Sessions {
         kept: Option<ChunkRef>,
         claims: &[Option<NonZeroU32>],
         agrees: impl Fn() -> bool,
+        report: Option<Rc<FateReport>>,
         deadline: Instant,
     ) -> Result<Result<u32, Verdict>> {
         let session = lock.session().clone();
@@ -97,8 +99,10 @@ impl Sessions {
         self.settle_if_whole(&session);
         let len = loop {
             let reply;
+            let op = appending.op(listing.clone());
+            let command = Command::Session(session.clone(), op.clone());
             (reply, lock) =
-                self.commit(lock, appending.op(listing.clone()), chunks.to_vec(), deadline).await?;
+                self.commit_as(lock, command, op, chunks.to_vec(), report.clone(), deadline).await?;
             if let Some(moving) = reply.session.as_ref().and_then(|record| record.moving) {
                 appending.was_frozen_at(self.first_met(&session, moving.id));
             }
@@ -115,6 +119,8 @@ impl Sessions {
                 AppendStep::Refused(verdict) => return Ok(Err(verdict)),
             }
         };
+        // Before the lock, so that the engine hears of its changes in their order.
+        drop(report);
         drop(lock);
         self.settle_if_whole(&session);
         self.holdings.store.disks().throttle(&listing, deadline).await;

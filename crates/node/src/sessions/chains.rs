@@ -129,7 +129,7 @@ impl Sessions {
             Some(branching) => Command::Branch(chain.clone(), chunks, branching),
             None => Command::Session(chain.clone(), op.clone()),
         };
-        let reply = self.commit_as(lock, command, op, new.to_vec(), deadline).await?.0;
+        let reply = self.commit_as(lock, command, op, new.to_vec(), None, deadline).await?.0;
         self.holdings.store.disks().throttle(&listing, deadline).await;
         Ok(reply)
     }
@@ -259,7 +259,7 @@ impl Sessions {
         let blocks = chunks.iter().map(|chunk| chunk.len() as u32).sum();
         let appending = Appending::new(handle, at, blocks, at < handle.len);
         Ok(self
-            .drive_append(lock, appending, &chunks, None, &claims, || false, deadline)
+            .drive_append(lock, appending, &chunks, None, &claims, || false, None, deadline)
             .await?
             .ok()
             .map(|_| kept))

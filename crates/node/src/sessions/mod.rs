@@ -45,14 +45,14 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
-use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp};
+use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, Verdict};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use upkeep::Doubts;
 
 use crate::clock::Clock;
 use crate::directory::Directory;
-use crate::engines::{Engine, Places};
+use crate::engines::{Engine, FateReport, Places};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Store};
 
@@ -155,7 +155,7 @@ impl Sessions {
         self: &Rc<Self>,
         engine: &Engine,
         session: &SessionId,
-        handle: Handle,
+        handle: (Handle, bool),
         blocks: RangeInclusive<u32>,
         purpose: Purpose,
         deadline: Instant,
@@ -172,16 +172,25 @@ impl Sessions {
     }
 
     /// The handle's blocks as far as they can be had, and how many were wanted. `arrived` sees those of each attempt.
+    ///
+    /// The handle comes with whether its length accounts for every change that it has sent.
     async fn prefix_for(
         self: &Rc<Self>,
         waits: &Places,
-        (session, handle): (&SessionId, Handle),
+        (session, (handle, is_exact)): (&SessionId, (Handle, bool)),
         blocks: RangeInclusive<u32>,
         mut purpose: Purpose,
         deadline: Instant,
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
     ) -> Result<(Prefix, u32)> {
         let (at_least, limit) = blocks.into_inner();
+        // One that is still current may be cut while this waits.
+        let is_final =
+            is_exact && self.holdings.with_copy(session, |copy| copy.is_current(&handle)) != Some(true);
+        let len_in = |copy: &SessionCopy<_>| match is_final && !copy.is_current(&handle) {
+            true => copy.len_of(&handle).max(handle.len),
+            false => copy.len_of(&handle),
+        };
         if handle.len.min(limit) > 0 && self.role(session).is_none() {
             Box::pin(self.list_again(session, deadline)).await;
         }
@@ -192,8 +201,7 @@ impl Sessions {
         self.list_if_handed_over(&call, deadline).await;
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
-            let local =
-                self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), copy.len_of(&handle)));
+            let local = self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), len_in(copy)));
             let (listed, wanted) = local.unwrap_or((0, handle.len));
             let gathered = self.holdings.gather(session, listed.min(limit), purpose);
             let prefix = gathered.wait_showing(session, at_least, deadline, &mut arrived).await?;
@@ -340,21 +348,25 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<(Reply, SessionLock)> {
         let command = Command::Session(lock.session().clone(), op.clone());
-        self.commit_as(lock, command, op, chunks, deadline).await
+        self.commit_as(lock, command, op, chunks, None, deadline).await
     }
 
-    /// The same for a `command` that has the effect of `op`.
+    /// The same for a `command` that has the effect of `op`. `report` learns the outcome too.
     async fn commit_as(
         &self,
         lock: SessionLock,
         command: Command,
         op: SessionOp,
         chunks: Vec<Chunk>,
+        report: Option<Rc<FateReport>>,
         deadline: Instant,
     ) -> Result<(Reply, SessionLock)> {
         let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
-        let apply = move |reply| {
+        let apply = move |reply: Reply| {
             holdings.replied(lock.session(), &op, &reply, &chunks);
+            if let (Some(report), Verdict::Applied | Verdict::AlreadyThere) = (report, reply.verdict) {
+                report.landed();
+            }
             (reply, lock)
         };
         self.directory.commit(slot, command, deadline, apply).await

@@ -28,7 +28,7 @@ impl Sessions {
         self: &Rc<Self>,
         engine: &Engine,
         session: SessionId,
-        handle: Handle,
+        handle: (Handle, bool),
         limit: u32,
         purpose: Purpose,
         deadline: Instant,
@@ -45,7 +45,7 @@ impl Sessions {
                 (Missed::new(missed, prefix.is_shed), prefix.in_use.for_view())
             }));
         };
-        engine.stream(handle.len.min(limit), fetch).await
+        engine.stream(handle.0.len.min(limit), fetch).await
     }
 
     /// How many of the handle's first blocks have these keys, given that a key stands for all blocks up to its own.

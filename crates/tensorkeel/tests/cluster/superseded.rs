@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_client::Error;
-use tensorkeel_cluster::ClusterOptions;
+use tensorkeel_client::{Error, Position, Session};
+use tensorkeel_cluster::{ClusterOptions, Disk};
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
@@ -41,6 +41,79 @@ async fn a_handle_does_not_miss_what_its_own_unconfirmed_change_has_cut_off() ->
         let found = session.resolve().await?;
         assert_eq!((numbers(&found), found.missed()), (vec![], 1));
     }
+    Ok(())
+}
+
+/// How many blocks a resolve gives or misses. A stream must count the same.
+async fn counted(session: &Session) -> Result<u32> {
+    let (found, mut stream, mut streamed) = (session.resolve().await?, session.stream(u32::MAX), 0);
+    while let Some(batch) = stream.next().await? {
+        streamed += batch.len() + batch.missed();
+    }
+    assert_eq!(streamed, found.len() + found.missed());
+    Ok(streamed)
+}
+
+#[tokio::test]
+async fn a_handle_counts_an_unconfirmed_change_whatever_becomes_of_its_session() -> Result<()> {
+    let options = ClusterOptions { node_args: vec!["--lease=10s".into()], ..options(3) };
+    let cluster = Fixture::without_spares(options).await?;
+    for (at, len) in [(0, 1), (12, 13)] {
+        let name = cluster.name_owned_by(0, &format!("agent-{at}")).await?;
+        let session = cluster.caches[0].open(&name).await?;
+        session.append(blocks(0..12, 64)).await?;
+        (1..3).try_for_each(|backup| cluster.pause(backup))?;
+        let outcome = session.with_timeout(Duration::from_secs(1)).replace_from(at, blocks(20..21, 64)).await;
+        assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+        for backup in 1..3 {
+            cluster.resume(backup).await?;
+        }
+
+        // It waits behind the change, which the handle itself never sees.
+        let opened = async || Ok(cluster.caches[0].open(&name).await.is_ok());
+        eventually("it has been opened again", opened).await?;
+        let landed = cluster.caches[0].read(&name).await?.len();
+        assert!([len, 12].contains(&landed));
+        assert_eq!((counted(&session).await?, session.len()), (landed, 12));
+        for later in [30, 40] {
+            cluster.caches[0].open(&name).await?.replace_from(0, blocks(later..later + 4, 64)).await?;
+            assert_eq!(counted(&session).await?, landed);
+        }
+        cluster.caches[0].free(&name).await?;
+        assert_eq!(counted(&session).await?, landed);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_freed_handle_counts_a_change_whose_caller_was_interrupted() -> Result<()> {
+    let cluster = Fixture::without_spares(options(1)).await?;
+    let session = cluster.caches[0].open("agent").await?;
+    session.append(blocks(0..12, 64)).await?;
+
+    drop(session.commit(Position::Replacing(2), blocks(20..21, 64)).await?);
+    cluster.caches[0].free("agent").await?;
+
+    assert_eq!((counted(&session).await?, session.len()), (3, 12));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_counts_what_it_has_repeated_after_its_host_has_restarted() -> Result<()> {
+    let cluster = Fixture::without_spares(options(3)).await?;
+    let session = cluster.caches[0].open("agent").await?;
+    session.append(blocks(0..4, 64)).await?;
+    session.truncate(3).await?;
+    let successor = cluster.caches[1].open("agent").await?;
+    successor.append(blocks(10..12, 64)).await?;
+    session.append(blocks(10..12, 64)).await?;
+    drop(successor.resolve().await?);
+
+    cluster.kill(0).await?;
+    cluster.restart(0, Disk::Same).await?;
+
+    eventually("it is listed again", async || Ok(cluster.caches[0].read("agent").await.is_ok())).await?;
+    assert_eq!(counted(&session).await?, 5);
     Ok(())
 }
 
