@@ -72,6 +72,15 @@ pub(super) struct Migration {
     refused: Vec<(Arc<SessionId>, u64)>,
 }
 
+/// Whether a session's next blocks are waiting for memory. If it moves, their append fails.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Growth {
+    None,
+    Awaited,
+    /// Another reservation waits too, and may evict the session.
+    Contested,
+}
+
 /// A session with only copies here.
 struct Candidate {
     session: Arc<SessionId>,
@@ -178,7 +187,7 @@ impl Migration {
         mut wanted_bytes: u64,
         awaited_bytes: u64,
         only_chains: bool,
-        is_growing: impl Fn(&SessionId) -> bool,
+        growth: impl Fn(&SessionId) -> Growth,
     ) -> Vec<Action> {
         let Some(began) = self.began.filter(|_| std::mem::take(&mut self.is_surveying)) else {
             return Vec::new();
@@ -201,6 +210,7 @@ impl Migration {
             (!(it.is_chain || only_chains) || self.peers_take_chains)
                 && !(it.is_pinned || was_tried() || is_new())
         };
+        let is_growing = |session: &SessionId| growth(session) != Growth::None;
         let may_move = |it: &Candidate| could_move(it) && !is_growing(&it.session);
         let (mut idle, mut busy) = if most > margin {
             candidates(table, self.capacity_bytes / CANDIDATES_DIVISOR, may_move)
@@ -219,6 +229,9 @@ impl Migration {
         {
             self.last_move = self.last_move.max(Some(began));
         }
+        let can_make_way = |it: &&Candidate| is_passed_over(it) && growth(&it.session) == Growth::Contested;
+        let last_resort = idle.iter().chain(&busy).filter(can_make_way);
+        let last_resort = last_resort.min_by_key(|it| Reverse(it.bytes)).map(|it| it.session.clone());
         // A turn would soon take a busy session back. That is still better than an eviction, if there is ample room.
         busy.retain(|it| is_awaited && self.moving.is_empty() && self.peers_have_capacity && may_move(it));
         idle.retain(may_move);
@@ -244,6 +257,14 @@ impl Migration {
                     moves.push(Action::Migrate { session, to: *to });
                 }
             }
+        }
+        // All that could move may be waiting for each other's memory. One failed append costs less than an eviction.
+        if let Some(session) =
+            last_resort.filter(|_| is_needed && moves.is_empty() && self.peers_have_capacity)
+            && let Some(&(to, _)) = peers.iter().max_by_key(|(_, bytes)| *bytes)
+        {
+            self.moving.push((session.clone(), to, began));
+            moves.push(Action::Migrate { session, to });
         }
         (self.planned, self.was_awaited) = (Some((began, is_needed && moves.is_empty())), is_awaited);
         if moves.is_empty() {

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 pub use admission::{Admission, Demand, TicketId};
 use compaction::Compaction;
-use migration::Migration;
+use migration::{Growth, Migration};
 pub use quota::{Excess, Shed};
 use table::Cursor;
 pub use table::{Class, Entry, EntryId, Origin, Payload, Table, Use};
@@ -275,15 +275,22 @@ impl<A: Allocator, P: Payload, T> Residency<A, P, T> {
         let mut claims = Vec::from_iter(self.waiters.iter().map(|waiter| waiter.claim.clone()));
         claims.push(Claim { bytes: wanted_bytes, is_urgent: true, ..Claim::default() });
         let only_chains = claims.iter().all(|claim| self.costs_only_chains(claim));
-        let is_growing =
-            |id: &SessionId| self.waiters.iter().any(|waiter| waiter.claim.session.as_ref() == Some(id));
+        let growth = |id: &SessionId| {
+            let is_own = |waiter: &Waiter<_>| waiter.claim.session.as_ref() == Some(id);
+            let is_rival = |waiter: &Waiter<_>| waiter.wait.0 == Wait::Migration && !is_own(waiter);
+            match self.waiters.iter().any(is_own) {
+                true if self.waiters.iter().any(is_rival) => Growth::Contested,
+                true => Growth::Awaited,
+                false => Growth::None,
+            }
+        };
         self.actions.extend(self.migration.surveyed(
             &mut self.table,
             peers,
             wanted_bytes,
             awaited_bytes,
             only_chains,
-            is_growing,
+            growth,
         ));
         self.poll(now);
     }
