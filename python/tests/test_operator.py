@@ -73,3 +73,9 @@ def test_a_policy_in_python_sees_the_load_and_moves_a_session(small_cluster: tk.
     client.switch_policy("reserve", False)
     with pytest.raises(tk.Unavailable, match="turned off"):
         client.propose("reserve", [])
+
+
+@pytest.mark.parametrize("quota", [-1, -(2**70), 2**64 - 1, 2**70])
+def test_a_quota_out_of_range_is_a_value_error(lone_node: tk.LocalCluster, quota: int) -> None:
+    with pytest.raises(ValueError, match="a quota"):
+        lone_node.connect().cache("model").set_quota(quota)

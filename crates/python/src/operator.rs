@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyOverflowError, PyValueError};
 use pyo3::prelude::*;
 use serde::Serialize;
 use tensorkeel_client::{Remains, Retention};
@@ -89,9 +89,15 @@ impl Cache {
         Ok(Call::done(async move { cache.retain(&name, retention).await }))
     }
 
-    fn set_quota(&self, bytes: Option<i64>, timeout: Timeout) -> PyResult<Call> {
-        let bytes =
-            bytes.map(u64::try_from).transpose().map_err(|_| PyValueError::new_err("a quota is negative"))?;
+    fn set_quota(&self, bytes: Option<Bound<'_, PyAny>>, timeout: Timeout) -> PyResult<Call> {
+        let in_range = |bytes: Bound<'_, PyAny>| match bytes.extract::<i64>() {
+            Ok(bytes) => u64::try_from(bytes).map_err(|_| PyValueError::new_err("a quota is negative")),
+            Err(error) if error.is_instance_of::<PyOverflowError>(bytes.py()) => {
+                Err(PyValueError::new_err(format!("a quota must be from 0 to {}, not {bytes}", i64::MAX)))
+            }
+            Err(error) => Err(error),
+        };
+        let bytes = bytes.map(in_range).transpose()?;
         let cache = self.within(timeout)?;
         Ok(Call::done(async move { cache.set_quota(bytes).await }))
     }
