@@ -281,3 +281,76 @@ def test_the_positions_of_a_picture_do_not_pass_to_the_next_conversation(hosts):
         model(torch.tensor([tokens[64:]]), past_key_values=turn.cache)
 
     assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [64, 96]
+
+
+MAMBA_2 = {"mamba_n_heads": 8, "mamba_d_head": 32, "mamba_d_state": 8, "mamba_chunk_size": 16}
+
+
+def small(family, **settings):
+    torch.manual_seed(0)
+    config = AutoConfig.for_model(family, **TEXT | {"initializer_range": 0.3} | settings)
+    return AutoModelForCausalLM.from_config(config).eval()
+
+
+def bamba():
+    return small("bamba", num_key_value_heads=4, attn_layer_indices=[1], **MAMBA_2)
+
+
+@pytest.mark.parametrize(
+    ("family", "settings"),
+    [("jamba", {"num_experts": 2}), ("zamba", {"num_hidden_layers": 6, "attention_head_dim": 64})],
+)
+def test_a_model_that_cannot_go_on_from_its_states_is_refused(hosts, family, settings):
+    layers = {"attn_layer_period": 2, "attn_layer_offset": 1, "num_key_value_heads": 4}
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* forgets its recurrent states"):
+        hosts(small(family, use_mamba_kernels=False, **layers, **settings))
+
+
+def test_a_model_that_counts_from_zero_goes_on_at_the_end_of_its_checkpoint(hosts):
+    here, there = hosts(bamba())
+    tokens = prompt("bamba", 170)
+
+    turns = [(here, tokens[:100]), (here, tokens), (there, tokens)]
+
+    assert [take_turn(*turn)[1] for turn in turns] == [0, 96, 160]
+
+
+def test_a_model_that_counts_from_zero_must_be_told_its_positions(hosts):
+    here, _ = hosts(model := bamba())
+    tokens = prompt("no positions", 100)
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* without position_ids"):
+        model(torch.tensor([tokens[96:]]), past_key_values=here.restore(None, tokens).cache)
+
+
+@pytest.mark.parametrize("family", ["bloom", "mpt"])
+@pytest.mark.parametrize("repeats", [False, True])
+@pytest.mark.parametrize(
+    "options",
+    [{"prompt_lookup_num_tokens": 4}, {"prefill_chunk_size": 16}, {"use_cache": False}, {}],
+    ids=str,
+)
+def test_a_model_without_positions_may_be_fed_its_prompt_again(hosts, family, repeats, options):
+    here, there = hosts(small(family, tie_word_embeddings=False))
+    tokens, options = prompt(f"{repeats} {options}", 80), {"use_cache": True} | options
+    if repeats:
+        tokens[64:] = tokens[:16]
+    take_turn(here, tokens[:70], use_cache=True)
+
+    answer, restored = take_turn(here, tokens, count=20, **options)
+
+    cached = take_turn(there, answer + prompt("next", 5), use_cache=True)[1]
+    assert (restored, cached) == (32 if repeats else 64, 96)
+
+
+def test_implementations_of_attention_share_no_block(hosts):
+    model = small("gemma2", num_key_value_heads=4, head_dim=32, query_pre_attn_scalar=1)
+    tokens = prompt("capped", 100)
+    model.set_attn_implementation("sdpa")
+    here, there = hosts(model)
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, there)] == [0, 96]
+
+    model.set_attn_implementation("eager")
+
+    assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]

@@ -92,6 +92,10 @@ class Sessions:
             _refuse("it has no layer with full attention")
         self.sample_cache, self.rules = cache, Rules(model)
         self.is_hybrid = bool(_checkpoint_of(cache))
+        if self.is_hybrid and not self.rules.takes_positions:
+            _refuse("it is a hybrid that takes no position_ids")
+        if _forgets_states(self.rules):
+            _refuse("it forgets its recurrent states when it is given several tokens at once")
         # One token's keys and values, [1, heads, 1, width], layer after layer.
         self.samples = [tensor for one in layers for tensor in (one.keys, one.values)]
         self.sizes = [tensor.nbytes * block_tokens for tensor in self.samples]
@@ -99,6 +103,7 @@ class Sessions:
             "model": identity.model_settings(model.config.to_dict()),
             "adapters": self.rules.adapters,
             "autocast": self.rules.autocast,
+            "attention": self.rules.attention,
             "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
         self.namespace = identity.namespace(
@@ -153,6 +158,13 @@ class Turn:
         if rows.is_cuda:
             torch.cuda.current_stream(rows.device).synchronize()  # The blocks are let go of below.
         count = self._restore_checkpoint(len(blocks)) if sessions.is_hybrid else len(blocks)
+        # Without positions, only the next token tells a prompt that goes on from one that is fed again.
+        while (
+            count
+            and not sessions.rules.takes_positions
+            and tokens[count * sessions.block_tokens] == tokens[0]
+        ):
+            count -= 1
         self.cached_tokens = count * sessions.block_tokens
         if count:
             tensors = (
@@ -217,7 +229,11 @@ class Turn:
             return []
         with torch.no_grad():
             new_ids = torch.as_tensor(new, device=model.device).unsqueeze(0)
-            model.base_model(input_ids=new_ids, past_key_values=self.cache, use_cache=True)
+            # As `generate` does, since some models count from 0 whatever their cache holds.
+            positions = torch.arange(len(new), device=model.device).unsqueeze(0) + self.cached_tokens
+            model.base_model(
+                input_ids=new_ids, position_ids=positions, past_key_values=self.cache, use_cache=True
+            )
         return [_as_bytes(tensor).clone().numpy() for tensor in _checkpoint_of(self.cache)]
 
     def _save_checkpoint(self) -> bool:
@@ -263,6 +279,23 @@ def _checkpoint_of(cache: DynamicCache) -> list[torch.Tensor]:
         if isinstance(layer, LinearAttentionLayer):
             tensors += [*layer.conv_states.values(), *layer.recurrent_states.values()]
     return [tensor for tensor in tensors if tensor is not None]
+
+
+def _forgets_states(rules: Rules) -> bool:
+    """A turn feeds several tokens onto a checkpoint, which Mamba-1's layers take for the start of a prompt.
+
+    A NaN outlasts any decay and any rounding, so a state that loses one was not read.
+    """
+
+    def states(cache: DynamicCache) -> list[torch.Tensor]:
+        layers = [layer for layer in cache.layers if isinstance(layer, LinearAttentionLayer)]
+        return [state for layer in layers for state in layer.recurrent_states.values() if state is not None]
+
+    if not (before := states(cache := rules.probe())):
+        return False
+    for state in before:
+        state.fill_(torch.nan)
+    return not all(state.isnan().any() for state in states(rules.probe(cache)))
 
 
 def _put_checkpoint(cache: DynamicCache, sample: DynamicCache, blocks: tk.Blocks, tokens: int) -> None:

@@ -22,6 +22,7 @@ _KNOWN_ARGUMENTS = frozenset(
 _PLACEHOLDER = re.compile(r"(image|img|video|audio)(_context)?_token_(id|index)")
 _NOISE = re.compile(r"p|.*dropout.*|.*jitter_noise|layerdrop")
 _ATTRIBUTE = "_tensorkeel_inputs"
+_PROBED = 4
 
 
 class Rules:
@@ -41,6 +42,11 @@ class Rules:
         self.autocast = self._autocast()
         self._noisy = [one for one in model.modules() if _is_noisy(one)]
         self._shifting = [one for one in model.modules() if hasattr(one, "rope_deltas")]
+        self.attention = self._attention()
+        """Not all of its implementations compute the same: only some cap Gemma 2's logits."""
+        self.takes_positions = "position_ids" in inspect.signature(inner.forward).parameters
+        self.needs_positions = self.takes_positions and self._counts_otherwise()
+        """Whether a call without them puts its tokens elsewhere than `generate` would."""
         if _before not in inner._forward_pre_hooks.values():
             inner.register_forward_pre_hook(_before, with_kwargs=True)
             inner.register_forward_hook(_after, with_kwargs=True)
@@ -53,6 +59,7 @@ class Rules:
             and (not self.placeholders or self.placeholders.isdisjoint(map(int, tokens)))
             and self.has_same_adapters()
             and self._autocast() == self.autocast
+            and self._attention() == self.attention
             and not any(one.training for one in self._noisy)
         )
 
@@ -68,6 +75,20 @@ class Rules:
         for one in self._shifting:
             one.rope_deltas = None
 
+    def probe(self, cache: Any = None, **options: Any) -> Any:
+        """Feeds a few tokens to a new cache, or to one that this has given."""
+        self.forget_pictures()
+        noisy = [one for one in self._noisy if one.training]
+        for one in noisy:
+            one.training = False
+        try:
+            with torch.no_grad():
+                ids = torch.arange(_PROBED, 2 * _PROBED, device=self.model.device).unsqueeze(0)
+                return self.model(ids, past_key_values=cache, use_cache=True, **options).past_key_values
+        finally:
+            for one in noisy:
+                one.training = True
+
     def __deepcopy__(self, memo: object) -> "Rules":
         return self  # A copy of a cache must not copy the model.
 
@@ -82,6 +103,18 @@ class Rules:
             for hook in one._forward_pre_hooks.values()
             if (names := getattr(hook, "keywords", {}).get("adapter_names"))
         ]
+
+    def _counts_otherwise(self) -> bool:
+        positions = torch.arange(_PROBED, 2 * _PROBED, device=self.model.device).unsqueeze(0)
+        caches = self.probe(self.probe()), self.probe(self.probe(), position_ids=positions)
+        own, told = (
+            next(one.keys.float() for one in cache.layers if getattr(one, "keys", None) is not None)
+            for cache in caches
+        )
+        return bool((own - told).norm() > told.norm() / 100)
+
+    def _attention(self) -> Any:
+        return self.config.get_text_config(decoder=True)._attn_implementation
 
     def _autocast(self) -> Any:
         device = self.model.device.type
@@ -110,8 +143,7 @@ class Inputs:
         ids, mask, start = call.get("input_ids"), call.get("attention_mask"), cache.get_seq_length()
         positions = [call[name] for name in ("position_ids", "cache_position") if call.get(name) is not None]
         self._under_way = []
-        # Some options of `generate` feed the whole prompt again, whatever the cache holds.
-        if start and positions and not any(one[..., 0].any() for one in positions) and _attends(mask, start):
+        if start and self._begins_again(call, positions, start):
             self._empty(cache)
             start = 0
         self.rewind(start)
@@ -120,6 +152,8 @@ class Inputs:
             others.append("another model or adapter")
         if start and not positions and self._rules.shifts_positions():
             others.append("the positions of another prompt's picture")
+        if not positions and self._rules.needs_positions:
+            others.append("a call of this model without position_ids")
         if start and start == self._restored:
             if others:
                 _refuse(others[0])
@@ -147,6 +181,20 @@ class Inputs:
         if cache.get_seq_length() == len(self._tokens) + len(self._under_way):
             self._tokens += self._under_way
         self._under_way = []
+
+    def _begins_again(self, call: Mapping[str, Any], positions: list[Any], start: int) -> bool:
+        """Some options of `generate` feed the whole prompt again, whatever the cache holds."""
+        if positions:
+            return not any(one[..., 0].any() for one in positions) and _attends(
+                call.get("attention_mask"), start
+            )
+        if self._rules.takes_positions or (ids := call.get("input_ids")) is None:
+            return False
+        # A turn restores so much that the prompt does not go on with its first token.
+        is_first = start == self._restored
+        is_step = call.get("use_cache") is False and ids.shape[-1] == start + 1
+        pairs = zip(self._tokens, ids[0].tolist(), strict=False)
+        return (is_first or is_step) and all(ours == theirs for ours, theirs in pairs)
 
     def _is_foreign(self, name: str, value: Any) -> bool:
         if name in _KNOWN_ARGUMENTS:
