@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -11,7 +12,11 @@ from support import cluster_of
 from tensorkeel.engines.checkout import checkout
 from tensorkeel.engines.transformers import load
 from tensorkeel.engines.vllm.loader import TensorkeelLoader
+from vllm.config import ModelConfig
 from vllm.config.load import LoadConfig
+from vllm.model_executor.models.adapters import _load_st_projector
+from vllm.transformers_utils.config import get_safetensors_params_metadata
+from vllm.transformers_utils.repo_utils import get_hf_file_bytes, is_mistral_model_repo
 
 FINAL, EARLIER = (load_file(folder / "model.safetensors") for folder in (TINY, TINY_RETRAINED))
 
@@ -30,8 +35,9 @@ def publish(cluster, tmp_path, monkeypatch):
 
     def publish(files, index=None):
         for name, tensors in files.items():
-            (tmp_path / name).parent.mkdir(exist_ok=True)
-            shutil.copy(TINY / "config.json", (tmp_path / name).parent)
+            (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+            if not (tmp_path / name).with_name("config.json").exists():
+                shutil.copy(TINY / "config.json", (tmp_path / name).parent)
             (save_file if name.endswith(".safetensors") else torch.save)(tensors, tmp_path / name)
         if index:
             names = {name: shard for shard in index for name in files[shard]}
@@ -95,3 +101,47 @@ def test_two_shards_that_differ_in_a_tensor_are_refused(publish):
 def test_transformers_makes_up_no_parameter(publish, files):
     with pytest.raises(ValueError, match="tensorkeel cannot load"):
         by_transformers(publish(files))
+
+
+def test_a_head_of_its_own_is_kept_although_the_configuration_ties_it(publish, tmp_path):
+    config = json.loads((TINY / "config.json").read_text()) | {"tie_word_embeddings": True}
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    published = publish(halves(FINAL), index=halves(FINAL))
+
+    (model := ModelConfig(str(checkout(*published)))).maybe_untie_word_embeddings()
+
+    assert not model.hf_config.tie_word_embeddings
+    assert same(by_transformers(published), FINAL)
+
+
+@pytest.mark.parametrize("shard", ["model.safetensors", "consolidated.safetensors"])
+def test_vllm_learns_the_tensors_dtypes_from_a_checkout(publish, tmp_path, shard):
+    folder = str(
+        checkout(*publish({shard: FINAL, "checkpoint-500/model.safetensors": {"one": torch.ones(1)}}))
+    )
+
+    assert get_safetensors_params_metadata(folder) == get_safetensors_params_metadata(str(tmp_path))
+    assert not is_mistral_model_repo(folder)
+
+
+def test_a_dense_module_of_any_size_is_part_of_an_embedding_model(publish, tmp_path, monkeypatch):
+    monkeypatch.setattr("tensorkeel.engines.checkout._SIDE_FILE_BYTES", 0, raising=False)
+    module = {"path": "2_Dense", "type": "sentence_transformers.models.Dense"}
+    (tmp_path / "modules.json").write_text(json.dumps([{"path": "", "type": "models.Transformer"}, module]))
+    (tmp_path / "2_Dense").mkdir()
+    (tmp_path / "2_Dense/config.json").write_text('{"in_features": 8, "out_features": 8, "bias": false}')
+    dense = {"linear.weight": torch.randn(8, 8)}
+    files = {"model.safetensors": FINAL, "2_Dense/model.safetensors": dense, "old/model.safetensors": EARLIER}
+    folder = checkout(*publish(files))
+
+    layers = _load_st_projector(SimpleNamespace(model=str(folder), revision=None, head_dtype=torch.float32))
+
+    assert [layer.weight.tolist() for layer in layers] == [dense["linear.weight"].tolist()]
+    assert not (folder / "old/model.safetensors").exists()
+
+
+@pytest.mark.parametrize("name", ["adapters/retrieval/adapter_model.safetensors", "mask_embedding.pt"])
+def test_vllm_finds_the_weights_that_it_reads_outside_its_loader(publish, tmp_path, name):
+    folder = checkout(*publish({"model.safetensors": FINAL, name: {"one": torch.ones(1)}}))
+
+    assert get_hf_file_bytes(name, str(folder)) == (tmp_path / name).read_bytes()

@@ -2,16 +2,22 @@
 
 A checkout has a version's small files and a marker in place of its weights. An alias is looked up once, when
 the checkout is made, so the ranks of one engine cannot load different versions.
+
+vLLM also looks at weight files outside its loader, and takes their absence for an answer. So a checkout has
+the shards' headers, and the weights that lie beside the model's own.
 """
 
 import argparse
+import hashlib
 import json
 import logging
 import shutil
 import sys
 import tempfile
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
+from typing import Any
 
 import tensorkeel as tk
 from tensorkeel._types import StrPath
@@ -19,6 +25,10 @@ from tensorkeel.engines.identity import CHECKOUT_MARKER, WEIGHT_SUFFIXES, cache_
 
 # One shard of a large model, on a slow link.
 SHARD_TIMEOUT_S = 600
+# vLLM learns the tensors' names and dtypes from any `*.safetensors`. No loader can take this one for weights.
+_HEADERS = "tensorkeel.headers.safetensors"
+# A larger file that nothing names is taken for another save of the model.
+_SIDE_FILE_BYTES = 64 << 20
 
 
 def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
@@ -33,9 +43,11 @@ def checkout(client: tk.Client, model: str, version: str = "latest") -> Path:
         marker = {"model": model, "version": weights.version, "digest": weights.digest}
         files[CHECKOUT_MARKER] = json.dumps(marker).encode()
         weights.wait(timeout=SHARD_TIMEOUT_S)
+        files |= _side_files(weights) | _headers(weights)
 
     # Named by its contents, because another or a restored cluster may mean something else by a version.
-    folder = cache_dir() / "models" / digest({name: data.hex() for name, data in files.items()})
+    hashes = {name: hashlib.sha256(data).hexdigest() for name, data in files.items()}
+    folder = cache_dir() / "models" / digest(hashes)
     if not folder.exists():
         _write_whole(folder, files)
     return folder
@@ -106,11 +118,53 @@ def _warn_if_stale(model: str, weights: tk.Weights) -> None:
         )
 
 
+def _top_shards(weights: tk.Weights) -> list[str]:
+    return sorted(name for name in weights.shards if "/" not in name and name.endswith(".safetensors"))
+
+
+def _side_files(weights: tk.Weights) -> dict[str, bytes]:
+    """Weights that an engine reads by itself, such as a Sentence-Transformers module or a task's adapter."""
+    named, top = {"adapters"}, _top_shards(weights)
+    if "modules.json" in weights.shards:
+        modules = json.loads(bytes(weights.shards["modules.json"]))
+        modules = modules.get("modules", []) if isinstance(modules, dict) else modules
+        named |= {one["path"] for one in modules if not one.get("type", "").endswith("Transformer")}
+
+    def is_wanted(path: PurePosixPath) -> bool:
+        # By that name vLLM would expect Mistral's format, and the loader prefers the other.
+        if path.suffix not in WEIGHT_SUFFIXES or str(path) in top or path.name.startswith("consolidated"):
+            return False
+        is_small = len(weights.shards[str(path)]) <= _SIDE_FILE_BYTES
+        if len(path.parts) == 1:
+            return is_small and bool(top)
+        return is_small or any(path.is_relative_to(folder) for folder in named if PurePosixPath(folder).parts)
+
+    return {name: bytes(weights.shards[name]) for name in weights.shards if is_wanted(PurePosixPath(name))}
+
+
+def _headers(weights: tk.Weights) -> dict[str, bytes]:
+    """A file with the headers of all shards at the top, and none of their tensors."""
+    tensors: dict[str, Any] = {}
+    for name in _top_shards(weights):
+        with suppress(ValueError):  # It is refused if it is loaded.
+            tensors |= _split(weights.shards[name])[0]
+    header = json.dumps(tensors).encode()
+    return {_HEADERS: len(header).to_bytes(8, "little") + header} if tensors else {}
+
+
+def _split(shard: memoryview) -> tuple[dict[str, Any], memoryview]:
+    """What its header says of each tensor, and their bytes."""
+    start = 8 + int.from_bytes(shard[:8], "little")
+    if start > len(shard):
+        raise ValueError("tensorkeel cannot load a shard that ends within its header")
+    header = json.loads(bytes(shard[8:start]))
+    header.pop("__metadata__", None)
+    return header, shard[start:]
+
+
 def _tensors_in(shard: memoryview) -> dict[str, object]:
     """The dtype, shape and bytes of each."""
-    start = 8 + int.from_bytes(shard[:8], "little")
-    header, data = json.loads(bytes(shard[8:start])), shard[start:]
-    header.pop("__metadata__", None)
+    header, data = _split(shard)
     return {name: (it["dtype"], it["shape"], data[slice(*it["data_offsets"])]) for name, it in header.items()}
 
 
