@@ -1,8 +1,10 @@
 """LMCache's keys name a model by its path, and no LoRA adapter. Neither may lead to another's blocks."""
 
+import base64
+import io
 from contextlib import closing
 from dataclasses import replace
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
@@ -35,7 +37,7 @@ def site(cluster, tmp_path_factory):
     (models / "draft").symlink_to(TINY_RETRAINED)
     (tuned := models / "tuned").mkdir()
     train(tuned, seed=1)
-    flags = ["--enable-lora", "--lora-modules", f"tuned={tuned}"]
+    flags = ["--enable-lora", "--lora-modules", f"tuned={tuned}", "--enable-prompt-embeds"]
     overrides = ["--hf-overrides", '{"rms_norm_eps": 0.1}']
     with (
         running(*(Lmcache(adapter(cluster.socket(host))) for host in range(3))) as servers,
@@ -91,6 +93,72 @@ def test_an_engine_with_other_settings_gets_no_object_from_another_host(site):
     assert (other.cached_tokens, other.tokens != plain.tokens) == (0, True)
 
 
+def test_embeddings_get_no_object_of_other_embeddings(site):
+    def ask(engine, seed, **options):
+        torch.save(torch.randn(600, 128, generator=torch.manual_seed(seed)), file := io.BytesIO())
+        body = {
+            "model": "model",
+            "prompt_embeds": base64.b64encode(file.getvalue()).decode(),
+            "max_tokens": 6,
+        }
+        answer = engine.call("/v1/completions", body | {"temperature": 0, "ignore_eos": True, **options})
+        return answer["choices"][0]["text"], (answer["usage"]["prompt_tokens_details"] or {}).get(
+            "cached_tokens"
+        ) or 0
+
+    before = stored_bytes(site.servers[site.first])
+    ask(site.first, 1)
+    until(lambda: stored_bytes(site.servers[site.first]) >= before + 512 * 4096)
+
+    for engine in (site.second, site.first):
+        assert ask(engine, 2) == ask(engine, 2, cache_salt="cold")
+
+
+def salts_of_an_engine(prefix_caching=True, processor_cache_gb=4, hashes_pictures=True):
+    """Gives what makes the salt of a request."""
+
+    class Tracker:
+        def __init__(self, request):
+            self.cache_salt = ""
+            if hashes_pictures:
+                self.mm_adjusted_prompt_ids = []
+
+    methods = dict.fromkeys(("__init__", "reset_cache", "get_num_new_matched_tokens"), lambda *_: None)
+    module = ModuleType("connector")
+    module.LMCacheMPRequestTracker, module.LMCacheMPConnector = Tracker, type("Connector", (), methods)
+    lmcache_salts._complete(module)
+    config = MagicMock()
+    config.cache_config.enable_prefix_caching = prefix_caching
+    config.model_config.multimodal_config.mm_processor_cache_gb = processor_cache_gb
+    module.LMCacheMPConnector(config)
+
+    def salt(picture=None, embeddings=None):
+        pictures = (
+            [SimpleNamespace(identifier=picture, mm_position=SimpleNamespace(offset=1))] if picture else []
+        )
+        plain = dict.fromkeys(("lora_request", "cache_salt", "prompt_is_token_ids"))
+        return Tracker(SimpleNamespace(mm_features=pictures, prompt_embeds=embeddings, **plain)).cache_salt
+
+    return salt
+
+
+@pytest.mark.parametrize(
+    ("prefix_caching", "cache_gb", "is_shared"), [(False, 0, False), (False, 4, True), (True, 0, True)]
+)
+def test_pictures_are_shared_only_if_they_are_named_by_their_contents(prefix_caching, cache_gb, is_shared):
+    first, second = (salts_of_an_engine(prefix_caching, cache_gb) for _ in range(2))
+
+    assert (first("renderer0-mm-1-image-0") == second("renderer0-mm-1-image-0")) == is_shared
+    assert first() == second()
+
+
+def test_what_the_connector_does_not_hash_is_in_the_salt():
+    salt, ones = salts_of_an_engine(hashes_pictures=False), torch.ones(4, 8, dtype=torch.bfloat16)
+
+    assert salt("a cat") == salt("a cat") != salt("a dog")
+    assert salt(embeddings=ones) == salt(embeddings=ones.clone()) != salt(embeddings=-ones)
+
+
 def test_a_request_that_waits_through_a_reset_stores_nothing_under_the_old_weights():
     from lmcache.integration.vllm import lmcache_mp_connector as module
     from vllm import SamplingParams
@@ -135,15 +203,22 @@ def test_a_request_that_was_looked_up_before_a_reset_loads_nothing():
 
 @pytest.mark.parametrize(
     "other",
-    [{"length": 512}, {"pictures": {"mm_processor_kwargs": {"size": 8}}}, {"processor": '{"size": 8}'}],
+    [
+        {"length": 512},
+        {"pictures": {"mm_processor_kwargs": {"size": 8}}},
+        {"processor": '{"size": 8}'},
+        {"other_config": '{"rope_theta": 8}'},
+    ],
 )
 def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_path, other):
     from vllm.config import CacheConfig, LoadConfig, ModelConfig, MultiModalConfig
 
-    def mark(length=256, pictures=None, processor="{}"):
+    def mark(length=256, pictures=None, processor="{}", other_config="{}"):
         model = ModelConfig(str(TINY), max_model_len=length)
         model.model, model.multimodal_config = str(tmp_path), MultiModalConfig(**pictures or {})
         (tmp_path / "preprocessor_config.json").write_text(processor)
+        (tmp_path / "config.json").write_text(other_config)
+        model.hf_config_path = str(tmp_path)
         config = MagicMock(model_config=model, load_config=LoadConfig(), cache_config=CacheConfig())
         config.kv_transfer_config.kv_connector_extra_config = {"weights": "one"}
         return lmcache_salts._mark(config)

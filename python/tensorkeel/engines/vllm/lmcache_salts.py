@@ -1,14 +1,17 @@
-"""Completes LMCache's keys, which name a model by its path and leave the LoRA adapter out.
+"""Completes LMCache's keys, which name a model by its path and leave out LoRA adapters and embeddings.
 
 Our adapter in LMCache's server sees only those keys, and only the engine knows what it has loaded. So the
 model's name gets the identity of its weights. Requests that are computed from anything else get a salt that
 no other engine or adapter has.
 """
 
+import hashlib
 import os
 import sys
 from functools import cache, wraps
 from typing import Any
+
+import torch
 
 from tensorkeel.engines import identity
 
@@ -38,15 +41,28 @@ def _complete(module: Any) -> None:
         return
     begin, reset = tracker.__init__, module.LMCacheMPConnector.reset_cache
     match = module.LMCacheMPConnector.get_num_new_matched_tokens
-    engine, resets = os.urandom(16).hex(), 0
+    connect = module.LMCacheMPConnector.__init__
+    engine, resets, numbers_media = os.urandom(16).hex(), 0, False
+
+    @wraps(connect)
+    def make_connector(self: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
+        nonlocal numbers_media
+        numbers_media |= _numbers_media(vllm_config)
+        connect(self, vllm_config, *arguments, **options)
 
     @wraps(begin)
     def __init__(self: Any, request: Any) -> None:
         begin(self, request)
         self.tensorkeel_resets = resets
-        if (lora := request.lora_request) or resets:
+        inputs = _embeddings(request)
+        if request.mm_features and numbers_media:
+            inputs.append(os.urandom(16).hex())
+        elif request.mm_features and not hasattr(self, "mm_adjusted_prompt_ids"):
+            # vLLM's own copy of the connector hashes only their placeholders.
+            inputs += [[one.identifier, one.mm_position.offset] for one in request.mm_features]
+        if (lora := request.lora_request) or resets or inputs:
             adapter = lora and [lora.adapter_id, lora.name, lora.path]
-            self.cache_salt = identity.digest([engine, resets, adapter, request.cache_salt])
+            self.cache_salt = identity.digest([engine, resets, adapter, inputs, request.cache_salt])
 
     @wraps(reset)
     def reset_cache(self: Any) -> Any:
@@ -65,9 +81,24 @@ def _complete(module: Any) -> None:
         return found
 
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
+    module.LMCacheMPConnector.__init__ = make_connector
     module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
     if name := getattr(module, "get_dcp_decorated_model_name", None):
         module.get_dcp_decorated_model_name = lambda config, *rest: name(config, *rest) + _mark(config)
+
+
+def _numbers_media(config: Any) -> bool:
+    """With both its caches off, vLLM names pictures by a counter that begins anew in each engine."""
+    media = config.model_config.multimodal_config
+    return bool(media and not media.mm_processor_cache_gb and not config.cache_config.enable_prefix_caching)
+
+
+def _embeddings(request: Any) -> list[object]:
+    """What the request has in place of tokens, for which LMCache sees zeros."""
+    if (embeddings := request.prompt_embeds) is None:
+        return []
+    data = embeddings.detach().cpu().contiguous().view(torch.uint8).numpy()
+    return [hashlib.sha256(data).hexdigest(), embeddings.dtype, request.prompt_is_token_ids]
 
 
 def _mark(config: Any) -> str:

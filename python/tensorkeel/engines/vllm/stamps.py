@@ -5,6 +5,7 @@ import os
 import re
 import socket
 from functools import wraps
+from pathlib import Path
 from typing import Any
 
 from tensorkeel.engines import identity
@@ -55,10 +56,18 @@ def settings(config: Any) -> str:
     # A function's text has its address, which differs among an engine's processes.
     overrides = re.sub(r" at 0x\w+", "", repr(model.hf_overrides))
     loader = [config.load_config.load_format, model.model_impl, model.code_revision]
+    loader += [model.config_format, _config_at(model.hf_config_path)]
     numbers = [model.dtype, model.quantization, config.cache_config.cache_dtype]
     # It chooses some rotary embeddings. As it was asked for, since vLLM may fit it to the memory later.
     numbers.append(model.original_max_model_len)
     return _settings_of_engines.setdefault(config.instance_id, identity.digest([overrides, loader, numbers]))
+
+
+def _config_at(path: str | None) -> object:
+    """A configuration that is read from another folder than the model's."""
+    if not path or not Path(path).is_dir():
+        return path
+    return [file.read_text() for name in ("config.json", "params.json") for file in Path(path).glob(name)]
 
 
 def _inherited() -> dict[str, str]:
