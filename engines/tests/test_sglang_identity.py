@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import pickle
 import urllib.request
 from types import SimpleNamespace
@@ -108,7 +109,7 @@ def test_attaching_again_keeps_an_engine_in_the_cache_only_with_its_first_weight
         attach_again(engine)
 
 
-def namespace(**arguments):
+def namespace(weights=None, **arguments):
     """That of an engine that starts with these arguments."""
     config = SimpleNamespace(model_name="dtype_float32", is_rank_replicated=False)
     vars(config).update(dict.fromkeys(("tp_rank", "pp_rank", "attn_cp_rank", "dcp_rank"), 0))
@@ -116,7 +117,7 @@ def namespace(**arguments):
     pool = SimpleNamespace(layout="layer_first", storage_format_tag="", size_per_token=1, page_size=32)
     with get_context().override_server_args(model_path=str(TINY), **arguments):
         sglang.sglang_plugin._before_load()
-        return sglang._namespace(config, pool, None, 1)
+        return sglang._namespace(config, pool, weights, 1)
 
 
 def test_scales_count_by_their_contents(tmp_path):
@@ -157,3 +158,37 @@ def test_no_call_gets_through_while_another_thread_is_leaving(site, monkeypatch)
 
         assert storage._attempt(lambda _: True) is None
         assert slipped == [None]
+
+
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_a_configuration_from_another_file_counts_by_its_contents(tmp_path, is_relative):
+    file, seen = tmp_path / "other.json", []
+    name = os.path.relpath(file, TINY.resolve()) if is_relative else str(file)
+    for contents in ("1", "2", "1"):
+        file.write_text(contents)
+        seen.append(namespace(decrypted_config_file=name))
+
+    assert seen[0] == seen[2] not in (seen[1], namespace(), None)
+
+
+@pytest.mark.parametrize("setting", [{"forward_hooks": [{"name": "steer"}]}, {"kt_weight_path": "experts"}])
+def test_hooks_and_experts_from_elsewhere_must_be_named(setting):
+    with pytest.raises(ValueError, match="tensorkeel cannot tell what this model computes"):
+        namespace(**setting)
+
+    assert namespace("one", **setting) == namespace("one", **setting) != namespace("one")
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        {"model_config_parser": "mistral"},
+        {"model_loader_extra_config": '{"pattern": "other"}'},
+        {"enable_precise_embedding_interpolation": True},
+        {"enable_token_space_processor": True},
+        {"enable_int8_mamba_checkpoint": True},
+    ],
+    ids=str,
+)
+def test_a_setting_that_decides_the_pages_is_in_the_namespace(setting):
+    assert namespace(**setting) == namespace(**setting) != namespace()

@@ -23,7 +23,7 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransferResult,
     l3_page_span,
 )
-from sglang.srt.runtime_context import get_context, get_lora, get_mm, get_model
+from sglang.srt.runtime_context import get_context, get_exec, get_lora, get_mm, get_model, get_observability
 
 import tensorkeel as tk
 from tensorkeel.engines import identity, sglang_plugin
@@ -285,19 +285,42 @@ def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str |
             "tensorkeel cannot tell which weights these are: they come from no local file. "
             'Name them with the option "weights".'
         )
+    hooks, experts, features = get_observability().forward_hooks, get_exec().moe, get_exec().features
+    if not weights and (hooks or experts.kt_weight_path):
+        raise ValueError(
+            "tensorkeel cannot tell what this model computes with --forward-hooks or --kt-weight-path. "
+            'Name the weights, together with those, by the option "weights".'
+        )
     weights, adapters = weights or _loaded(model.model_path, model.revision), _adapters()
     scales = _loaded(model.quantization_param_path) if model.quantization_param_path else ""
-    if weights is None or scales is None or None in adapters.values():
+    settings = _loaded(file) if (file := sglang_plugin.config_file(model)) else ""
+    if weights is None or None in (scales, settings, *adapters.values()):
         return None
     # Where all ranks have the same cache, one writes and all read.
     rank = config.dcp_rank if config.is_rank_replicated else config.tp_rank
     layout = {
         "sglang": version("sglang"),
         "model": [model.dtype, model.quantization, model.json_model_override_args, model.context_length],
+        "config": [settings, model.model_config_parser, model.is_embedding, model.quantize_and_serve],
+        "hooks": hooks or None,
+        "experts": experts.kt_weight_path
+        and [experts.kt_method, experts.kt_num_gpu_experts, experts.kt_max_deferred_experts_per_token],
+        "approximations": [
+            features.enable_encoder_swa_bounded_replay,
+            features.enable_decoder_swa_bounded_replay,
+            get_exec().mamba.enable_int8_mamba_checkpoint,
+            get_exec().dllm.dllm_algorithm,
+        ],
         # A folder may hold several saves, and the format chooses among them.
-        "loader": [model.load_format, model.model_impl, model.modelopt_quant],
+        "loader": [
+            model.load_format,
+            model.model_loader_extra_config,
+            model.model_impl,
+            model.modelopt_quant,
+        ],
         "loops": [model.training_free_loop, model.inkling2_loop_num_passes, model.inkling2_loop_share_cache],
-        "media": [media.mm_process_config, media.image_processor_backend],
+        "media": [media.mm_process_config, media.image_processor_backend, media.enable_token_space_processor],
+        "interpolation": get_exec().kernel.enable_precise_embedding_interpolation,
         "cache": [model.kv_cache_dtype, scales],
         "pool": [type(pool).__name__, pool.layout, pool.storage_format_tag, pool.size_per_token, parts],
         "parallel": [config.tp_size, config.pp_size, config.attn_cp_size, config.dcp_size],

@@ -1,5 +1,6 @@
 """What SGLang's storage backend must know of the time before it was attached. SGLang loads this by itself."""
 
+import os
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -29,6 +30,12 @@ def register() -> None:
     HookRegistry.register(f"{updater}._observe_weight_load", _before_update, HookType.BEFORE)
 
 
+def config_file(model: Any) -> str:
+    """The file that is read in place of the folder's configuration, if there is one."""
+    name = (model.decrypted_config_file or "").strip()
+    return name and os.path.join(model.model_path, name)
+
+
 def _before_load(*_: Any, **__: Any) -> None:
     from sglang.srt.runtime_context import get_lora, get_model
 
@@ -36,6 +43,8 @@ def _before_load(*_: Any, **__: Any) -> None:
     process.stamps[model.model_path] = identity.stamp(model.model_path, model.revision)
     if scales := model.quantization_param_path:
         process.stamps[scales] = identity.stamp(scales)
+    if file := config_file(model):
+        process.stamps[file] = identity.stamp(file)
     for adapter in lora.lora_paths if lora.enable_lora else ():
         process.stamps[adapter.lora_path] = identity.stamp(adapter.lora_path, config="adapter_config.json")
 
