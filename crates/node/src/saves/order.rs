@@ -41,6 +41,9 @@ pub(super) enum Refusal {
     Lacking(Blob),
     #[error("it did not answer: {0}")]
     Silent(String),
+    /// Nothing new was written, and a smaller placement group may fit.
+    #[error("its disk is full: it needs {needed_bytes} bytes and has {free_bytes}")]
+    NoRoom { needed_bytes: u64, free_bytes: u64 },
 }
 
 impl Asker for Patient {

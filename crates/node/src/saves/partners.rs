@@ -3,11 +3,13 @@
 //! A process that is silent or has refused is passed over for a while. But that ends, and so may the process. So a
 //! failure is also held against its node, whatever the incarnation, until that gives a receipt.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId};
 use tensorkeel_core::{NodeId, NodeKey};
+use tensorkeel_protocol::saving::Hosts;
 use tokio::time::Instant;
 
 /// The processes that are silent, and the nodes that have given no receipt.
@@ -19,6 +21,8 @@ pub(super) struct Partners {
     /// Those that have answered the last round of pings.
     heard: BTreeSet<NodeId>,
     shunned_until: BTreeMap<NodeId, Instant>,
+    /// The bytes of the smallest placement group for which each has had no room, and until when that is believed.
+    no_room: BTreeMap<NodeId, (u64, Instant)>,
     /// When each node last failed, unless it has given any receipt since.
     failed_at: BTreeMap<NodeKey, Instant>,
     /// The same for each placement group, since a node may manage small ones and never a large one.
@@ -34,8 +38,9 @@ struct Failures {
 
 impl Partners {
     pub(super) fn new(grace: Duration) -> Self {
-        let (silent_since, heard, shunned_until, failed_at, failures, short_since) = Default::default();
-        Self { grace, silent_since, heard, shunned_until, failed_at, failures, short_since }
+        let (silent_since, heard, shunned_until, no_room, failed_at, failures, short_since) =
+            Default::default();
+        Self { grace, silent_since, heard, shunned_until, no_room, failed_at, failures, short_since }
     }
 
     /// Takes in a round of pings. One that has answered counts again at once, unless it is shunned.
@@ -44,6 +49,7 @@ impl Partners {
         self.heard = asked.into_iter().filter(|id| !silent.contains(id)).collect();
         self.silent_since.retain(|id, _| silent.contains(id));
         self.shunned_until.retain(|_, until| now < *until);
+        self.no_room.retain(|_, (_, until)| now < *until);
         for id in silent {
             self.silent_since.entry(id).or_insert(now);
         }
@@ -84,6 +90,24 @@ impl Partners {
         self.shunned_until.insert(holder, Instant::now() + self.grace).is_none()
     }
 
+    /// Passes over `holder` for a while, for placement groups as large as this one. Returns whether that is new.
+    pub(super) fn note_no_room(&mut self, placement_group: &PlacementGroup, holder: NodeId) -> bool {
+        let bytes = bytes_of(placement_group);
+        let (least, _) = self.no_room.entry(holder).or_insert((u64::MAX, Instant::now() + self.grace));
+        std::mem::replace(least, bytes.min(*least)) > bytes
+    }
+
+    /// `hosts` without those that have no room for `placement_group`. The copies that they hold still count.
+    pub(super) fn with_room<'a>(&self, hosts: &'a Hosts, placement_group: &PlacementGroup) -> Cow<'a, Hosts> {
+        let bytes = bytes_of(placement_group);
+        let full = self
+            .no_room
+            .iter()
+            .filter(|(id, (least, _))| *least <= bytes && !placement_group.holders.contains(id));
+        let full = BTreeSet::from_iter(full.map(|(&id, _)| id));
+        if full.is_empty() { Cow::Borrowed(hosts) } else { Cow::Owned(hosts.clone().without(&full)) }
+    }
+
     /// Those that are neither counted nor chosen.
     pub(super) fn given_up(&self) -> BTreeSet<NodeId> {
         let lost = self.silent_since.iter().filter(|(_, since)| since.elapsed() >= self.grace);
@@ -109,4 +133,8 @@ impl Partners {
         failed.sort_by_key(|key| failed_at[key]);
         failed
     }
+}
+
+fn bytes_of(placement_group: &PlacementGroup) -> u64 {
+    placement_group.blobs.iter().map(|blob| blob.len).sum()
 }

@@ -81,6 +81,8 @@ struct Publish<'a> {
     verified: RefCell<BTreeSet<PlacementGroupId>>,
     /// Processes that have failed this publish, and are not asked again.
     refusals: RefCell<BTreeMap<NodeId, (Member, Refusal)>>,
+    /// Processes that have had no room for some placement group.
+    no_room: RefCell<BTreeMap<NodeId, (Member, Refusal)>>,
     /// Held for a placement group's first copy, so that no holder waits for the publisher while it serves another.
     first_copy: Mutex<()>,
 }
@@ -120,8 +122,8 @@ impl<'a> Publish<'a> {
         let upload = model.versions.remove(&version).filter(|upload| upload.manifest == blob);
         let upload = upload.ok_or_else(|| Error::Unavailable("etcd did not record the intent".into()))?;
         let earlier = placement_groups_of(saves, &model).await?;
-        let (verified, refusals, first_copy) = Default::default();
-        Ok(Self { saves, feed, upload, manifest, earlier, verified, refusals, first_copy })
+        let (verified, refusals, no_room, first_copy) = Default::default();
+        Ok(Self { saves, feed, upload, manifest, earlier, verified, refusals, no_room, first_copy })
     }
 
     async fn finish(self) -> Result<Upload> {
@@ -176,23 +178,32 @@ impl<'a> Publish<'a> {
         Planned { placement_group, preferred, seed }: Planned,
     ) -> Result<bool> {
         let mut turn = Some(self.first_copy.lock().await);
-        let holders =
-            self.hosts().choose(preferred.iter().copied(), seed).ok_or_else(|| self.too_few_hosts())?;
-        for (place, holder) in holders.iter().enumerate() {
-            let sources =
-                holders[..place].iter().map(|member| member.id.key).chain(preferred.iter().copied());
+        // One that has no room is passed over for this placement group alone. It keeps the others, and may take more.
+        let (mut receipts, mut full) = (Vec::<NodeId>::new(), BTreeSet::new());
+        let holders = loop {
+            let holders = self.hosts().without(&full).choose(preferred.iter().copied(), seed);
+            let holders = holders.ok_or_else(|| self.too_few_hosts())?;
+            let Some(holder) = holders.iter().find(|it| !receipts.contains(&it.id)) else { break holders };
+            let sources = receipts.iter().map(|id| id.key).chain(preferred.iter().copied());
             let mut order = Keep { supplied: true, ..self.saves.order(upload, &placement_group, sources) };
             // The publisher has every byte, so a source that was silent is not worth another wait.
             order
                 .sources
                 .retain(|id| !matches!(self.refusals.borrow().get(id), Some((_, Refusal::Silent(_)))));
             let receipt = self.saves.ask(holder.id, order, self.feed.clone()).await;
-            drop(turn.take());
             if self.feed.is_broken() {
                 return Err(publisher_left());
             }
             match receipt {
-                Ok(()) => {}
+                Ok(()) => {
+                    drop(turn.take());
+                    receipts.push(holder.id);
+                }
+                Err(refusal @ Refusal::NoRoom { .. }) => {
+                    warn!(holder = %holder.name, %refusal, "a holder gave no receipt");
+                    full.insert(holder.id);
+                    self.no_room.borrow_mut().insert(holder.id, (holder.clone(), refusal));
+                }
                 // One remote holder may have met a fault on the wire. Otherwise the source itself is wrong.
                 Err(Refusal::Lacking(blob))
                     if holder.id == self.saves.replica_writer.me || self.was_lacking(blob) =>
@@ -204,7 +215,7 @@ impl<'a> Publish<'a> {
                     return Ok(false);
                 }
             }
-        }
+        };
         let recorded = self
             .saves
             .models
@@ -254,12 +265,15 @@ impl<'a> Publish<'a> {
     }
 
     fn too_few_hosts(&self) -> Error {
-        let refusals = self.refusals.borrow();
-        let reasons =
-            refusals.values().take(4).map(|(member, refusal)| format!("; {}: {refusal}", member.name));
+        let (refusals, no_room) = (self.refusals.borrow(), self.no_room.borrow());
+        let reasons = refusals
+            .values()
+            .chain(no_room.values())
+            .take(4)
+            .map(|(member, refusal)| format!("; {}: {refusal}", member.name));
         let text = format!("cannot get {COPIES} hosts to save the weights{}", reasons.collect::<String>());
         let full = refusals.values().any(|(_, refusal)| matches!(refusal, Refusal::Full(_)));
-        if full { Error::Full(text) } else { Error::Unavailable(text) }
+        if full || !no_room.is_empty() { Error::Full(text) } else { Error::Unavailable(text) }
     }
 
     fn changed(&self, blob: Blob) -> Error {

@@ -451,8 +451,9 @@ impl Repairer {
         let (mut short, mut others) = (BTreeSet::new(), BTreeSet::new());
         for (_, placement_group) in self.saved() {
             let (id, shards) = (placement_group.id, placement_group.blobs.len() as u64);
-            let (unsettled, could_spread) =
-                (hosts.is_unsettled(placement_group, me), hosts.could_spread(placement_group));
+            let unsettled = hosts.is_unsettled(placement_group, me);
+            let could_spread = hosts.could_spread(placement_group)
+                && self.partners.with_room(hosts, placement_group).could_spread(placement_group);
             if self.saves.may_be_needed(placement_group, hosts) {
                 tally.saved_shards += shards;
                 tally.unsettled_shards +=
@@ -497,6 +498,7 @@ impl Repairer {
             };
             return Some(job.boxed_local());
         };
+        let hosts = self.partners.with_room(hosts, placement_group);
         // Receipts for a record that may have changed would be wasted.
         let unsettled = !self.uploads[&id.upload].outdated
             && (hosts.is_unsettled(placement_group, me) || hosts.could_spread(placement_group));
@@ -543,6 +545,15 @@ impl Repairer {
                 if holder == self.saves.replica_writer.me =>
             {
                 warn!(?placement_group, ?blob, "no intact copy is in reach")
+            }
+            // To shun it would keep smaller placement groups from it, and take away those that it holds.
+            Err(Setback::Refused(holder, refusal @ Refusal::NoRoom { .. })) if !listed.contains(&holder) => {
+                warn!(?placement_group, ?holder, %refusal, "a holder gave no receipt");
+                self.partners.note_failure(placement_group, holder.key);
+                let record = self.records(placement_group).and_then(|(_, record)| record.cloned());
+                if record.is_some_and(|record| self.partners.note_no_room(&record, holder)) {
+                    return;
+                }
             }
             Err(Setback::Refused(holder, refusal)) => {
                 let is_overdue = self.partners.note_failure(placement_group, holder.key);

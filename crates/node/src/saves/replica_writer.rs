@@ -13,12 +13,12 @@ use tensorkeel_core::NodeId;
 use tensorkeel_core::weights::Blob;
 use tensorkeel_transport::{Stream, Streams};
 
-use super::disk::{Disk, PlacementGroupLock};
+use super::disk::{Claim, Disk, PlacementGroupLock, Shortage};
 use super::order::{Asker, Keep, Patient, Refusal};
 use super::salvage::salvage;
 use super::wire;
 
-/// How often a replica writer that waits for a lock looks again.
+/// How often a replica writer that waits for a lock or for space looks again.
 const LOCK_WAIT: Duration = Duration::from_millis(20);
 
 /// This node's disk and its way to the others'.
@@ -59,42 +59,75 @@ impl ReplicaWriter {
     }
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
-        let mut lock = loop {
+        let mut lock = self.wait_for(asker, || self.disk.try_lock(order.placement_group))?;
+        let claim = self.claim(order, asker);
+        // Without room, what is here is still linked and mended. The manifest alone is not worth a directory.
+        if let Err(refusal) = &claim
+            && !order.blobs.iter().skip(1).any(|blob| self.disk.has(blob))
+            && !self.disk.is_hung()
+            && lock.forget_if_empty()
+        {
+            return Err(refusal.clone());
+        }
+        let no_room = match &claim {
+            Ok(_) => None,
+            Err(refusal @ Refusal::NoRoom { .. }) => Some(refusal),
+            Err(refusal) => return Err(refusal.clone()),
+        };
+        lock.prepare().map_err(from_disk)?;
+        let filled = self.fill(&mut lock, order, no_room, asker);
+        // Even after a failure: what has arrived lets an interrupted publish resume.
+        let synced = lock.sync().map_err(from_disk);
+        filled.and(synced)
+    }
+
+    /// Whoever has a claim waits for no lock and no other claim, so this wait ends.
+    fn claim(&self, order: &Keep, asker: &mut dyn Asker) -> Result<Claim, Refusal> {
+        self.wait_for(asker, || match self.disk.claim(&order.blobs) {
+            Ok(claim) => Some(Ok(claim)),
+            Err(Shortage::Contended) => None,
+            Err(Shortage::Certain { needed_bytes, free_bytes }) => {
+                Some(Err(Refusal::NoRoom { needed_bytes, free_bytes }))
+            }
+        })?
+    }
+
+    /// Waits for something that other orders have.
+    fn wait_for<T>(&self, asker: &mut dyn Asker, take: impl Fn() -> Option<T>) -> Result<T, Refusal> {
+        loop {
             if self.disk.is_hung() {
                 return Err(Refusal::Disk("it hangs".into()));
             }
-            match self.disk.try_lock(order.placement_group) {
-                Some(lock) => break lock,
-                // Whoever has the lock may be waiting for the disk, and the asker must not take that for progress.
+            match take() {
+                Some(taken) => return Ok(taken),
+                // Whoever has it may be waiting for the disk, and the asker must not take that for progress.
                 None if self.disk.is_stalled() => {}
                 None => asker.advanced(0).map_err(silent)?,
             }
             thread::sleep(LOCK_WAIT);
-        };
-        lock.prepare().map_err(from_disk)?;
-        let filled = self.fill(&mut lock, order, asker);
-        // Even after a failure: what has arrived lets an interrupted publish resume.
-        let synced = lock.sync().map_err(from_disk);
-        filled.and(synced)
+        }
     }
 
     fn fill(
         &self,
         lock: &mut PlacementGroupLock,
         order: &Keep,
+        no_room: Option<&Refusal>,
         asker: &mut dyn Asker,
     ) -> Result<(), Refusal> {
         let mut sources: Vec<_> = order.sources.iter().copied().filter(|&source| source != self.me).collect();
         let mut outcome = Ok(());
         for &blob in &order.blobs {
             asker.advanced(0).map_err(silent)?;
+            let may_write = no_room.is_none() || self.disk.has(&blob);
             let kept = lock.adopt(blob, |bytes| asker.advanced(bytes as u64)).map_err(from_disk)?
-                || self.pull(lock, blob, &mut sources, asker)?
-                || (order.supplied && take_supply(lock, blob, asker)?)
-                || self.piece_together(lock, blob, &mut sources, asker)?;
+                || may_write
+                    && (self.pull(lock, blob, &mut sources, asker)?
+                        || (order.supplied && take_supply(lock, blob, asker)?)
+                        || self.piece_together(lock, blob, &mut sources, asker)?);
             // One blob that is lost must not keep the others from being mended.
             if !kept {
-                outcome = Err(Refusal::Lacking(blob));
+                outcome = Err(no_room.cloned().unwrap_or(Refusal::Lacking(blob)));
             }
         }
         outcome

@@ -106,3 +106,56 @@ async fn a_newcomer_that_cannot_fetch_is_supplied_and_is_not_blamed_for_what_nob
     };
     LocalSet::new().run_until(story).await;
 }
+
+#[tokio::test]
+async fn an_order_that_cannot_fit_writes_nothing_new_and_deletes_nothing() {
+    let story = async {
+        let (blob, (honest, _serving)) = (Blob::of(b"weights"), source("honest", b"weights".into()));
+        let ((me, transport), dir) = (start("replica_writer"), tempfile::tempdir().unwrap());
+        transport.links.set_member(&honest);
+        let disk = Disk::load(dir.path()).unwrap();
+        let writer = ReplicaWriter { me: me.id, disk: disk.clone(), streams: transport.streams.clone() };
+
+        blocking(move || {
+            let placement_group = PlacementGroupId { upload: UploadId(1), index: 0 };
+            let keep = |blobs| {
+                writer.keep(
+                    &Keep { placement_group, blobs, sources: vec![honest.id], supplied: false },
+                    &mut Patient,
+                )
+            };
+            let exabytes = Blob { len: 1 << 62, ..blob };
+            assert!(matches!(keep(vec![blob, exabytes]), Err(Refusal::NoRoom { .. })));
+            assert_eq!(disk.placement_groups(), []);
+
+            assert_eq!(keep(vec![blob]), Ok(()));
+            assert!(matches!(keep(vec![blob, exabytes]), Err(Refusal::NoRoom { .. })));
+            assert!(disk.open(blob).is_ok());
+        })
+        .await;
+    };
+    LocalSet::new().run_until(story).await;
+}
+
+#[test]
+fn a_node_without_room_keeps_its_placement_groups_and_is_asked_for_smaller_ones() {
+    let [me, other] =
+        ["me", "other"].map(|name| Member::new(Name::new(name).unwrap(), Incarnation(1), String::new()));
+    let hosts = Hosts::new([me.clone(), other.clone()], &BTreeSet::new());
+    let of = |len, holders: &[NodeId]| PlacementGroup {
+        id: PlacementGroupId { upload: UploadId(1), index: 0 },
+        stamp: 1,
+        blobs: vec![Blob { len, ..Blob::of(b"") }],
+        holders: holders.into(),
+    };
+    let mut partners = partners::Partners::new(std::time::Duration::from_secs(30));
+
+    assert!(partners.note_no_room(&of(10, &[me.id]), other.id));
+    assert!(!partners.note_no_room(&of(11, &[me.id]), other.id));
+
+    let has_two = |it| partners.with_room(&hosts, &it).repair(&it, me.id.key, &[]).is_some();
+    assert_eq!(
+        [of(10, &[me.id]), of(9, &[me.id]), of(10, &[me.id, other.id])].map(has_two),
+        [false, true, true]
+    );
+}

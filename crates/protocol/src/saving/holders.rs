@@ -46,6 +46,12 @@ impl Hosts {
         Self { heard, ..self }
     }
 
+    /// The same without the processes in `full`, which says nothing about their racks.
+    pub fn without(mut self, full: &BTreeSet<NodeId>) -> Self {
+        self.usable.retain(|_, member| !full.contains(&member.id));
+        self
+    }
+
     /// The holders whose copies count: usable, on different hosts, and still the very processes that vouched.
     pub fn counted(&self, placement_group: &PlacementGroup) -> Vec<&Member> {
         let vouched = |id: &NodeId| {

@@ -158,6 +158,14 @@ impl PlacementGroupLock {
         Ok(())
     }
 
+    /// Has the disk forget the placement group if it has no file, and returns whether it will.
+    pub(in crate::saves) fn forget_if_empty(&mut self) -> bool {
+        let remove = || self.disk.calls.make(|| fs::remove_dir(self.disk.dir(self.placement_group)));
+        self.removed = self.disk.blobs_of(self.placement_group).is_empty()
+            && remove().err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound);
+        self.removed
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         for writer in self.batch.drain(..) {
             let blob = writer.blob;

@@ -7,6 +7,7 @@
 mod calls;
 mod file;
 mod lock;
+mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -27,6 +28,8 @@ use calls::Calls;
 use file::RawBlob;
 pub(super) use file::{BlobWriter, each_chunk};
 pub(super) use lock::PlacementGroupLock;
+use space::Claims;
+pub(super) use space::{Claim, Shortage};
 
 /// The directory's name ends in the version of its format.
 const DIRECTORY_PREFIX: &str = "weights-";
@@ -50,6 +53,7 @@ pub(crate) struct Disk {
     index: Mutex<Index>,
     changed: Notify,
     calls: Arc<Calls>,
+    claims: Arc<Claims>,
     hung_after: OnceLock<Duration>,
 }
 
@@ -101,8 +105,8 @@ impl Disk {
             tracing::warn!(dir = %root.display(), %error, "cannot close the saved weights to other users");
         }
 
-        let (is_root_durable, index, changed, calls, hung_after) = Default::default();
-        let disk = Self { root, is_root_durable, index, changed, calls, hung_after };
+        let (is_root_durable, index, changed, calls, claims, hung_after) = Default::default();
+        let disk = Self { root, is_root_durable, index, changed, calls, claims, hung_after };
         for placement_group in names_in(&disk.root)?.iter().filter_map(|name| parse_placement_group(name)) {
             disk.index.lock().placement_groups.entry(placement_group).or_default();
             for name in names_in(&disk.dir(placement_group))? {

@@ -5,6 +5,7 @@ pub(crate) mod crashes;
 mod lookups;
 pub(crate) mod publishing;
 mod repairs;
+mod small_disks;
 pub(crate) mod upkeep;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,20 @@
+# Parts of repairs filled every disk
+
+**How it showed.** A version of four placement groups lost a holder. Six hosts had room for one group each. After 90 s all six were full of parts, and the version had one copy.
+A repair that fitted nowhere left its target full too. A publish got `Full` unless two hosts each had room for all of it.
+
+**Found by.** An independent tester of the operator's tools.
+
+**Cause.** Orders wrote until the disk was full, several at once, and kept what had arrived. A full node was then shunned as a whole, so the groups that it held ceased to count.
+
+**Fix.** An order claims the space for its missing files first. It waits if that depends on other orders, and is refused with `NoRoom` if `statvfs` shows too little.
+That refusal shuns nobody, unless it comes from a copy that counts. A publish passes the node over for that group, and a repairer for groups that are no smaller.
+The fix deletes no file. Taking back a part was rejected, because it may have become the last copy of its blobs.
+
+**Test.** `saves::small_disks` in the cluster tests, which needs user namespaces. Unit tests in `saves/tests.rs` and `saves/disk/space.rs`.
+
+**Cost.** One `statvfs` for an order that writes, and a new refusal on the wire. On a nearly full disk orders run one at a time, and a version may lie on more hosts.
+Blocks that are reserved for root, and what a file system would save by compression, no longer count as room.
+
+**What is left.** A part still stays if something else fills the disk during the order, or under a limit that `statvfs` does not show. It goes once two other hosts have the group.
+A repairer judges by a group's whole size, so for `repair_after` it also passes over a node that has most of that group's blobs from another version.
