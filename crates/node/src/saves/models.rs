@@ -15,8 +15,12 @@ use tensorkeel_core::{Error, Member, Result};
 use tensorkeel_protocol::saving::Edit;
 use tokio::time::{Instant, timeout_at};
 
-/// How often an edit or a lookup may lose a race before it gives up.
+/// How often a lookup may lose a race before it gives up.
 const RACES: usize = 16;
+/// The same for an edit, which races with every publisher of its model.
+const EDIT_RACES: u32 = 64;
+/// The longest pause after a lost race.
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a lookup that has an answer from memory waits for each of etcd's, however earlier lookups have fared.
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A disk that hangs must not keep a change that has been made from being acknowledged.
@@ -110,8 +114,8 @@ impl Models {
         holders: &[Member],
     ) -> Result<Option<Model>> {
         let mut before = self.read(name).await?;
-        for race in 0..RACES {
-            let edit = edit()?;
+        for race in 0..EDIT_RACES {
+            let (edit, began) = (edit()?, Instant::now());
             let next = edit.apply(name, &before)?.or_else(|| edit.fence(&before).filter(|_| race == 0));
             let Some(next) = next else { return Ok(Some(before)) };
             let swap = self.catalog.swap_model(name, &before, &next.model, &next.uploads, holders);
@@ -120,7 +124,13 @@ impl Models {
             if after == before {
                 return Ok(None);
             }
-            before = after;
+            if edit.apply(name, &after)?.is_none() {
+                return Ok(Some(after));
+            }
+            // Only one wins each time, so the others must spread out until they no longer meet.
+            let backoff = began.elapsed().saturating_mul(2u32.saturating_pow(race)).min(MAX_BACKOFF);
+            tokio::time::sleep(backoff.mul_f64(rand::random())).await;
+            before = self.read(name).await.map_err(|error| Error::Unconfirmed(error.to_string()))?;
         }
         Err(Error::Unconfirmed(format!("the record of {name} keeps changing")))
     }

@@ -256,3 +256,15 @@ async fn a_publish_that_waits_behind_one_on_a_hung_disk_ends_too() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_versions_of_one_model_are_published_at_once() -> Result<()> {
+    let cluster = LocalCluster::start(options(4, &[])).await?;
+    let publish = async |version: usize| {
+        let client = cluster.connect(version % 4).await?.with_timeout(TIMEOUT);
+        let files = Files(vec![("shard".into(), version.to_string().into())]);
+        anyhow::Ok(files.publish(&client, &version.to_string()).await?)
+    };
+
+    futures::future::try_join_all((0..48).map(publish)).await.map(drop)
+}
