@@ -111,6 +111,17 @@ impl Saves {
         self.models.locate(model, version, deadline).await
     }
 
+    /// Whether `version` has been deleted, or its name is now an alias. One that a restore has lost may come back.
+    pub(crate) async fn has_ended(
+        &self,
+        model: &ModelName,
+        version: &VersionName,
+        deadline: Instant,
+    ) -> Result<bool> {
+        let model = within(deadline, self.models.read(model)).await??;
+        Ok(model.retired.contains_key(version) || model.aliases.contains_key(version))
+    }
+
     /// Tells of every change to any upload, such as its deletion.
     pub(crate) fn watch_uploads(&self) -> impl Stream<Item = Touched> + use<> {
         self.models.catalog.watch_uploads()

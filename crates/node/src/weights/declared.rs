@@ -6,14 +6,16 @@
 //! A declaration ends with its version. One that was unconfirmed may land after a withdrawal, and nobody would
 //! think of withdrawing a version that is no longer listed.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use tensorkeel_catalog::Touched;
 use tensorkeel_core::engine::{LoadProgress, Selection};
 use tensorkeel_core::weights::{ModelName, VersionName};
@@ -29,15 +31,19 @@ const FILE_NAME: &str = "declared.json";
 const OPEN_TIME: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(1);
 
-/// The declarations. They change one at a time, in the order in which they were asked for.
+/// The declarations. They change one at a time, and no request undoes a later one for its version.
 pub(super) struct Declared {
     path: PathBuf,
+    /// Never held while a version is opened, which takes long if its holders are down.
     entries: Mutex<Entries>,
+    /// The requests whose versions are being opened and that nothing has overtaken, oldest first.
+    pending: RefCell<Vec<Weak<Key>>>,
     changed: Notify,
 }
 
 /// The opening is `None` from a restart until the version could be opened again.
-type Entries = BTreeMap<(ModelName, VersionName), (Selection, Option<Opening>)>;
+type Entries = BTreeMap<Key, (Selection, Option<Opening>)>;
+type Key = (ModelName, VersionName);
 
 impl Declared {
     pub(super) fn new(data_dir: &Path) -> Self {
@@ -47,13 +53,24 @@ impl Declared {
             Vec::new()
         });
         let entries = selections.into_iter().map(|selection| (key(&selection), (selection, None))).collect();
-        Self { path, entries: Mutex::new(entries), changed: Notify::new() }
+        Self { path, entries: Mutex::new(entries), pending: RefCell::default(), changed: Notify::new() }
     }
 
     /// Bounded, because operators repeat their requests while an earlier one is stuck.
     async fn lock(&self) -> Result<MutexGuard<'_, Entries>> {
         let busy = |_| Error::Unavailable("the node is busy with another declaration".into());
         timeout(OPEN_TIME, self.entries.lock()).await.map_err(busy)
+    }
+
+    /// Voids the pending requests for `key` that came before `request`, or else all of them.
+    fn overtake(&self, key: &Key, request: Option<&Rc<Key>>) {
+        let mut is_earlier = true;
+        self.pending.borrow_mut().retain(|other| {
+            other.upgrade().is_some_and(|other| {
+                is_earlier &= request.is_none_or(|request| !Rc::ptr_eq(request, &other));
+                !is_earlier || *other != *key
+            })
+        });
     }
 
     async fn save(&self, selections: Vec<Selection>) -> Result<()> {
@@ -66,16 +83,33 @@ impl Declared {
 
 /// Declares `selection` in place of any other of the same version, and says how far it has loaded.
 pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Result<LoadProgress> {
-    let mut entries = weights.declared.lock().await?;
-    if let Some((declared, Some(opening))) = entries.get(&key(&selection))
-        && *declared == selection
-    {
-        return Ok(opening.load.progress());
+    let (declared, key) = (&weights.declared, key(&selection));
+    let progress_in = |entries: &Entries| match entries.get(&key) {
+        Some((declared, Some(opening))) if *declared == selection => Some(opening.load.progress()),
+        _ => None,
+    };
+    let entries = declared.lock().await?;
+    if let Some(progress) = progress_in(&entries) {
+        declared.overtake(&key, None);
+        return Ok(progress);
     }
+    let request = Rc::new(key.clone());
+    declared.pending.borrow_mut().retain(|request| request.strong_count() > 0);
+    declared.pending.borrow_mut().push(Rc::downgrade(&request));
+    drop(entries);
+
     let opening = weights.open(&selection, Instant::now() + OPEN_TIME).await?;
+
+    let mut entries = declared.lock().await?;
+    let is_overtaken = Rc::weak_count(&request) == 0;
+    if is_overtaken {
+        let overtaken = || Error::Unavailable("a later request for this version has taken its place".into());
+        return progress_in(&entries).ok_or_else(overtaken);
+    }
     weights.declared.save(others(&entries, &selection).chain([selection.clone()]).collect()).await?;
     let progress = opening.load.progress();
-    entries.insert(key(&selection), (selection, Some(opening)));
+    declared.overtake(&key, Some(&request));
+    entries.insert(key, (selection, Some(opening)));
     weights.declared.changed.notify_one();
     Ok(progress)
 }
@@ -88,26 +122,37 @@ pub(super) async fn withdraw(weights: &Weights, selection: &Selection) -> Result
         entries.remove(&key(selection));
         weights.declared.changed.notify_one();
     }
+    weights.declared.overtake(&key(selection), None);
     Ok(())
 }
 
-/// Opens what was declared before a restart.
+/// Opens what was declared before a restart. No version waits for another.
 pub(super) async fn restore(weights: Rc<Weights>) {
+    let keys = Vec::from_iter(weights.declared.entries.lock().await.keys().cloned());
+    join_all(keys.iter().map(|key| reopen(&weights, key))).await;
+}
+
+/// Returns once the declaration is open or has ended.
+async fn reopen(weights: &Rc<Weights>, key: &Key) {
+    let mut last_error = None;
     loop {
-        let mut entries = weights.declared.entries.lock().await;
-        let mut unopened = false;
-        for (selection, opening) in entries.values_mut().filter(|(_, opening)| opening.is_none()) {
-            match weights.open(selection, Instant::now() + OPEN_TIME).await {
-                Ok(opened) => *opening = Some(opened),
-                Err(error) => {
-                    tracing::warn!(%error, model = %selection.model, "cannot load a declared replica yet");
-                    unopened = true;
+        let selection = match weights.declared.entries.lock().await.get(key) {
+            Some((selection, None)) => selection.clone(),
+            _ => return,
+        };
+        match weights.open(&selection, Instant::now() + OPEN_TIME).await {
+            Ok(opened) => {
+                // Any declaration that has replaced this one is open.
+                if let Some((_, opening @ None)) = weights.declared.entries.lock().await.get_mut(key) {
+                    *opening = Some(opened);
                 }
+                return;
             }
-        }
-        drop(entries);
-        if !unopened {
-            return;
+            Err(error) if last_error.as_ref() == Some(&error) => {}
+            Err(error) => {
+                tracing::warn!(%error, model = %selection.model, "cannot load a declared replica yet");
+                last_error = Some(error);
+            }
         }
         sleep(RETRY).await;
     }
@@ -140,15 +185,15 @@ async fn withdraw_deleted(weights: &Weights) -> bool {
     let mut is_settled = true;
     for selection in selections {
         let deadline = Instant::now() + OPEN_TIME;
-        is_settled &= match weights.saves.locate(&selection.model, &selection.version, deadline).await {
-            Err(Error::Miss(_)) => withdraw(weights, &selection).await.is_ok(),
-            located => located.is_ok_and(|located| !located.stale),
+        is_settled &= match weights.saves.has_ended(&selection.model, &selection.version, deadline).await {
+            Ok(true) => withdraw(weights, &selection).await.is_ok(),
+            answer => answer.is_ok(),
         };
     }
     is_settled
 }
 
-fn key(selection: &Selection) -> (ModelName, VersionName) {
+fn key(selection: &Selection) -> Key {
     (selection.model.clone(), selection.version.clone())
 }
 

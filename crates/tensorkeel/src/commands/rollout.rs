@@ -54,7 +54,11 @@ pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     }
     let nodes: Vec<Name> = if args.to.is_empty() {
         let members = members.into_iter();
-        members.filter(|member| args.withdraw || !member.draining).map(|member| member.name).collect()
+        // One that only stops will be back.
+        members
+            .filter(|member| args.withdraw || !member.draining || member.stopping)
+            .map(|member| member.name)
+            .collect()
     } else {
         args.to.iter().map(|name| Name::new(name)).collect::<Result<_, _>>()?
     };

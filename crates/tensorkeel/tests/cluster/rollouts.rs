@@ -372,3 +372,61 @@ async fn a_declaration_that_nobody_withdraws_ends_with_its_version() -> Result<(
 
     eventually("its memory can be used", async || Ok(fleet.load(host, "2", &other).await.is_ok())).await
 }
+
+#[tokio::test]
+async fn a_rollout_to_every_node_does_not_leave_out_one_that_is_restarting() -> Result<()> {
+    let fleet = Fleet::start(3, None).await?;
+    let host = fleet.publish("1", &files(&[100])).await?.1[0];
+    fleet.terminate(host).await?;
+    eventually("it is known to have stopped", async || {
+        Ok(fleet.clients[0].map().await?.members.iter().any(|member| member.draining))
+    })
+    .await?;
+
+    let rolled = fleet.rollout(&["1", "--stall-timeout=1s"]).await?;
+
+    let replica = rolled["replicas"].as_array().unwrap().iter().find(|it| it["node"] == fleet.name(host));
+    assert!(replica.is_some_and(|it| it["done"] == false) && rolled["error"].is_string(), "{rolled}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn declarations_that_cannot_be_loaded_hold_up_no_others() -> Result<()> {
+    let fleet = Fleet::start(2, None).await?;
+    let (lost, healthy) = (files(&[100]), files(&[MIB]));
+    let versions = Vec::from_iter((10..30).map(|version| version.to_string()));
+    for version in &versions {
+        fleet.publish(version, &lost).await?;
+    }
+    let manifest = fleet.clients[0].locate("model", "10").await?.upload.manifest.hash.to_string();
+    fleet.publish("healthy", &healthy).await?;
+    let host = fleet.add_host().await?;
+    let name = fleet.name(host);
+    let is_done = async |args: &[&str]| {
+        let rolled = fleet.rollout(&[args, &["--to", &name, "--stall-timeout=1s"]].concat()).await?;
+        Ok(rolled["replicas"][0]["done"] == true)
+    };
+    for version in versions.iter().map(String::as_str).chain(["healthy"]) {
+        eventually("it is rolled out", async || is_done(&[version]).await).await?;
+    }
+    for host in [host, 0, 1] {
+        fleet.kill(host).await?;
+    }
+    for holder in 0..2 {
+        for dir in std::fs::read_dir(fleet.data_dir(holder)?.join("weights-1"))? {
+            for file in std::fs::read_dir(dir?.path())? {
+                let path = file?.path();
+                if path.to_string_lossy().contains(&manifest) {
+                    std::fs::remove_file(path)?;
+                }
+            }
+        }
+    }
+
+    try_join_all([0, 1, host].map(|host| fleet.restart(host, false))).await?;
+
+    let client = fleet.connect(host).await?;
+    eventually("the last one reloads", async || Ok(client.status().await?.used_bytes >= MIB as u64)).await?;
+    eventually("a rollout is taken", async || is_done(&["healthy"]).await).await?;
+    eventually("a withdrawal is taken", async || is_done(&["29", "--withdraw"]).await).await
+}

@@ -311,3 +311,33 @@ async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_lost_only_a_quota() 
     assert!(std::fs::read(&file)? == good);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_rollout_outlasts_a_restore_that_loses_its_version() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "2").await?;
+    let file = back_up(&cluster).await?;
+    publish(&cluster, "1").await?;
+    for version in ["1", "2"] {
+        succeed(&cluster, &["rollout", MODEL, version, "--to", &cluster.name(1)]).await?;
+    }
+    let _ports = stop_nodes(&cluster, 0..2).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    succeed(&cluster, &["metadata", "restore", &file]).await?;
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+    // Declarations are looked at in order, so the end of the second shows that the first has been.
+    cluster.connect(0).await?.delete_version(MODEL, "2").await?;
+    let declared = cluster.data_dir(1)?.join("declared.json");
+    eventually("a deletion ends its rollout", async || {
+        Ok(!std::fs::read_to_string(&declared)?.contains("\"2\""))
+    })
+    .await?;
+
+    publish(&cluster, "1").await?;
+
+    eventually("it is loaded again", async || {
+        let explained = report(run(&cluster, &["explain", "model", MODEL, "1"]).await?)?;
+        Ok(explained["versions"][0]["replicas"][0]["node"] == cluster.name(1))
+    })
+    .await
+}
