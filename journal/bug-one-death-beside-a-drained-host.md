@@ -1,9 +1,16 @@
-# One death beside a drained host stops every session
+# One death beside a drained host stopped every session
 
-**Still open.** `known_issues/one-death-beside-a-drained-host.py` shows it.
-
-**How it shows.** Of three hosts one is drained and goes on running. Another is killed. 20 s later every open still fails with "no answer from shard".
+**How it showed.** Of three hosts one was drained and went on running. Another was killed. 20 s later every open still failed with "no answer from shard".
 
 **Found by.** An independent tester of the operator's tools.
 
-**Cause.** The drained host counts as a third, so the survivor may not go on alone. But it is never offered as a backup.
+**Cause.** The drained host counts as a third, so the survivor may not go on alone. But it was never offered as a backup.
+
+**Fix.** An owner that would be cut off takes one drained host as its backup, unless that is marked as stopping. It gives it up as soon as a host that stays answers.
+If the others are only silent it first waits for ten leases, as an owner on two hosts does, so that a hiccup gives no seat to a host that is about to be switched off.
+Such an owner still takes no shard on request. No shard goes without a backup that did not before.
+
+**Tests.** `a_drained_host_is_a_backup_for_as_long_as_no_other_answers` and `a_brief_silence_gives_a_drained_host_no_seat`, in the simulator.
+
+**Cost.** An owner that is cut off probes up to 16 more nodes. A drained host that has such a seat no longer counts as drained, and takes the shard over if its owner dies too.
+A drained host that has been switched off cannot help: `tensorkeel forget` it.
