@@ -45,6 +45,8 @@ pub(crate) struct Holdings {
     /// The first chunks of puts that still have their keys after the loss of those keys' shards, with the new generations.
     pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
     pub(super) attached: RefCell<AttachedChunks>,
+    /// The sessions with lifetimes whose views have ended after they had moved away. Their homes have yet to be told.
+    pub(super) viewed_after_a_move: RefCell<HashSet<SessionId>>,
 }
 
 /// How many use a session, and the tickets of its turns.
@@ -101,6 +103,7 @@ impl Holdings {
             given_up,
             linked,
             attached,
+            viewed_after_a_move: RefCell::default(),
         }
     }
 
@@ -355,10 +358,12 @@ impl InUse {
 impl Drop for InUse {
     fn drop(&mut self) {
         if self.is_view {
-            self.holdings
-                .copies
-                .borrow_mut()
-                .edit(&self.session, |copy| copy.touch(self.holdings.clock.now()));
+            self.holdings.copies.borrow_mut().edit(&self.session, |copy| {
+                copy.touch(self.holdings.clock.now());
+                if copy.has_left_with_a_lifetime() {
+                    self.holdings.viewed_after_a_move.borrow_mut().insert(self.session.clone());
+                }
+            });
         }
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {

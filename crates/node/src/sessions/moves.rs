@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::copies::SessionCopy;
 use tensorkeel_protocol::sessions::{Handoff, MoveFailure, MoveStep, Moving};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp};
 use tensorkeel_transport::{Channel, Links};
@@ -20,11 +23,12 @@ use crate::peer_calls::Calls;
 use crate::store::Purpose;
 
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+const IDLENESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks for moves and prefetches, and carries out those whose target is this node.
 pub(crate) struct Moves {
     sessions: Rc<Sessions>,
-    calls: Rc<Calls<Errand, bool>>,
+    calls: Rc<Calls<Errand, Report>>,
     arriving: RefCell<HashSet<SessionId>>,
 }
 
@@ -34,6 +38,15 @@ enum Errand {
     Prefetch(SessionId),
     /// Is a move of this session to you under way?
     IsArriving(SessionId),
+    /// This session has just moved from you to me. For how long has it been idle?
+    Idleness(SessionId),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Report {
+    Done,
+    IsArriving(bool),
+    Idle(Duration),
 }
 
 impl Moves {
@@ -93,12 +106,16 @@ impl Moves {
     }
 
     async fn is_arriving(&self, target: NodeId, session: &SessionId, deadline: Instant) -> Option<bool> {
-        self.calls.call(target, Errand::IsArriving(session.clone()), deadline).await?.ok()
+        let report = self.calls.call(target, Errand::IsArriving(session.clone()), deadline).await?.ok()?;
+        Some(matches!(report, Report::IsArriving(true)))
     }
 
-    async fn run(self: Rc<Self>, errand: Errand, deadline: Instant) -> Result<bool> {
+    async fn run(self: Rc<Self>, errand: Errand, deadline: Instant) -> Result<Report> {
         match errand {
-            Errand::IsArriving(id) => return Ok(self.arriving.borrow().contains(&id)),
+            Errand::IsArriving(id) => return Ok(Report::IsArriving(self.arriving.borrow().contains(&id))),
+            Errand::Idleness(id) => {
+                return Ok(Report::Idle(self.sessions.idle_on_leaving(&id, deadline).await));
+            }
             Errand::Prefetch(id) => {
                 let session = self.sessions.list(&id, deadline).await?;
                 let blocks = self.copy(&id, &session, Purpose::Background, None, deadline).await?.blocks;
@@ -115,7 +132,7 @@ impl Moves {
                 moved?;
             }
         }
-        Ok(true)
+        Ok(Report::Done)
     }
 
     async fn receive(&self, id: &SessionId, handoff: Option<Handoff>, deadline: Instant) -> Result<()> {
@@ -129,6 +146,8 @@ impl Moves {
 
     async fn drive(&self, id: &SessionId, moving: &mut Moving, deadline: Instant) -> Result<()> {
         let (mut step, mut held) = (MoveStep::Ask(SessionOp::BeginMove), None);
+        // The move itself will count as a use of the copy.
+        let used_here = self.sessions.holdings.with_copy(id, SessionCopy::used);
         loop {
             step = match step {
                 MoveStep::Ask(op) => {
@@ -151,6 +170,8 @@ impl Moves {
                 }
                 MoveStep::Moved(from) => {
                     self.sessions.holdings.store.memory().arrived(id.clone());
+                    // Once it is settled, the former home may forget the session.
+                    self.carry_idleness(id, from, used_here, deadline).await;
                     self.sessions.settle_if_whole(id);
                     self.sessions.directory.history().note(Note::Received(id.clone(), from));
                     return Ok(());
@@ -158,6 +179,21 @@ impl Moves {
                 MoveStep::Stayed => return Ok(()),
                 MoveStep::Failed(failure) => return Err(explain(failure, id)),
             };
+        }
+    }
+
+    /// Lets the lifetime of a session that has just arrived go on where it was. If `from` is silent, it begins again.
+    async fn carry_idleness(&self, id: &SessionId, from: NodeId, used_here: Option<Time>, deadline: Instant) {
+        let holdings = &self.sessions.holdings;
+        let standing = holdings.with_copy(id, |copy| (copy.retention(), copy.confirmed()));
+        let Some((Retention::WhileUsed(_), arrived)) = standing else { return };
+        let now = Instant::now();
+        let until = now + IDLENESS_TIMEOUT.min(deadline.saturating_duration_since(now) / 2);
+        if let Some(Ok(Report::Idle(idle))) = self.calls.call(from, Errand::Idleness(id.clone()), until).await
+        {
+            let now = self.sessions.now();
+            let idle = used_here.map_or(idle, |used| idle.min(now.since(used)));
+            holdings.copies.borrow_mut().edit(id, |copy| copy.carry_idleness(now, arrived, idle));
         }
     }
 

@@ -12,7 +12,7 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Handoff;
 use tensorkeel_protocol::state::{SessionOp, Verdict};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Sessions;
 use super::holdings::{MAX_SOURCES, resident};
@@ -62,15 +62,33 @@ impl Sessions {
         self.now().since(used) < lifetime || self.holdings.is_in_use(session)
     }
 
-    /// The sessions with lifetimes that are still in use here although they have moved away.
+    /// The sessions with lifetimes that are in use here although they have moved away, or have been since the last call.
     pub(crate) fn used_after_a_move(&self) -> BTreeSet<SessionId> {
         let has_left = |id: &SessionId| self.holdings.with_copy(id, SessionCopy::has_left_with_a_lifetime);
-        self.holdings.in_use().into_iter().filter(|id| has_left(id) == Some(true)).collect()
+        let in_use = self.holdings.in_use().into_iter().filter(|id| has_left(id) == Some(true));
+        in_use.chain(self.holdings.viewed_after_a_move.take()).collect()
     }
 
-    /// Begins the lifetime of `session` again.
-    pub(crate) fn prolong(&self, session: &SessionId) {
+    /// Begins the lifetime of `session` again, if it is at home here.
+    pub(crate) fn prolong(&self, session: &SessionId) -> Result<()> {
+        if self.role(session) != Some(Role::Home) {
+            return Err(Error::Moved(format!("{session} is not at home here")));
+        }
         self.holdings.touch(session, |_, _| false);
+        Ok(())
+    }
+
+    /// For how long `session`, which has just moved away, has been idle. It is zero if that cannot be told.
+    ///
+    /// It waits to hear of the move, since only the uses from then on are reported to the new home.
+    pub(super) async fn idle_on_leaving(&self, session: &SessionId, deadline: Instant) -> Duration {
+        while self.role(session) == Some(Role::Home) {
+            if timeout_at(deadline, self.holdings.change.notified()).await.is_err() {
+                return Duration::ZERO;
+            }
+        }
+        let idle = self.holdings.with_copy(session, |copy| copy.idle_for(self.now()));
+        idle.filter(|_| !self.holdings.is_in_use(session)).unwrap_or_default()
     }
 
     /// Ends lifetimes, completes chains, and forgets the copies of which eviction has left nothing.

@@ -81,8 +81,13 @@ impl Orders {
                 let (this, reporting, session) = (self.clone(), reporting.clone(), session.clone());
                 spawn_local(async move {
                     let deadline = Instant::now() + HANDOVER_TIMEOUT;
-                    if let Ok(record) = this.sessions.peek_record(&session, deadline).await {
-                        this.give(record.home, Order::Prolong(session.clone()), deadline).await;
+                    // It may be moving on just now.
+                    while let Ok(record) = this.sessions.peek_record(&session, deadline).await
+                        && let Some(Err(Error::Moved(_))) =
+                            this.give(record.home, Order::Prolong(session.clone()), deadline).await
+                        && Instant::now() < deadline
+                    {
+                        sleep(POLL).await;
                     }
                     reporting.borrow_mut().remove(&session);
                 });
@@ -111,10 +116,7 @@ impl Orders {
             Order::ConfirmUse(session, lifetime) if !self.sessions.has_used(&session, lifetime) => {
                 Err(Error::Miss(format!("{session} has not been used here")))
             }
-            Order::Prolong(session) => {
-                self.sessions.prolong(&session);
-                Ok(())
-            }
+            Order::Prolong(session) => self.sessions.prolong(&session),
             Order::Vouch(_) | Order::ConfirmUse(..) | Order::Answer => Ok(()),
         }
     }

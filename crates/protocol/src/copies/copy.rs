@@ -1,5 +1,7 @@
 //! One node's copy of one session.
 
+use std::time::Duration;
+
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
 
@@ -31,6 +33,8 @@ pub struct SessionCopy<B> {
     sources: Vec<Holder>,
     pub(super) others_needed: bool,
     used: Time,
+    /// For how many milliseconds before `used` the session had been idle, if that was only its move to this node.
+    idle_before_ms: u32,
     confirmed: Time,
     /// The last reply that listed or extended it.
     pub(super) last_reply: Stamp,
@@ -76,6 +80,7 @@ impl<B> SessionCopy<B> {
             sources: Vec::new(),
             others_needed: false,
             used: Time::default(),
+            idle_before_ms: 0,
             confirmed: Time::default(),
             last_reply: Stamp::default(),
         }
@@ -197,6 +202,19 @@ impl<B> SessionCopy<B> {
         self.used
     }
 
+    /// For how long it has not been used, here or at the homes from which it has been moved.
+    pub fn idle_for(&self, now: Time) -> Duration {
+        now.since(self.used) + Duration::from_millis(self.idle_before_ms.into())
+    }
+
+    /// Its move was committed at `arrived`, and the session has been `idle` for so long. A later use counts instead.
+    pub fn carry_idleness(&mut self, now: Time, arrived: Time, idle: Duration) {
+        if self.used == arrived {
+            let before = idle.saturating_sub(now.since(arrived));
+            self.idle_before_ms = before.as_millis().try_into().unwrap_or(u32::MAX);
+        }
+    }
+
     /// When the directory last vouched for it.
     pub fn confirmed(&self) -> Time {
         self.confirmed
@@ -205,7 +223,7 @@ impl<B> SessionCopy<B> {
     /// Whether it is at home here, and has been idle for as long as its retention allows.
     pub fn has_outlived(&self, now: Time) -> bool {
         self.role == Role::Home
-            && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) >= lifetime)
+            && matches!(self.retention, Retention::WhileUsed(lifetime) if self.idle_for(now) >= lifetime)
     }
 
     /// Whether its last use still keeps the session alive. That of a home which has restarted does, although it is a spare.
@@ -225,7 +243,7 @@ impl<B> SessionCopy<B> {
 
     /// An engine is using it.
     pub fn touch(&mut self, now: Time) {
-        self.used = now;
+        (self.used, self.idle_before_ms) = (now, 0);
     }
 
     /// Takes on the holders of `session`. They are only hints, so a record of any age is safe.
@@ -262,7 +280,7 @@ impl<B> SessionCopy<B> {
         self.epoch = session.epoch;
         let cut_len = if session.truncated_in == session.epoch { session.len } else { session.truncator_len };
         self.note_cut(session.truncated_in, cut_len);
-        self.used = now;
+        self.touch(now);
         self.learn_sources(me, session);
         self.learn_standing(now, me, as_of, session);
     }
@@ -292,7 +310,8 @@ impl<B> SessionCopy<B> {
         make_room(&mut self.chunks, chunks.len());
         self.chunks
             .extend(chunks.iter().zip(bytes).map(|(&chunk, bytes)| Held { chunk, bytes: Some(bytes) }));
-        (self.used, self.confirmed) = (now, now);
+        self.touch(now);
+        self.confirmed = now;
     }
 
     /// The handle of `epoch` has repeated `chunks`, which are now its own even if its successor appended them.

@@ -1,5 +1,6 @@
 //! Nothing is freed, replaced or let go of on the word of too few of its holders.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -289,6 +290,44 @@ async fn a_view_still_counts_as_use_once_its_session_has_been_moved() -> Result<
     assert!(!is_freed("agent").await?);
     drop(view);
     eventually("it is freed", async || is_freed("agent").await).await
+}
+
+#[tokio::test]
+async fn moves_and_drains_neither_lengthen_nor_shorten_a_lifetime() -> Result<()> {
+    let cluster = small(3).await?;
+    let (cache, observer) = (&cluster.caches[0], &cluster.caches[2]);
+    let (lifetime, seconds) = (Duration::from_secs(15), |it| Retention::WhileUsed(Duration::from_secs(it)));
+    let is_freed = async |name| anyhow::Ok(matches!(observer.home(name).await, Err(Error::Miss(_))));
+    let mut sessions = Vec::new();
+    for name in ["idle", "used-before", "used-after"] {
+        sessions.push_mut(cache.open(name).await?).append(blocks(0..2, 4096)).await?;
+        cache.retain(name, Retention::WhileUsed(lifetime)).await?;
+    }
+    observer.open("clock").await?;
+    observer.retain("clock", seconds(6)).await?;
+    eventually("a part of the lifetime has passed", async || is_freed("clock").await).await?;
+
+    let used = Instant::now();
+    drop(sessions[1].resolve().await?);
+    for name in ["idle", "used-before", "used-after"] {
+        cache.move_to(name, "host-1").await?;
+    }
+    drop(sessions[2].resolve().await?);
+    assert_eq!(cluster.command(2, &["drain", "host-1"]).await?["drained"], true);
+
+    let mut ends = BTreeMap::new();
+    while ends.len() < 3 {
+        anyhow::ensure!(used.elapsed() < lifetime * 6, "only {ends:?} have been freed");
+        for name in ["idle", "used-before", "used-after"] {
+            if is_freed(name).await? {
+                ends.entry(name).or_insert(used.elapsed());
+            }
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(ends["idle"] < lifetime, "{ends:?}");
+    assert!(ends["used-before"] >= lifetime && ends["used-after"] >= lifetime, "{ends:?}");
+    Ok(())
 }
 
 #[tokio::test]
