@@ -6,8 +6,10 @@
 
 **Cause.** An erasure punched a hole and allocated it again. Another writer took the blocks in between, and each write that needed them failed the whole drive.
 
-**Fix.** On ext4 an erasure zeroes the range, which keeps its blocks. Elsewhere it punches only while 256 MiB are free, and otherwise overwrites.
+**Fix.** An erasure punches only while 256 MiB are free, and otherwise overwrites.
 
-**Test.** `an_erasure_gives_none_of_the_files_space_to_others_even_for_a_moment`, on ext4. The tester's case then lost no page. XFS was not tried.
+**A first fix was wrong.** On ext4 it marked the range as unwritten, which keeps its blocks. An independent tester of that fix found all 40 freed blocks on the device afterwards, since neither `discard` nor `fstrim` reached them.
 
-**Cost.** On a nearly full file system other than ext4, erasing wears the drive as writing does. There, a program that takes over 256 MiB between two calls could still take a hole's blocks.
+**Test.** `an_erasure_gives_none_of_the_files_space_to_a_crowded_file_system_even_for_a_moment`, and for the first fix `an_erasure_gives_its_blocks_back_to_a_file_system_with_room_so_that_the_drive_can_discard_them`. Both testers' cases pass on ext4. XFS was not tried.
+
+**Cost.** On a nearly full file system, erasing wears the drive as writing does. A program that takes over 256 MiB between two calls could still take a hole's blocks.

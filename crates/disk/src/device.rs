@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatfs, seek};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek};
 use rustix::io::Errno;
 use tensorkeel_shaper::{Shaper, TurnHold, Urgency};
 
@@ -32,7 +32,6 @@ const MAX_OPERATIONS: usize = 16;
 const MAX_GROWTH_BYTES: u64 = 1 << 30;
 /// A file system with less than this free may give away the blocks of a hole before they are allocated again.
 const MIN_FREE_BYTES_TO_PUNCH: u64 = 256 << 20;
-const EXT4_MAGIC: u32 = 0xEF53;
 const HANG_POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Device {
@@ -228,28 +227,26 @@ impl Device {
         Ok(())
     }
 
-    /// Makes the range zeros: by having the file system mark it as unwritten, or else by overwriting it.
-    /// The file keeps its space, since one page that cannot be written makes the whole drive fail.
+    /// Makes the range zeros: by giving its blocks back to the file system, or else by overwriting them.
+    /// Marking them as unwritten would keep the space too, but would leave their bytes on the drive.
     pub(crate) fn discard(&self, range: Range<u64>) -> io::Result<()> {
         let (file, len) = (&self.file.file, range.end - range.start);
-        let change = |how| fallocate(file, how | FallocateFlags::KEEP_SIZE, range.start, len);
-        let is_blank = self.operate(|| {
+        let punched = self.operate(|| {
             self.steps(1);
-            let system = fstatfs(file)?;
-            // Only ext4 keeps the blocks of a range that is zeroed. XFS punches them out first.
-            let result = if system.f_type as u32 == EXT4_MAGIC {
-                change(FallocateFlags::ZERO_RANGE)
-            } else if system.f_bavail.saturating_mul(system.f_bsize as u64) >= MIN_FREE_BYTES_TO_PUNCH {
-                change(FallocateFlags::PUNCH_HOLE).map(|()| _ = change(FallocateFlags::empty()))
-            } else {
+            // One page that is lost to another program would make the whole drive fail.
+            let system = fstatvfs(file)?;
+            let is_crowded = system.f_bavail.saturating_mul(system.f_frsize) < MIN_FREE_BYTES_TO_PUNCH;
+            if is_crowded || *self.fault.lock() == Some(Fault::Crowded) {
                 return Ok(false);
-            };
-            match result {
-                Err(Errno::OPNOTSUPP | Errno::NOSPC) => Ok(false),
+            }
+            match fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.start, len) {
+                Err(Errno::OPNOTSUPP) => Ok(false),
                 result => result.map(|()| true).map_err(io::Error::from),
             }
         })?;
-        if is_blank {
+        if punched {
+            // If somebody else has taken all the free space meanwhile, the write that needs it will fail.
+            let _ = fallocate(file, FallocateFlags::KEEP_SIZE, range.start, len);
             return Ok(());
         }
         let mut zeros = self.pool.take(len);

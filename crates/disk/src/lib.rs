@@ -113,6 +113,8 @@ pub enum Fault {
     Errors,
     /// Writes fail as they do on a full file system.
     Full,
+    /// The file system seems to have next to no free space, apart from the drive's own.
+    Crowded,
     /// Every operation takes this much longer.
     Slow(Duration),
     /// The drive takes this many more steps, and then every operation fails. A step writes a page or discards a range.

@@ -102,30 +102,39 @@ fn a_record_that_rots_with_its_summary_is_erased_after_a_restart() {
     assert!(host.is_all_zeros());
 }
 
-#[test]
-fn an_erasure_gives_none_of_the_files_space_to_others_even_for_a_moment() {
+/// Whether the drive's file is seen with a hole during so many erasures. It stops at the first.
+fn has_a_hole_during(erasures: u32, fault: Option<Fault>) -> bool {
     use std::os::unix::fs::MetadataExt;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     let host = Host::new(1, 8 * MIB);
     let (drives, _) = host.open();
-    let file = fs::File::open(host.file(0)).unwrap();
-    if rustix::fs::fstatfs(&file).unwrap().f_type != 0xEF53 {
-        return eprintln!("Skipped: other file systems than ext4 are spared only when they are nearly full.");
-    }
-    let mut least_bytes = u64::MAX;
-
+    drives.inject(None, fault);
+    let (file, is_seen) = (fs::File::open(host.file(0)).unwrap(), AtomicBool::new(false));
     std::thread::scope(|scope| {
         let churn = scope.spawn(|| {
-            for item in items(0..50, 256 * KIB) {
+            for item in items(0..erasures, 256 * KIB).into_iter().take_while(|_| !is_seen.load(Relaxed)) {
                 write(&drives, &[item]).unwrap();
                 remove(&drives, &[item]);
                 drives.erase_removed().unwrap();
             }
         });
         while !churn.is_finished() {
-            least_bytes = least_bytes.min(file.metadata().unwrap().blocks() * 512);
+            let now = file.metadata().unwrap();
+            is_seen.fetch_or(now.blocks() * 512 < now.len(), Relaxed);
         }
     });
+    drop(drives);
+    assert!(host.is_all_zeros());
+    is_seen.into_inner()
+}
 
-    assert!(least_bytes >= file.metadata().unwrap().len(), "only {least_bytes} bytes were allocated");
+#[test]
+fn an_erasure_gives_none_of_the_files_space_to_a_crowded_file_system_even_for_a_moment() {
+    assert!(!has_a_hole_during(50, Some(Fault::Crowded)));
+}
+
+#[test]
+fn an_erasure_gives_its_blocks_back_to_a_file_system_with_room_so_that_the_drive_can_discard_them() {
+    assert!(has_a_hole_during(20_000, None));
 }
