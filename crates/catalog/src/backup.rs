@@ -153,8 +153,10 @@ impl Catalog {
 
         let unchanged = Compare::modified_at(key.clone(), before.map_or(0, |record| record.mod_revision));
         let clear = self.keys.contents().map(Op::delete_prefix);
-        // A node that came too early has founded that cluster, and must be let into this one.
-        let note = discarded.map(|id| Op::put(self.keys.discarded(id), Bytes::new()));
+        // If it has never served, a node that came too early has founded that cluster, and must be let into this one.
+        let shards = self.transact(vec![Op::get_prefix(self.keys.shards())]).await?.records;
+        let note =
+            discarded.filter(|_| shards.is_empty()).map(|id| Op::put(self.keys.discarded(id), Bytes::new()));
         self.submit(Txn::when(
             [unchanged],
             clear.into_iter().chain(note).chain([Op::put(key.clone(), marker.clone())]),

@@ -59,7 +59,7 @@ impl Keys {
             .map(|part| self.key(format_args!("{part}/")))
     }
 
-    /// It is there once a restore has replaced the cluster `id`, and outlasts later restores.
+    /// It is there once a restore has replaced the cluster `id` before that had any shard, and outlasts later restores.
     pub(crate) fn discarded(&self, id: tensorkeel_core::ClusterId) -> Bytes {
         self.key(format_args!("discarded/{:016x}", id.0))
     }
@@ -83,6 +83,10 @@ impl Keys {
 
     pub(crate) fn member(&self, node: NodeKey) -> Bytes {
         self.key(format_args!("map/m/{:016x}", node.0))
+    }
+
+    pub(crate) fn shards(&self) -> Bytes {
+        self.key(format_args!("map/s/"))
     }
 
     pub(crate) fn shard(&self, shard: ShardId) -> Bytes {

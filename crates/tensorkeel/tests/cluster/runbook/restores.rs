@@ -257,6 +257,19 @@ async fn a_new_node_that_came_before_the_restore_joins_the_restored_cluster() ->
     until_whole_on_two_disks(&cluster, "1").await
 }
 
+#[tokio::test]
+async fn no_node_joins_the_backup_of_another_cluster_that_has_replaced_its_own() -> Result<()> {
+    let (cluster, other) = (Fixture::start(2).await?, Fixture::start(2).await?);
+    let (own, foreign) = (back_up(&cluster).await?, back_up(&other).await?);
+    let _ports = stop_nodes(&cluster, 0..2).await?;
+
+    succeed(&cluster, &["metadata", "restore", &foreign, "--replace", "--force"]).await?;
+
+    assert!(cluster.restart(0, Disk::Same).await.is_err());
+    succeed(&cluster, &["metadata", "restore", &own, "--replace", "--force"]).await?;
+    start_nodes(&cluster, (0..2).map(|host| (host, Disk::Same))).await
+}
+
 #[test]
 fn the_runbook_names_the_socket_and_the_settings_of_the_shipped_unit() {
     let runbook = include_str!("../../../../../docs/runbook.md");
