@@ -16,7 +16,8 @@ use tensorkeel_core::{ChunkRef, Error, NodeId, SessionId};
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::state::{Session, prefix};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::directory::{Directory, News, walk};
 use crate::sessions::Sessions;
@@ -29,7 +30,12 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// While chains that are only in memory are left, a sweep rests this much longer for each.
 const PAUSE_PER_CHAIN: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// A sweep waits no longer for the next life of a home, since the lifetimes of other homes would end late.
+const USE_TIMEOUT: Duration = Duration::from_millis(500);
 const AT_ONCE: usize = 8;
+
+/// The restarted homes that have left a question unanswered, until they answer another.
+type Silent = Rc<RefCell<BTreeSet<NodeId>>>;
 
 /// Looks after the orphans in the shards that this node owns.
 pub(crate) struct Orphans {
@@ -50,7 +56,7 @@ impl Orphans {
                 wake.notify_one();
             }
         });
-        let (mut first_seen, mut pause) = (BTreeMap::new(), longest_pause);
+        let (mut first_seen, mut pause, silent) = (BTreeMap::new(), longest_pause, Silent::default());
         loop {
             let has_changed = timeout(pause, changed.notified()).await.is_ok();
             let (mut chains, mut next_end) = (0, Duration::MAX);
@@ -78,7 +84,6 @@ impl Orphans {
             } else {
                 Duration::MAX
             });
-            let silent = RefCell::default();
             let judge = async |(id, session, since): (_, Arc<_>, Instant)| {
                 self.judge(&id, &session, since, &silent).await
             };
@@ -97,13 +102,7 @@ impl Orphans {
         orphans
     }
 
-    async fn judge(
-        &self,
-        id: &SessionId,
-        session: &Session,
-        since: Instant,
-        silent: &RefCell<BTreeSet<NodeId>>,
-    ) {
+    async fn judge(&self, id: &SessionId, session: &Session, since: Instant, silent: &Silent) {
         let has_outlived = match session.retention {
             Retention::WhileUsed(lifetime) if since.elapsed() >= lifetime => {
                 !self.may_be_used(id, session.home, lifetime, silent).await
@@ -117,22 +116,27 @@ impl Orphans {
         }
     }
 
-    /// Asks the next life of `home`, on which reads and forks make only a spare. One sweep waits once for each that is `silent`.
-    async fn may_be_used(
-        &self,
-        id: &SessionId,
-        home: NodeId,
-        lifetime: Duration,
-        silent: &RefCell<BTreeSet<NodeId>>,
-    ) -> bool {
+    /// Asks the next life of `home`, on which reads and forks make only a spare.
+    async fn may_be_used(&self, id: &SessionId, home: NodeId, lifetime: Duration, silent: &Silent) -> bool {
         let successor = self.directory.machine().topology().member(home.key).map(|member| member.id);
         let Some(successor) = successor.filter(|it| *it != home) else { return false };
         if silent.borrow().contains(&successor) {
             return true;
         }
         let order = Order::ConfirmUse(id.clone(), lifetime);
-        let answer = self.orders.give(successor, order, Instant::now() + TIMEOUT).await;
-        silent.borrow_mut().extend(answer.is_none().then_some(successor));
+        let answer = self.orders.give(successor, order, Instant::now() + USE_TIMEOUT).await;
+        if answer.is_none() && silent.borrow_mut().insert(successor) {
+            let (orders, directory, silent) = (self.orders.clone(), self.directory.clone(), silent.clone());
+            spawn_local(async move {
+                let is_dead = || directory.machine().topology().is_proved_dead(successor);
+                while !is_dead()
+                    && orders.give(successor, Order::Answer, Instant::now() + TIMEOUT).await.is_none()
+                {
+                    sleep(USE_TIMEOUT).await;
+                }
+                silent.borrow_mut().remove(&successor);
+            });
+        }
         !matches!(answer, Some(Err(Error::Miss(_))))
     }
 

@@ -219,3 +219,35 @@ async fn a_lifetime_that_ends_after_a_stop_removes_what_was_put_for_the_session(
     eventually("other blocks are found", async || Ok(found(20).await? == 1)).await?;
     eventually("its block has gone", async || Ok(found(10).await? == 0)).await
 }
+
+/// With a wait of 5 s in each sweep, these would go in two or three batches.
+#[tokio::test]
+async fn a_restarted_home_that_is_silent_holds_up_no_other_lifetime() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let mut names = Vec::new();
+    for host in [0, 1] {
+        for number in 0..12 {
+            let name = cluster.name_owned_by(2, &format!("agent-{host}-{number}")).await?;
+            cluster.caches[host].open(&name).await?.append(blocks(0..1, 64)).await?;
+            let lifetime = Duration::from_secs(if host == 0 { 10 + number } else { 9 });
+            cluster.caches[host].retain(&name, Retention::WhileUsed(lifetime)).await?;
+            names.extend((host == 0).then_some(name));
+        }
+    }
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    cluster.pause(1)?;
+
+    let mut counts = std::collections::BTreeSet::new();
+    eventually("those of host 0 have ended", async || {
+        let Ok(listed) = cluster.caches[0].sessions().await else { return Ok(false) };
+        let left =
+            listed.iter().filter(|it| names.iter().any(|name| name == it.session.name.as_str())).count();
+        counts.insert(left);
+        Ok(left == 0)
+    })
+    .await?;
+
+    assert!(counts.len() > 5, "{counts:?}");
+    Ok(())
+}
