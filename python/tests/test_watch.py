@@ -1,5 +1,6 @@
 """Following what a node holds."""
 
+import asyncio
 import contextlib
 import os
 import random
@@ -9,10 +10,13 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any, NoReturn
 
 import pytest
 import tensorkeel as tk
 from support import KIB, MIB, fresh, retried, until
+from tensorkeel import aio
+from tensorkeel.aio._loop import complete
 
 
 class Follower:
@@ -227,3 +231,23 @@ def test_changes_that_a_signal_has_interrupted_are_given_by_the_next_call(lone_n
 
     seen.update(watch.changes())
     assert len(seen) == 20
+
+
+def test_changes_that_a_signal_has_interrupted_are_given_again_in_asyncio(
+    lone_node: tk.LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def interrupted(call: Any) -> NoReturn:
+        await complete(call)
+        raise InterruptedError
+
+    async def main() -> list[bytes]:
+        watch = (await aio.connect(lone_node.socket(0))).cache("model").watch()
+        with monkeypatch.context() as patch:
+            patch.setattr("tensorkeel.aio.watch.complete", interrupted)
+            with pytest.raises(InterruptedError):
+                await watch.changes()
+        return [key for key, _ in await watch.changes()]
+
+    lone_node.connect().cache("model").put([b"key"], [b"block"])
+
+    assert asyncio.run(main()) == [b"key"]

@@ -10,4 +10,9 @@ class Watch(WatchHandle):
 
     async def changes(self, *, timeout: float | None = None) -> list[tuple[bytes, Tier | None]]:
         """See `tensorkeel.Watch.changes`."""
-        return await complete(self._native.changes(timeout))
+        call = self._native.changes(timeout)
+        try:
+            return await complete(call)
+        except BaseException:
+            call.retract()
+            raise
