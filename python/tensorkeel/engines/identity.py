@@ -100,6 +100,11 @@ def weights_since(
     return weights if is_unchanged() else None
 
 
+def file_of(repository: str, revision: str | None, name: str) -> str:
+    """The identity of one small file of a repository that has been downloaded."""
+    return digest((_downloaded(repository, revision, name) / Path(name).name).read_text())
+
+
 def processor_at(model: StrPath, revision: str | None = None) -> str:
     """The identity of the files that say how a model's pictures and sounds are prepared, if it has any."""
     try:

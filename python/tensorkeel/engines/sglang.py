@@ -262,6 +262,15 @@ def _loaded(path: str, revision: str | None = None, config: str = "config.json")
     return identity.weights_since(before, path, revision, config)
 
 
+def _config_file(model: Any) -> str | None:
+    """The identity of the file that was read in place of the model's configuration, if any was."""
+    if not (file := sglang_plugin.config_file(model)):
+        return ""
+    if sglang_plugin.is_in_repository(model):
+        return identity.file_of(model.model_path, model.revision, model.decrypted_config_file.strip())
+    return _loaded(file)
+
+
 def _adapters() -> dict[str, str | None]:
     """The LoRA adapters of the command line, which keys know only by name and path."""
     lora = get_lora()
@@ -293,7 +302,7 @@ def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str |
         )
     weights, adapters = weights or _loaded(model.model_path, model.revision), _adapters()
     scales = _loaded(model.quantization_param_path) if model.quantization_param_path else ""
-    settings = _loaded(file) if (file := sglang_plugin.config_file(model)) else ""
+    settings = _config_file(model)
     if weights is None or None in (scales, settings, *adapters.values()):
         return None
     # Where all ranks have the same cache, one writes and all read.

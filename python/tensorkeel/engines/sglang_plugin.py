@@ -36,6 +36,11 @@ def config_file(model: Any) -> str:
     return name and os.path.join(model.model_path, name)
 
 
+def is_in_repository(model: Any) -> bool:
+    """Whether that file is named within a repository, where nothing changes under one commit."""
+    return not os.path.isabs(model.decrypted_config_file.strip()) and not os.path.exists(model.model_path)
+
+
 def _before_load(*_: Any, **__: Any) -> None:
     from sglang.srt.runtime_context import get_lora, get_model
 
@@ -43,7 +48,7 @@ def _before_load(*_: Any, **__: Any) -> None:
     process.stamps[model.model_path] = identity.stamp(model.model_path, model.revision)
     if scales := model.quantization_param_path:
         process.stamps[scales] = identity.stamp(scales)
-    if file := config_file(model):
+    if (file := config_file(model)) and not is_in_repository(model):
         process.stamps[file] = identity.stamp(file)
     for adapter in lora.lora_paths if lora.enable_lora else ():
         process.stamps[adapter.lora_path] = identity.stamp(adapter.lora_path, config="adapter_config.json")
