@@ -74,6 +74,8 @@ struct State {
     arrivals: BTreeSet<Stripe>,
     /// Those that an earlier life has left.
     found: BTreeSet<Stripe>,
+    /// Those of them in which it has left whole chunks, until a round has seen a second copy of each.
+    uncopied: BTreeSet<Stripe>,
 }
 
 /// While this lives, no other holder erases one of these fragments on the grounds that it is here.
@@ -249,6 +251,16 @@ impl Holder {
     /// The stripes that were found on the drives. It gives them once.
     pub(super) fn take_found(&self) -> BTreeSet<Stripe> {
         std::mem::take(&mut self.state.lock().found)
+    }
+
+    /// Whether an earlier life may have written chunks that no other holder has.
+    pub(super) fn may_owe_copies(&self) -> bool {
+        !self.state.lock().uncopied.is_empty()
+    }
+
+    /// A round has seen that other holders have copies of the whole chunks of `stripe` that are here.
+    pub(super) fn note_copied(&self, stripe: Stripe) {
+        self.state.lock().uncopied.remove(&stripe);
     }
 
     /// It blocks.
@@ -510,6 +522,7 @@ impl State {
                     let id = FragmentId { chunk: id.chunk, fragment };
                     self.references.found(Stored { id, stripe, bytes }, &reference);
                     self.found.insert(stripe);
+                    self.uncopied.extend((id.fragment.needed() == 1).then_some(stripe));
                 }
                 (Some(Label::Note(session, uses)), ..) if self.recover_note(&session, &uses) => {
                     let notes = self.notes.entry(session).or_default();

@@ -73,6 +73,8 @@ const CLOSE_TIME: Duration = Duration::from_secs(2);
 pub(crate) struct Disks {
     /// `None` if it has no drives, in which case it writes nothing.
     stripe: Option<Stripe>,
+    /// Whether a chunk is meant to outlast a host.
+    has_parity: bool,
     /// A quota of memory allows this many times as much on the drives.
     quota_factor: f64,
     is_closing: Cell<bool>,
@@ -118,6 +120,7 @@ impl Disks {
         let forks = Forks::new(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
+            has_parity: layout.has_parity(),
             quota_factor: own.map_or(0.0, |own| own.capacity_bytes as f64 / config.memory_bytes as f64),
             is_closing: Cell::new(false),
             holder: holder.clone(),
@@ -345,7 +348,7 @@ impl Disks {
             // That member may yet refuse what is being flushed.
             drop(timeout_at(deadline, self.writer.settled()).await);
         }
-        if !self.writer.has_left_out_parity() {
+        if !(self.writer.has_left_out_parity() || self.has_parity && self.holder.may_owe_copies()) {
             return;
         }
         let may_wait = || !self.handover.is_under_way.get() && Instant::now() < deadline;

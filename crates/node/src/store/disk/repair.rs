@@ -78,6 +78,8 @@ pub(super) struct Handover {
 struct Round {
     due: BTreeMap<Stripe, Due>,
     unfinished: RefCell<BTreeSet<Stripe>>,
+    /// Those with a whole chunk here that had no second copy when it was looked at.
+    uncopied: RefCell<BTreeSet<Stripe>>,
     /// The members that take nothing for which they may not evict.
     full: RefCell<BTreeSet<NodeId>>,
     /// Those that do so for one namespace.
@@ -162,6 +164,9 @@ impl Repair {
         for (stripe, due) in round.due.iter().filter(|(it, _)| !has_seen_all || unfinished.contains(it)) {
             self.rounds.again(*stripe, *due);
         }
+        for stripe in round.due.keys().filter(|it| has_seen_all && !round.uncopied.borrow().contains(it)) {
+            self.holder.note_copied(*stripe);
+        }
         if let written @ 1.. = round.written.get() {
             info!(written, took = ?began.elapsed(), "has moved fragments, or made lost ones again");
         }
@@ -234,6 +239,12 @@ impl Repair {
         let puts = self.listed(session, |stripe| round.due.contains_key(&stripe)).await;
         // Nearly always the first few members have it all, and no other needs to be asked.
         let surveyed = self.survey(puts, Goal::Whole, false).await.into_iter();
+        let is_alone =
+            |it: &&Surveyed| it.put.stored.id.fragment.needed() == 1 && it.locations.surplus() < Some(1);
+        round
+            .uncopied
+            .borrow_mut()
+            .extend(surveyed.as_slice().iter().filter(is_alone).map(|it| it.put.stored.stripe));
         let mut puts =
             Vec::from_iter(surveyed.filter(|it| self.step(it, round).0 != Step::Stay).map(|it| it.put));
         for _ in 0..MAX_STEPS {

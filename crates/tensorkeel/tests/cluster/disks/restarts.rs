@@ -57,6 +57,21 @@ async fn one_of_two_hosts_also_copies_what_it_is_still_writing_when_it_is_stoppe
     Ok(())
 }
 
+#[tokio::test]
+async fn one_of_two_hosts_still_waits_for_the_other_s_copies_after_its_own_restart() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(2) }).await?;
+    cluster.terminate(1).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    cluster.wait_ready().await?;
+
+    cluster.terminate(0).await?;
+
+    assert_eq!(fragments(&cluster, [1]).await?, [3]);
+    Ok(())
+}
+
 /// Host 1 was paused while host 0 wrote one chunk. Three more have been written since it went on.
 async fn after_a_failed_write() -> Result<Fixture> {
     let cluster = start(with_disks(2)).await?;
