@@ -4,8 +4,10 @@
 //! session, as of a stamp that is not older than the reference, or when it is evicted. Nobody tells a holder of a
 //! free: it asks about all of its sessions in turn, so nothing leaks whatever it has missed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, ChunkRef, Namespace, SessionId, Stamp, Stripe};
@@ -25,8 +27,16 @@ pub struct References {
     stripes: BTreeMap<Stripe, u32>,
     /// The sessions that were found on disk, and about which the directory has yet to answer.
     unconfirmed: BTreeSet<SessionId>,
+    /// When fragments were last read, or shared with one more session. They may belong to several, so none is renewed.
+    read: BTreeMap<FragmentId, Age>,
+    /// The latest age that an earlier life has written down.
+    inherited_age: Age,
     released: Released,
 }
+
+/// For how long a holder had been running, in all of its lives together. It orders uses across restarts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Age(Duration);
 
 /// A session's use of a chunk.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -74,7 +84,7 @@ pub struct Released {
 struct Referrer {
     /// In the order of their positions.
     uses: Vec<Use>,
-    used: Time,
+    used: Age,
     activity: Option<u64>,
     /// The directory has said whether it is pinned.
     is_judged: bool,
@@ -115,8 +125,16 @@ impl Reference {
 impl References {
     /// `stored` has been written for `reference`, or was there already. Returns whether the reference is new.
     pub fn add(&mut self, now: Time, stored: Stored, reference: &Reference) -> bool {
+        // A repair that brings another fragment of the same chunk is no use of it.
+        let (is_repair, now) = (self.refers_to(stored.id.chunk, reference), self.age(now));
         let (held, is_new) = self.insert(stored, reference);
         held.is_confirmed |= is_new;
+        if is_repair {
+            return is_new;
+        }
+        if held.uses > 1 {
+            self.read.insert(stored.id, now);
+        }
         // The append that has brought it must not count once more, whenever the directory is next asked.
         let renew = |referrer: &mut Referrer| (referrer.used, referrer.activity) = (now, None);
         self.sessions.get_mut(&reference.session).filter(|_| is_new).map(renew).is_some()
@@ -126,6 +144,29 @@ impl References {
     pub fn found(&mut self, stored: Stored, reference: &Reference) {
         self.insert(stored, reference).0.is_confirmed |= !Safeguard::ConfirmFoundFragments.is_on();
         self.unconfirmed.insert(reference.session.clone());
+    }
+
+    /// An earlier life has seen `session` in use at `age`.
+    pub fn recall(&mut self, session: &SessionId, age: Age) {
+        self.inherited_age = self.inherited_age.max(age);
+        self.sessions.get_mut(session).into_iter().for_each(|it| it.used = it.used.max(age));
+    }
+
+    /// The holder's age at `now`.
+    pub fn age(&self, now: Time) -> Age {
+        Age(self.inherited_age.0.saturating_add(now.0))
+    }
+
+    /// When each session was last used, or its tail read.
+    pub fn ages(&self) -> impl Iterator<Item = (&SessionId, Age)> {
+        self.sessions.iter().map(|(id, referrer)| (id, self.tail_age(referrer)))
+    }
+
+    /// Somebody is reading `chunks` from the drives, though perhaps not the fragments that are here.
+    pub fn renew(&mut self, now: Time, chunks: &[ChunkId]) {
+        let now = self.age(now);
+        let here = chunks.iter().flat_map(|chunk| self.of_chunk(*chunk)).map(|(id, _)| (*id, now));
+        self.read.extend(Vec::from_iter(here));
     }
 
     /// The fragments of `chunk` that are here, whether or not they count yet.
@@ -198,6 +239,7 @@ impl References {
 
     /// Takes the directory's word on `session`, from a state that may be old.
     pub fn judge(&mut self, now: Time, session: &SessionId, as_of: Stamp, listing: Option<Listing>) {
+        let now = self.age(now);
         let Some(referrer) = self.sessions.get_mut(session) else { return };
         let is_too_old = |used: &Use| as_of < used.stamp && Safeguard::SweepsHeedStamps.is_on();
         let is_listed = |used: &Use| listing.is_some_and(|it| it.chunks.contains(&used.id.chunk));
@@ -236,19 +278,20 @@ impl References {
                 && !self.unconfirmed.contains(*id)
                 && within.is_none_or(|namespace| id.namespace == *namespace && referrer.is_judged)
         });
-        let mut order: Vec<_> = evictable.map(|(id, referrer)| (referrer.used, id.clone())).collect();
-        order.sort_unstable();
+        let mut order: BinaryHeap<_> = evictable.map(|(id, it)| Reverse((it.used, id.clone()))).collect();
         let mut released = 0;
-        for (_, session) in order {
+        while released < bytes
+            && let Some(Reverse((turn, session))) = order.pop()
+        {
             while released < bytes
+                && self.sessions.get(&session).is_some_and(|referrer| self.tail_age(referrer) <= turn)
                 && let Some(last) = self.sessions.get_mut(&session).and_then(|referrer| referrer.uses.pop())
             {
                 released += self.release(&session.namespace, last.id);
             }
             self.forget_if_empty(&session);
-            if released >= bytes {
-                break;
-            }
+            // What is left has been read since, and has a later turn.
+            order.extend(self.sessions.get(&session).map(|it| Reverse((self.tail_age(it), session))));
         }
         released
     }
@@ -269,6 +312,17 @@ impl References {
     /// What has been released since this was last called.
     pub fn take_released(&mut self) -> Released {
         std::mem::take(&mut self.released)
+    }
+
+    fn tail_age(&self, referrer: &Referrer) -> Age {
+        let read = referrer.uses.last().and_then(|last| self.read.get(&last.id));
+        read.map_or(referrer.used, |read| referrer.used.max(*read))
+    }
+
+    fn refers_to(&self, chunk: ChunkId, Reference { session, position, .. }: &Reference) -> bool {
+        let uses = self.sessions.get(session).map_or(&[][..], |referrer| &referrer.uses);
+        let from = &uses[uses.partition_point(|used| used.position < *position)..];
+        from.iter().take_while(|used| used.position == *position).any(|used| used.id.chunk == chunk)
     }
 
     fn of_chunk(&self, chunk: ChunkId) -> impl Iterator<Item = (&FragmentId, &Held)> {
@@ -322,6 +376,7 @@ impl References {
         self.stripes.entry(held.stripe).and_modify(|count| *count -= 1);
         self.stripes.retain(|_, count| *count > 0);
         self.fragments.remove(&id);
+        self.read.remove(&id);
         self.released.fragments.push(id);
         // A chunk's id covers its namespace, so every session that refers to it has the same.
         if let Some(total) = self.namespaces.get_mut(namespace) {

@@ -494,6 +494,38 @@ mod holders {
     }
 
     #[test]
+    fn a_read_or_a_fork_renews_its_chunks_and_not_the_rest_of_the_sessions_that_have_them() {
+        for is_fork in [false, true] {
+            let mut references = References::default();
+            (0..2).for_each(|n| _ = references.add(at(0.0), stored(n), &reference("prompt", 1, n)));
+            references.add(at(1.0), stored(2), &reference("idle", 1, 0));
+
+            if is_fork {
+                references.add(at(2.0), stored(0), &reference("child", 1, 0));
+                judge(&mut references, 2.0, "child", 2, None);
+            } else {
+                references.renew(at(2.0), &[stored(0).id.chunk]);
+            }
+
+            references.add(at(3.0), stored(3), &reference("new", 1, 0));
+            let left = [(); 3].map(|()| (references.evict(1, None), shown(&references)).1);
+            assert_eq!(left, [vec![0, 2, 3], vec![0, 3], vec![3]]);
+        }
+    }
+
+    #[test]
+    fn a_chunk_that_is_cut_anew_does_not_renew_its_session() {
+        let mut references = References::default();
+        references.add(at(0.0), stored(0), &reference("old", 1, 0));
+        references.add(at(1.0), stored(1), &reference("recent", 1, 0));
+
+        let id = FragmentId { fragment: Fragment::FIRST, ..stored(0).id };
+        assert!(references.add(at(2.0), Stored { id, ..stored(0) }, &reference("old", 1, 0)));
+
+        assert_eq!((references.evict(20, None), shown(&references)), (20, vec![1]));
+    }
+
+    #[test]
     fn the_least_recently_used_session_goes_from_its_tail_and_a_pinned_one_stays() {
         let mut references = References::default();
         for (name, first) in [("pinned", 0), ("used elsewhere", 2), ("idle", 4), ("new", 6)] {

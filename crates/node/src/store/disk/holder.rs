@@ -4,6 +4,7 @@
 //!
 //! A fragment's label names the session for which it was written. Those that refer to it later are written down in
 //! *notes*, which are records with nothing but a label, so that a fork outlives its parent across a restart too.
+//! Each label has the holder's [`Age`], and a stop writes down when each session was last used, so the order of eviction outlasts it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
@@ -14,10 +15,10 @@ use std::{io, thread};
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, Digest, Namespace, SessionId, Stamp, Stripe, frame};
+use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Stamp, Stripe, frame};
 use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, References, Stored};
+use tensorkeel_protocol::disk::{Age, FragmentId, Holdings, Reference, References, Stored};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::{error, info, warn};
@@ -86,6 +87,8 @@ enum Label {
     Fragment(Stripe, Reference),
     /// Each with the stamp and the position of a [`Reference`].
     Note(SessionId, Vec<(FragmentId, Stamp, u32)>),
+    /// When sessions were last used, by their [hashes](SessionId::hash_key). It is removed once it has been read.
+    Ages(Vec<(KeyId, Age)>),
 }
 
 impl Holder {
@@ -296,7 +299,8 @@ impl Holder {
         if drives.hung_drives() > 0 && puts.iter().any(|put| drives.is_stuck(record_id(put.stored.id))) {
             return Err(Refusal::Unable);
         }
-        let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode();
+        let age = self.age();
+        let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode(age);
         let (labels, ids) =
             (Vec::from_iter(puts.iter().map(label)), puts.iter().map(|it| record_id(it.stored.id)));
         let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
@@ -360,10 +364,11 @@ impl Holder {
     pub(super) fn write_notes(&self) {
         let Some(drives) = self.drives() else { return };
         let (unnoted, mut notes) = (std::mem::take(&mut self.state.lock().unnoted), Vec::new());
+        let age = self.age();
         for (session, uses) in &unnoted {
             for uses in uses.chunks(MAX_NOTE_USES) {
-                let label = Label::Note(session.clone(), uses.into()).encode();
-                notes.push((session, RecordId { chunk: ChunkId(Digest::of(&label)), fragment: NOTE }, label));
+                let label = Label::Note(session.clone(), uses.into()).encode(age);
+                notes.push((session, note_id(&label), label));
             }
         }
         let records = notes.iter().map(|(_, id, label)| Record { id: *id, label, parts: &[] });
@@ -384,6 +389,21 @@ impl Holder {
         if let Some(Err(error)) = self.drives().map(Drives::erase_removed) {
             warn!(%error, "cannot erase what was freed");
         }
+        self.write_ages();
+    }
+
+    /// It blocks, and evicts nothing. Without them the next life goes by when each session was last written.
+    fn write_ages(&self) {
+        let Some(drives) = self.drives() else { return };
+        let ages = self.look(|it| Vec::from_iter(it.ages().map(|(session, age)| (session.hash_key(), age))));
+        let labels =
+            Vec::from_iter(ages.chunks(MAX_NOTE_USES).map(|it| Label::Ages(it.into()).encode(self.age())));
+        let records = labels.iter().map(|label| Record { id: note_id(label), label, parts: &[] });
+        _ = drives.write(&Vec::from_iter(records));
+    }
+
+    fn age(&self) -> Age {
+        self.look(|references| references.age(self.clock.now()))
     }
 
     /// Brings files that are longer than their share a little closer to it, and returns whether to go on at once. It blocks.
@@ -515,21 +535,33 @@ impl Drop for Leaving<'_> {
 
 impl State {
     fn recover(&mut self, drives: &Drives, found: &[Found]) {
-        let mut useless = Vec::new();
+        let (mut useless, mut ages) = (Vec::new(), HashMap::<KeyId, Age>::default());
         for &(id, ref label) in found {
             match (Label::decode(label), id.fragment.try_into(), drives.len_of(id)) {
-                (Some(Label::Fragment(stripe, reference)), Ok(fragment), Some(bytes)) => {
+                (Some((Label::Fragment(stripe, reference), age)), Ok(fragment), Some(bytes)) => {
                     let id = FragmentId { chunk: id.chunk, fragment };
                     self.references.found(Stored { id, stripe, bytes }, &reference);
+                    self.references.recall(&reference.session, age);
                     self.found.insert(stripe);
                     self.uncopied.extend((id.fragment.needed() == 1).then_some(stripe));
                 }
-                (Some(Label::Note(session, uses)), ..) if self.recover_note(&session, &uses) => {
+                (Some((Label::Note(session, uses), age)), ..) if self.recover_note(&session, &uses) => {
+                    self.references.recall(&session, age);
                     let notes = self.notes.entry(session).or_default();
                     notes.extend(Some(id).filter(|id| !notes.contains(id)));
                 }
-                (Some(Label::Note(..)), ..) if drives.late_drives() > 0 => {}
+                (Some((Label::Note(..), _)), ..) if drives.late_drives() > 0 => {}
+                (Some((Label::Ages(some), _)), ..) => {
+                    ages.extend(some);
+                    useless.push(id);
+                }
                 _ => useless.push(id),
+            }
+        }
+        if !ages.is_empty() {
+            let with_age = |session: &SessionId| Some((session.clone(), *ages.get(&session.hash_key())?));
+            for (session, age) in Vec::from_iter(self.references.sessions(None).filter_map(with_age)) {
+                self.references.recall(&session, age);
             }
         }
         drives.remove(&useless);
@@ -558,15 +590,20 @@ impl State {
 }
 
 impl Label {
-    fn encode(&self) -> Vec<u8> {
+    fn encode(&self, age: Age) -> Vec<u8> {
         let mut bytes = Vec::new();
-        frame::encode(self, &mut bytes);
+        frame::encode(&(self, age), &mut bytes);
         bytes.split_off(frame::HEADER_BYTES)
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        frame::decode(bytes).ok()
+    /// Those of earlier builds have no age.
+    fn decode(bytes: &[u8]) -> Option<(Self, Age)> {
+        frame::decode(bytes).or_else(|_| frame::decode(bytes).map(|label| (label, Age::default()))).ok()
     }
+}
+
+fn note_id(label: &[u8]) -> RecordId {
+    RecordId { chunk: ChunkId(Digest::of(label)), fragment: NOTE }
 }
 
 fn record_id(FragmentId { chunk, fragment }: FragmentId) -> RecordId {
@@ -580,7 +617,7 @@ mod tests {
 
     use tensorkeel_core::{Name, NodeKey};
     use tensorkeel_disk::Fault;
-    use tensorkeel_protocol::disk::{Layout, stripe_of};
+    use tensorkeel_protocol::disk::{Layout, Listing, stripe_of};
 
     use super::*;
 
@@ -706,6 +743,36 @@ mod tests {
         let (_dir, holder) = holder_of(&pinned);
 
         assert_eq!(holder.change(|references| references.evict(u64::MAX, None)), 0);
+    }
+
+    #[test]
+    fn a_holder_that_has_crashed_evicts_the_older_session_whatever_its_name() {
+        let mut puts = [put("a", 0), put("b", 1), put("c", 2)];
+        puts.sort_by_key(|it| it.reference.session.clone());
+        let [new, recent, old] = puts;
+        let (dir, holder) = holder_of(&old);
+        assert!(takes_over(&holder, &recent));
+        // Its files are copied as they are, without a stop.
+        let copy = tempfile::tempdir_in(dir.path()).unwrap();
+        fs::create_dir(copy.path().join("tensorkeel-cache")).unwrap();
+        for file in fs::read_dir(dir.path().join("tensorkeel-cache")).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), copy.path().join("tensorkeel-cache").join(file.file_name())).unwrap();
+        }
+
+        let dirs = vec![copy.path().into()];
+        let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _] };
+        let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+        assert!(takes_over(&holder, &new));
+
+        for Put { stored, reference, .. } in [&old, &recent] {
+            let listing = Listing { chunks: &[stored.id.chunk].into(), activity: 0, is_pinned: false };
+            holder.change(|it| it.judge(Time::default(), &reference.session, reference.stamp, Some(listing)));
+        }
+        for put in [old, recent, new] {
+            assert!(
+                holder.change(|it| it.has(put.stored.id) && it.evict(1, None) > 0 && !it.has(put.stored.id))
+            );
+        }
     }
 
     #[test]

@@ -57,6 +57,8 @@ pub(super) struct Pong {
 pub(super) enum Scope<'a> {
     /// Every member if need be, since a chunk that is not found is missed or given up.
     Everywhere,
+    /// The same, to read the chunks. Every holder that is asked counts that as a use, also that of the parity.
+    Reading,
     /// The stripe's members.
     Near,
     /// The same, to say that the session of the references has been pinned.
@@ -96,8 +98,12 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate { search, chunks, references, is_leaving, is_pinned } => {
-                let holdings = holder.locate(&chunks[..chunks.len().min(MAX_ITEMS)], &references, is_leaving);
+            Message::Locate { search, chunks, references, is_leaving, is_pinned, is_read } => {
+                let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
+                let holdings = holder.locate(chunks, &references, is_leaving);
+                if is_read {
+                    holder.change(|it| it.renew(clock.now(), chunks));
+                }
                 if let Some(pinned) = references.first().filter(|_| is_pinned) {
                     holder.change(|it| it.pin(&pinned.session));
                 }
@@ -153,7 +159,8 @@ impl Locator {
                 let chunks = indices.iter().map(|&index| chunks[index].id).collect();
                 let begun = self.clock.now();
                 let search = self.search(stripe, chunks, references, goal, scope).await;
-                let is_patient = goal == Goal::Readable && matches!(scope, Scope::Everywhere);
+                let is_patient =
+                    goal == Goal::Readable && matches!(scope, Scope::Everywhere | Scope::Reading);
                 if !is_patient || !search.missing_members().any(|node| self.was_late(begun, node)) {
                     return (indices.to_vec(), search);
                 }
@@ -181,11 +188,11 @@ impl Locator {
 
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let (chunks, references, is_leaving, is_pinned) = Default::default();
+        let (chunks, references, is_leaving, is_pinned, is_read) = Default::default();
         self.links.send(
             node,
             Channel::Fragments,
-            &Message::Locate { search: PING, chunks, references, is_leaving, is_pinned },
+            &Message::Locate { search: PING, chunks, references, is_leaving, is_pinned, is_read },
         );
     }
 
@@ -211,7 +218,9 @@ impl Locator {
             |node: NodeId| topology.member(node.key).is_some_and(|it| it.draining && !it.stopping);
         let search = Search::new(goal, layout, nodes, chunks).with_drained(is_drained);
         match scope {
-            Scope::Everywhere => search.and_beyond(members_beyond(topology, stripe).map(|it| it.id)),
+            Scope::Everywhere | Scope::Reading => {
+                search.and_beyond(members_beyond(topology, stripe).map(|it| it.id))
+            }
             _ => search,
         }
     }
@@ -234,9 +243,9 @@ impl Locator {
         let _close = Close(self, id);
         let mut search = self.begin(stripe, chunks.len(), goal, scope);
         let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
-        let is_pinned = matches!(scope, Scope::Pinning);
+        let (is_pinned, is_read) = (matches!(scope, Scope::Pinning), matches!(scope, Scope::Reading));
         let (question, mut next_tick) = (
-            Message::Locate { search: id, chunks, references, is_leaving, is_pinned },
+            Message::Locate { search: id, chunks, references, is_leaving, is_pinned, is_read },
             Instant::now() + TICK,
         );
         loop {

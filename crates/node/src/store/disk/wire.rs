@@ -23,6 +23,8 @@ pub(super) enum Message {
         is_leaving: bool,
         /// The session of the references has just been pinned.
         is_pinned: bool,
+        /// The asker is about to read the chunks, which counts as a use.
+        is_read: bool,
     },
     Located {
         search: u64,

@@ -86,6 +86,33 @@ async fn a_full_disk_spares_a_chain_that_another_host_has_just_read() -> Result<
 }
 
 #[tokio::test]
+async fn a_full_disk_spares_a_session_that_has_been_read_from_it_even_before_a_stop() -> Result<()> {
+    for (prompt, idle, stops) in [("a", "b", false), ("a", "b", true), ("b", "a", true)] {
+        let cluster = start(ClusterOptions { disk_bytes: 10 << 20, ..with_disks(1) }).await?;
+        append(&cluster, 0, prompt, 0..2).await?;
+        append(&cluster, 0, idle, 2..6).await?;
+        let restart = async || {
+            cluster.stop().await?;
+            cluster.start_again().await?;
+            cluster.wait_ready().await?;
+            swept(&cluster).await
+        };
+        restart().await?;
+
+        assert_eq!(read(&cluster, 0, prompt).await?, [0, 1]);
+        if stops {
+            restart().await?;
+        }
+
+        append(&cluster, 0, "new", 6..11).await?;
+
+        push_out(&cluster, 0).await?;
+        assert_eq!([read(&cluster, 0, prompt).await?, read(&cluster, 0, idle).await?], [[0, 1], [2, 3]]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn chains_that_are_only_on_disk_stay_listed_when_a_host_is_lost_with_its_drives() -> Result<()> {
     let cluster =
         start(ClusterOptions { node_args: vec!["--forget-lost-after=500ms".into()], ..with_disks(5) })
