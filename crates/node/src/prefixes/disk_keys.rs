@@ -39,8 +39,7 @@ const REST_PER_READ: u32 = 4;
 /// A batch may have waited for hosts that start late, and that is no work.
 const MAX_REST: Duration = Duration::from_secs(2);
 /// What cannot be read is tried again after each of these. They begin anew whenever the members change.
-const RETRY_PAUSES: [Duration; 4] =
-    [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(30), Duration::from_secs(120)];
+const RETRY_PAUSES_S: [u64; 7] = [2, 8, 30, 30, 30, 30, 30];
 
 /// This node's part as the owner of shards.
 pub(super) struct DiskKeys {
@@ -188,7 +187,9 @@ impl DiskKeys {
     async fn retry_unread(self: Rc<Self>) {
         loop {
             self.should_retry.notified().await;
-            for (attempt, pause) in RETRY_PAUSES.into_iter().enumerate() {
+            let mut may_return = false;
+            for attempt in 0.. {
+                let Some(pause) = retry_pause(attempt, may_return) else { break };
                 if attempt == 0 {
                     sleep(pause).await;
                 } else if timeout(pause, self.should_retry.notified()).await.is_ok() {
@@ -199,9 +200,21 @@ impl DiskKeys {
                     break;
                 }
                 let chunks = self.still_unread().await;
+                let listed = Vec::from_iter(chunks.iter().map(|(.., chunk)| *chunk));
                 self.read(|_, _| true, chunks.into_iter()).await;
+                may_return = attempt + 1 >= RETRY_PAUSES_S.len() && self.may_return(&listed).await;
             }
         }
+    }
+
+    /// Whether any of `chunks` may lie on a drive that hangs, or with a holder that is away.
+    async fn may_return(&self, chunks: &[ChunkRef]) -> bool {
+        for batch in chunks.chunks(CHUNKS_AT_ONCE) {
+            if self.store.disks().may_have_any(batch).await {
+                return true;
+            }
+        }
+        false
     }
 
     /// The chunks that could not be read. It forgets those that its shards no longer list.
@@ -264,4 +277,22 @@ fn on_disk((id, chain): &(SessionId, Arc<Session>)) -> impl Iterator<Item = List
     let first = id.as_chain().map_or(0, |head| first_own(&id.namespace, head, chain.chunks.iter()));
     let own = chain.chunks.iter().enumerate().skip(first);
     own.filter(|(_, chunk)| chunk.stripe.is_some()).map(|(index, chunk)| (id.clone(), index, *chunk))
+}
+
+/// The last pause is repeated while the chunks `may_return`, since a drive that answers again changes no member.
+fn retry_pause(attempt: usize, may_return: bool) -> Option<Duration> {
+    let last = RETRY_PAUSES_S.last().filter(|_| may_return);
+    RETRY_PAUSES_S.get(attempt).or(last).copied().map(Duration::from_secs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unread_chunks_are_tried_for_as_long_as_they_may_return() {
+        let total =
+            |may_return| (0..1000).map_while(|it| retry_pause(it, may_return)).sum::<Duration>().as_secs();
+        assert_eq!([total(false), total(true)], [160, 2 + 8 + 998 * 30]);
+    }
 }
