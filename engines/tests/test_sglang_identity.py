@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import pickle
+import shutil
 import urllib.request
 from types import SimpleNamespace
 
@@ -115,7 +116,7 @@ def namespace(weights=None, **arguments):
     vars(config).update(dict.fromkeys(("tp_rank", "pp_rank", "attn_cp_rank", "dcp_rank"), 0))
     vars(config).update(dict.fromkeys(("tp_size", "pp_size", "attn_cp_size", "dcp_size"), 1))
     pool = SimpleNamespace(layout="layer_first", storage_format_tag="", size_per_token=1, page_size=32)
-    with get_context().override_server_args(model_path=str(TINY), **arguments):
+    with get_context().override_server_args(**{"model_path": str(TINY)} | arguments):
         sglang.sglang_plugin._before_load()
         return sglang._namespace(config, pool, weights, 1)
 
@@ -169,6 +170,19 @@ def test_a_configuration_from_another_file_counts_by_its_contents(tmp_path, is_r
         seen.append(namespace(decrypted_config_file=name))
 
     assert seen[0] == seen[2] not in (seen[1], namespace(), None)
+
+
+def test_a_configuration_may_be_named_within_a_repository(tmp_path, monkeypatch):
+    repository, seen = tmp_path / "models--org--tiny", []
+    (repository / "refs").mkdir(parents=True)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+    for commit, contents in zip("abc", "121", strict=True):
+        folder = shutil.copytree(TINY, repository / "snapshots" / (commit * 40))
+        (folder / "other.json").write_text(contents)
+        (repository / "refs/main").write_text(commit * 40)
+        seen.append(namespace(model_path="org/tiny", decrypted_config_file="other.json"))
+
+    assert seen[0] == seen[2] not in (seen[1], None)
 
 
 @pytest.mark.parametrize("setting", [{"forward_hooks": [{"name": "steer"}]}, {"kt_weight_path": "experts"}])
