@@ -1,10 +1,10 @@
 //! The one file in which a node's checkpoints outlast it.
 //!
-//! It is a magic line, a digest, a header and the checkpoints. Nothing here decides whether a checkpoint is current:
+//! It is a magic line, a digest, a header, the checkpoints and perhaps zeros. Nothing here decides whether a checkpoint is current:
 //! the state machine does that by its token. A file that is damaged or not this node's is as good as none.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -14,6 +14,7 @@ use tensorkeel_core::{ClusterId, Digest, NodeKey, Protocol, Protocols, frame};
 use tensorkeel_protocol::directory::Checkpoint;
 
 const MAGIC: &[u8] = b"tensorkeel directory\n";
+const PREFIX_BYTES: usize = MAGIC.len() + size_of::<Digest>();
 
 /// Where one node of one cluster keeps its checkpoints. Every method blocks.
 #[derive(Debug, Clone)]
@@ -58,18 +59,48 @@ impl CheckpointFile {
         for checkpoint in &checkpoints {
             let before = body.len();
             frame::encode(checkpoint, &mut body);
-            if (MAGIC.len() + size_of::<Digest>() + body.len()) as u64 > self.limit_bytes {
+            if (PREFIX_BYTES + body.len()) as u64 > self.limit_bytes {
                 body.truncate(before);
             } else {
                 count += 1;
             }
         }
-        let mut file = self.open_draft()?;
-        [MAGIC, &Digest::of(&body).0, &body].iter().try_for_each(|part| file.write_all(part))?;
-        file.sync_all()?;
+        match self.write_draft(&mut body) {
+            // The node stops before it has used up the last file, which still has the space.
+            Err(error)
+                if error.kind() == io::ErrorKind::StorageFull
+                    && held_bytes(&self.path) >= (PREFIX_BYTES + body.len()) as u64 =>
+            {
+                fs::rename(&self.path, self.draft())?;
+                self.write_draft(&mut body)?;
+            }
+            written => written?,
+        }
         fs::rename(self.draft(), &self.path)?;
         File::open(self.path.parent().expect("it is in the data directory"))?.sync_all()?;
         Ok(count)
+    }
+
+    /// To make the draft shorter would give its space away, so the rest is filled with zeros.
+    fn write_draft(&self, body: &mut Vec<u8>) -> io::Result<()> {
+        let mut file = self.open_draft()?;
+        body.resize(body.len().max((file.metadata()?.len() as usize).saturating_sub(PREFIX_BYTES)), 0);
+        [MAGIC, &Digest::of(body).0, body].iter().try_for_each(|part| file.write_all(part))?;
+        file.sync_all()
+    }
+
+    /// As [`Self::remove`], but the space stays with the draft for the next write. Others would take it at once.
+    pub(crate) fn recycle(&self) -> io::Result<()> {
+        if self.limit_bytes == 0 {
+            return self.remove();
+        }
+        if held_bytes(&self.path) > held_bytes(&self.draft()) {
+            fs::rename(&self.path, self.draft())?;
+        }
+        remove_if_present(&self.path)?;
+        let mut file = self.open_draft()?;
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_data()
     }
 
     /// Sets the space for the next [`Self::write`] aside, or else half of what is free. Returns whether it has all.
@@ -78,8 +109,9 @@ impl CheckpointFile {
             return Ok(true);
         }
         let file = self.open_draft()?;
-        let (system, held_bytes) = (fstatvfs(&file)?, file.metadata()?.blocks() * 512);
-        let room_bytes = system.f_bavail.saturating_mul(system.f_frsize).saturating_add(held_bytes);
+        let system = fstatvfs(&file)?;
+        let room_bytes =
+            system.f_bavail.saturating_mul(system.f_frsize).saturating_add(held_bytes(&self.draft()));
         let bytes = if room_bytes >= self.limit_bytes { self.limit_bytes } else { room_bytes / 2 };
         if bytes > 0 {
             fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
@@ -88,10 +120,8 @@ impl CheckpointFile {
     }
 
     /// Removes the file, and what a kill during a write may have left.
-    pub(crate) fn remove(&self) -> io::Result<()> {
-        let is_written = fs::metadata(self.draft()).is_ok_and(|draft| draft.len() > 0);
-        let draft = if is_written { remove_if_present(&self.draft()) } else { Ok(()) };
-        draft.and(remove_if_present(&self.path))
+    fn remove(&self) -> io::Result<()> {
+        remove_if_present(&self.draft()).and(remove_if_present(&self.path))
     }
 
     fn decode(&self, file: &[u8]) -> Result<Vec<Checkpoint>, &'static str> {
@@ -102,7 +132,7 @@ impl CheckpointFile {
             return Err(DAMAGED);
         }
         let mut frames = std::iter::from_fn(|| {
-            let next = frame::peek(body, body.len()).ok()??;
+            let next = frame::peek(body, body.len()).ok()?.filter(|it| !it.is_empty())?;
             body = &body[frame::HEADER_BYTES + next.len()..];
             Some(next)
         });
@@ -114,9 +144,10 @@ impl CheckpointFile {
         frames.map(|checkpoint| protocol.decode(checkpoint).map_err(|_| DAMAGED)).collect()
     }
 
-    /// An empty file. It keeps the space that was reserved beyond its end, unless a write has been cut short.
+    /// It keeps the space that it has, within its length and beyond.
     fn open_draft(&self) -> io::Result<File> {
-        let is_reserve = |it: fs::Metadata| it.is_file() && it.len() == 0 && it.mode() & 0o777 == 0o600;
+        let is_reserve =
+            |it: fs::Metadata| it.is_file() && it.len() <= self.limit_bytes && it.mode() & 0o777 == 0o600;
         if !fs::symlink_metadata(self.draft()).is_ok_and(is_reserve) {
             remove_if_present(&self.draft())?;
         }
@@ -128,6 +159,10 @@ impl CheckpointFile {
     fn draft(&self) -> PathBuf {
         self.path.with_extension("new")
     }
+}
+
+fn held_bytes(path: &Path) -> u64 {
+    fs::symlink_metadata(path).map_or(0, |it| it.blocks() * 512)
 }
 
 fn remove_if_present(path: &Path) -> io::Result<()> {
@@ -198,6 +233,25 @@ mod tests {
         fs::write(file.draft(), MAGIC)?;
         file.remove()?;
         assert_eq!(fs::read_dir(dir.path())?.count(), 0);
+        Ok(())
+    }
+
+    #[test]
+    fn a_used_file_keeps_its_space_for_the_next_and_nothing_of_its_contents() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME, 1 << 20);
+        assert!(file.reserve()?);
+        let reserved = File::open(file.draft())?;
+
+        for count in [300, 1, 0, 2, 301] {
+            file.write(vec![owned_by(ME); count])?;
+            assert_eq!(file.read().len(), count);
+            file.recycle()?;
+
+            let draft = fs::metadata(file.draft())?;
+            assert!(draft.ino() == reserved.metadata()?.ino() && draft.blocks() * 512 >= 1 << 20);
+            assert!(!file.path.exists() && fs::read(file.draft())?.iter().all(|byte| *byte == 0));
+        }
         Ok(())
     }
 

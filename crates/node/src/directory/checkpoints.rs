@@ -81,7 +81,7 @@ impl Checkpoints {
             sleep(REMOVAL_POLL).await;
         }
         if !self.is_saving.get()
-            && let Err(error) = self.with_file(CheckpointFile::remove).await
+            && let Err(error) = self.with_file(CheckpointFile::recycle).await
         {
             tracing::warn!(%error, "cannot remove the saved directory");
         }
