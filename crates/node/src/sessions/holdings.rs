@@ -47,6 +47,8 @@ pub(crate) struct Holdings {
     pub(super) attached: RefCell<AttachedChunks>,
     /// The sessions with lifetimes whose views have ended after they had moved away. Their homes have yet to be told.
     pub(super) viewed_after_a_move: RefCell<HashSet<SessionId>>,
+    /// The sessions of this host's earlier lives that former homes have viewed, each with when and with its lifetime.
+    pub(super) viewed_orphans: RefCell<HashMap<SessionId, (tokio::time::Instant, std::time::Duration)>>,
 }
 
 /// How many use a session, and the tickets of its turns.
@@ -104,6 +106,7 @@ impl Holdings {
             linked,
             attached,
             viewed_after_a_move: RefCell::default(),
+            viewed_orphans: RefCell::default(),
         }
     }
 

@@ -59,7 +59,15 @@ impl Sessions {
     /// Whether this node has used `session`, or has started, within the last `lifetime`.
     pub(crate) fn has_used(&self, session: &SessionId, lifetime: Duration) -> bool {
         let used = self.holdings.with_copy(session, SessionCopy::used).unwrap_or_default();
-        self.now().since(used) < lifetime || self.holdings.is_in_use(session)
+        let viewed = self.holdings.viewed_orphans.borrow().get(session).map(|(at, _)| at.elapsed());
+        self.now().since(used) < lifetime
+            || viewed.is_some_and(|it| it < lifetime)
+            || self.holdings.is_in_use(session)
+    }
+
+    /// Counts `session`, whose home was an earlier life of this node, as used here.
+    pub(crate) fn prolong_orphan(&self, session: SessionId, lifetime: Duration) {
+        self.holdings.viewed_orphans.borrow_mut().insert(session, (Instant::now(), lifetime));
     }
 
     /// The sessions with lifetimes that are in use here although they have moved away, or have been since the last call.
@@ -96,6 +104,7 @@ impl Sessions {
         loop {
             sleep(EXPIRY_INTERVAL).await;
             let (now, holdings) = (self.now(), &self.holdings);
+            holdings.viewed_orphans.borrow_mut().retain(|_, (at, lifetime)| at.elapsed() < *lifetime);
             let (mut due, mut emptied) = (Vec::new(), Vec::new());
             for (id, copy) in holdings.copies.borrow().iter() {
                 match copy.role() {

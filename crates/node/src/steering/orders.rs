@@ -9,9 +9,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::policy::Action;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig, ShardId};
 use tensorkeel_protocol::sessions::Handoff;
+use tensorkeel_protocol::state::Session;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
@@ -58,6 +60,8 @@ pub(crate) enum Order {
     ConfirmUse(SessionId, Duration),
     /// Count this session as used, since its former home still has a view of it.
     Prolong(SessionId),
+    /// The same for a session with this lifetime whose home was an earlier life of yours.
+    ProlongOrphan(SessionId, Duration),
 }
 
 impl Orders {
@@ -84,7 +88,7 @@ impl Orders {
                     // It may be moving on just now.
                     while let Ok(record) = this.sessions.peek_record(&session, deadline).await
                         && let Some(Err(Error::Moved(_))) =
-                            this.give(record.home, Order::Prolong(session.clone()), deadline).await
+                            this.report_view(&session, &record, deadline).await
                         && Instant::now() < deadline
                     {
                         sleep(POLL).await;
@@ -92,6 +96,16 @@ impl Orders {
                     reporting.borrow_mut().remove(&session);
                 });
             }
+        }
+    }
+
+    async fn report_view(&self, id: &SessionId, record: &Session, deadline: Instant) -> Option<Result<()>> {
+        let Retention::WhileUsed(lifetime) = record.retention else { return None };
+        let node = self.directory.machine().topology().member(record.home.key)?.id;
+        let has_restarted = node.incarnation > record.home.incarnation;
+        match has_restarted {
+            true => self.give(node, Order::ProlongOrphan(id.clone(), lifetime), deadline).await,
+            false => self.give(record.home, Order::Prolong(id.clone()), deadline).await,
         }
     }
 
@@ -117,6 +131,10 @@ impl Orders {
                 Err(Error::Miss(format!("{session} has not been used here")))
             }
             Order::Prolong(session) => self.sessions.prolong(&session),
+            Order::ProlongOrphan(session, lifetime) => {
+                self.sessions.prolong_orphan(session, lifetime);
+                Ok(())
+            }
             Order::Vouch(_) | Order::ConfirmUse(..) | Order::Answer => Ok(()),
         }
     }

@@ -232,7 +232,7 @@ impl<B> SessionCopy<B> {
             && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) < lifetime)
     }
 
-    /// Whether the session has a lifetime and has moved away, so that its home does not see the views that are held here.
+    /// Whether the session has a lifetime and its home has moved away or restarted, so that its home does not see the views that are held here.
     pub fn has_left_with_a_lifetime(&self) -> bool {
         self.has_been_home && self.role != Role::Home && matches!(self.retention, Retention::WhileUsed(_))
     }
@@ -348,7 +348,7 @@ impl<B> SessionCopy<B> {
             (false, false) => Role::Spare,
         };
         self.is_on_home_host = session.home.key == me.key;
-        self.has_been_home |= self.role == Role::Home;
+        self.has_been_home |= self.is_on_home_host;
         self.retention = session.retention;
         self.attached_to = session.attached_to;
         self.others_needed = session.holders.iter().any(|holder| holder.needed);

@@ -278,3 +278,29 @@ async fn a_restarted_home_that_is_silent_holds_up_no_other_lifetime() -> Result<
     assert!(counts.len() > 5, "{counts:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_view_counts_as_use_across_a_restart_and_a_move_in_either_order() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let seconds = |it| Retention::WhileUsed(Duration::from_secs(it));
+    append(&cluster, 0, "moved-first", 0..1).await?;
+    append(&cluster, 1, "moved-later", 1..2).await?;
+    let mut views = vec![cluster.caches[0].read("moved-first").await?];
+    cluster.caches[0].retain("moved-first", seconds(10)).await?;
+    cluster.caches[1].retain("moved-later", seconds(10)).await?;
+
+    cluster.caches[0].move_to("moved-first", "host-1").await?;
+    cluster.restart(1, false).await?;
+    cluster.wait_ready().await?;
+    views.push(cluster.caches[1].read("moved-later").await?);
+    cluster.caches[2].open("moved-later").await?;
+
+    let cache = &cluster.caches[3];
+    cache.open("clock").await?;
+    cache.retain("clock", seconds(13)).await?;
+    let is_freed = async |name| anyhow::Ok(matches!(cache.home(name).await, Err(Error::Miss(_))));
+    eventually("a longer lifetime has ended", async || is_freed("clock").await).await?;
+    assert_eq!([is_freed("moved-first").await?, is_freed("moved-later").await?], [false; 2]);
+    drop(views);
+    eventually("both are freed", async || Ok(cache.sessions().await?.is_empty())).await
+}
