@@ -11,7 +11,8 @@ A round never moved a session of the second kind, since its append would fail. S
 The first such standstill lasted for the second in which a round is retried. A session that is pinned only in part renews that second, up to the limit of 4 s. That would explain the long appends, but no trace has shown one.
 
 **Fix.** If a round finds nothing else to move and a peer has ample room, it moves one session that is waiting to grow, the largest. It does so only while another reservation waits, which could evict that session.
+At first it did so at once. An independent tester of the fix saw 13 of 20 appends fail that only had to wait 200 ms for a turn's view. While such a view may make room, it now waits half a second, and none of those fails.
 
-**Tests.** `one_of_the_sessions_that_all_wait_to_grow_moves_away_rather_than_be_evicted`. `a_session_that_waits_to_grow_stays_if_nothing_would_evict_it` guards the limit.
+**Tests.** `one_of_the_sessions_that_all_wait_to_grow_moves_away_rather_than_be_evicted`. `a_session_that_waits_to_grow_stays_if_nothing_would_evict_it` guards the limit, and `a_session_that_waits_to_grow_moves_only_once_a_turns_view_has_had_time_to_end` the wait.
 
 **Cost.** The append of the session that moves gets `Moved`, and its engine must open it again. The script had 139 such errors in 9,902 appends before, and 113 to 155 in 6,800 to 12,102 after.

@@ -35,6 +35,8 @@ const FRESH: Duration = Duration::from_millis(750);
 const SETTLING: Duration = Duration::from_secs(1);
 /// Meanwhile the peers are asked this often.
 const RETRY: Duration = Duration::from_millis(50);
+/// For so long a turn's view may be released, before a session moves although its append is waiting.
+const LAST_RESORT_DELAY: Duration = Duration::from_millis(500);
 const MAX_MOVES: usize = 8;
 /// The search for sessions to move ends at this many, once those that may move take this fraction of the memory.
 const MAX_CANDIDATES: usize = 256;
@@ -63,6 +65,8 @@ pub(super) struct Migration {
     arrived: VecDeque<(SessionId, Time)>,
     /// When a move from or to this node last ended, or a round last found that a turn's view keeps a session here.
     last_move: Option<Time>,
+    /// Since when the rounds have found nothing to move but sessions that wait to grow.
+    stuck_since: Option<Time>,
     /// A turn waited for the last round. One that works ahead leaves the peers more room, and so may give up sooner.
     was_awaited: bool,
     peers_have_capacity: bool,
@@ -106,6 +110,7 @@ impl Migration {
             growing: Vec::new(),
             arrived: VecDeque::new(),
             last_move: None,
+            stuck_since: None,
             was_awaited: false,
             peers_have_capacity: false,
             peers_take_chains: false,
@@ -222,11 +227,11 @@ impl Migration {
         self.growing = idle.iter().chain(&busy).filter(is_passed_over).map(|it| it.session.clone()).collect();
         // What a turn has just appended is not in its view. It can move with the rest once that is released.
         let is_in_a_turn = |it: &Candidate| it.is_pinned && it.is_exposed && !it.is_chain;
-        if is_awaited
+        let awaits_a_view = is_awaited
             && self.peers_have_capacity
             && !only_chains
-            && idle.iter().chain(&busy).any(|it| is_in_a_turn(it) && most >= it.bytes + margin)
-        {
+            && idle.iter().chain(&busy).any(|it| is_in_a_turn(it) && most >= it.bytes + margin);
+        if awaits_a_view {
             self.last_move = self.last_move.max(Some(began));
         }
         let can_make_way = |it: &&Candidate| is_passed_over(it) && growth(&it.session) == Growth::Contested;
@@ -259,8 +264,12 @@ impl Migration {
             }
         }
         // All that could move may be waiting for each other's memory. One failed append costs less than an eviction.
-        if let Some(session) =
-            last_resort.filter(|_| is_needed && moves.is_empty() && self.peers_have_capacity)
+        let last_resort = last_resort.filter(|_| is_needed && moves.is_empty() && self.peers_have_capacity);
+        let follows_the_last = self.planned.is_some_and(|(last, _)| began.since(last) < SETTLING);
+        let since = self.stuck_since.filter(|_| follows_the_last).unwrap_or(began);
+        let is_early = awaits_a_view && began.since(since) < LAST_RESORT_DELAY;
+        self.stuck_since = (last_resort.is_some() && is_early).then_some(since);
+        if let Some(session) = last_resort.filter(|_| !is_early)
             && let Some(&(to, _)) = peers.iter().max_by_key(|(_, bytes)| *bytes)
         {
             self.moving.push((session.clone(), to, began));
