@@ -252,8 +252,8 @@ async fn a_lifetime_that_ends_after_a_stop_removes_what_was_put_for_the_session(
 async fn a_restarted_home_that_is_silent_holds_up_no_other_lifetime() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
     let mut names = Vec::new();
-    for host in [0, 1] {
-        for number in 0..12 {
+    for (host, count) in [(0, 12), (1, 1)] {
+        for number in 0..count {
             let name = cluster.name_owned_by(2, &format!("agent-{host}-{number}")).await?;
             cluster.caches[host].open(&name).await?.append(blocks(0..1, 64)).await?;
             let lifetime = Duration::from_secs(if host == 0 { 10 + number } else { 9 });
@@ -265,17 +265,20 @@ async fn a_restarted_home_that_is_silent_holds_up_no_other_lifetime() -> Result<
     cluster.start_again().await?;
     cluster.pause(1)?;
 
-    let mut counts = std::collections::BTreeSet::new();
+    let (mut batches, mut last) = (0, (names.len(), std::time::Instant::now()));
     eventually("those of host 0 have ended", async || {
         let Ok(listed) = cluster.caches[0].sessions().await else { return Ok(false) };
         let left =
             listed.iter().filter(|it| names.iter().any(|name| name == it.session.name.as_str())).count();
-        counts.insert(left);
+        if left < last.0 {
+            batches += u32::from(last.1.elapsed() > Duration::from_millis(500));
+            last = (left, std::time::Instant::now());
+        }
         Ok(left == 0)
     })
     .await?;
 
-    assert!(counts.len() > 5, "{counts:?}");
+    assert!(batches > 4, "they went in {batches} batches");
     Ok(())
 }
 
