@@ -35,6 +35,8 @@ pub(super) struct Followed {
     rounds: u32,
     /// Its place among the turns in flight. The deepest chain of its first round stands for the conversation.
     admitted: Option<Fetching>,
+    /// It only counts, and has met a chain or a session that a fetch would have used.
+    pub(super) has_counted: bool,
     listed: HashSet<KeyId>,
     /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
@@ -69,6 +71,7 @@ impl Search<'_> {
     /// One round. Returns whether another may find more.
     pub(super) async fn follow_chains(&mut self) -> bool {
         let (start, leads) = (self.len, self.leads().await);
+        self.followed.has_counted |= !self.will_fetch && !leads.is_empty();
         let chain = |head| SessionId::chain(&self.query.namespace, head);
         let answers = |chain: &SessionId| !self.prefixes.directory.is_down(chain.slot());
         let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));

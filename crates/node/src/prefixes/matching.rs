@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Prefixes;
 use super::message::{Answer, Match, Question};
-use super::search::{SLICE, Search, accepted};
+use super::search::{MAX_LOOKUP_KEYS, SLICE, Search, accepted};
 use crate::sessions::LocalCopy;
 use crate::store::Want;
 
@@ -32,6 +32,8 @@ const MAX_MATCHES: usize = 3;
 const FEW_CANDIDATES: usize = 16;
 /// The most nodes that are asked at once.
 const MAX_ASKED: usize = 8;
+/// The most times that as many more are asked for one stretch of a prefix.
+const MAX_FURTHER_ROUNDS: usize = 8;
 /// The most matches that are tried for one stretch of a prefix.
 const MAX_CONFIRMATIONS: usize = 6;
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -184,7 +186,17 @@ impl Prefixes {
         found
     }
 
-    /// The same for another node, which does not wait for long.
+    /// All the nodes that are indexed at `key`, the earliest first.
+    async fn crowd_at(&self, key: KeyId) -> Vec<NodeId> {
+        let owner = self.directory.machine().topology().shard_at(key.slot()).map(|shard| shard.owner);
+        let Some(owner) = owner else { return Vec::new() };
+        match self.peers.ask(owner, Question::Crowd(key), NODE_TIMEOUT).await {
+            Ok(Answer::Crowd(nodes)) => nodes,
+            _ => Vec::new(),
+        }
+    }
+
+    /// [`Self::local_matches`] for another node, which does not wait for long.
     pub(super) async fn matches_for_peer(&self, query: &Query) -> Vec<Match> {
         let deadline = Instant::now() + NODE_TIMEOUT;
         timeout_at(deadline, self.local_matches(query, deadline)).await.unwrap_or_default()
@@ -247,6 +259,7 @@ impl Search<'_> {
         for matches in [on_disk, guesses].into_iter().filter(|matches| !matches.is_empty()) {
             Box::pin(self.follow_on_disk(matches)).await;
         }
+        self.followed.has_counted |= !self.will_fetch && self.len > from;
         self.len > from
     }
 
@@ -326,10 +339,45 @@ impl Search<'_> {
         }
     }
 
-    /// Asks the nodes that the hints lead to.
-    pub(super) async fn remote_matches(&mut self) -> Vec<Match> {
+    /// Goes on through a session on another node. Returns whether there was one.
+    pub(super) async fn follow_sessions(&mut self) -> bool {
+        let mut asked = vec![self.prefixes.peers.me()];
+        let matches = self.remote_matches(&mut asked).await;
+        self.follow_best(matches).await || Box::pin(self.follow_left_out(asked)).await
+    }
+
+    /// Asks the nodes that the likeliest leads have passed over: those may end early, or claim what is lost.
+    async fn follow_left_out(&mut self, mut asked: Vec<NodeId>) -> bool {
+        if self.is_shed || self.is_full {
+            return false;
+        }
         let len = self.query.keys.len();
-        let (mut matches, mut asked) = (Vec::<Match>::new(), vec![self.prefixes.peers.me()]);
+        let crowded = self.listings.iter().find(|(_, listing)| listing.is_crowded);
+        for start in (crowded.map_or(len, |(position, _)| position + 1)..len).step_by(MAX_LOOKUP_KEYS) {
+            self.look_up(start..len.min(start + MAX_LOOKUP_KEYS)).await;
+        }
+        let deepest_first = self.listings.values().rev().flat_map(|listing| listing.nodes.iter().copied());
+        let mut nodes = Vec::from_iter(deepest_first);
+        // Those named for the next key have not had it. Whoever has may be named for no key of the query.
+        if self.listings.get(&self.len).is_some_and(|listing| listing.is_crowded) {
+            nodes.extend(self.prefixes.crowd_at(self.key_at(self.len)).await.into_iter().rev());
+        }
+        for _ in 0..MAX_FURTHER_ROUNDS {
+            nodes.retain(|node| !asked.contains(node));
+            if nodes.is_empty() || self.is_shed || self.is_full {
+                break;
+            }
+            let matches = self.ask(nodes.iter().copied(), &mut asked).await;
+            if self.follow_best(matches).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Asks the nodes that the hints lead to.
+    async fn remote_matches(&mut self, asked: &mut Vec<NodeId>) -> Vec<Match> {
+        let (len, mut matches) = (self.query.keys.len(), Vec::<Match>::new());
         let start = self.first_lead();
         let (mut position, mut is_crowded) = (start, false);
         // A fork is indexed just where its parent's match ends.
@@ -341,7 +389,7 @@ impl Search<'_> {
             }
             is_crowded = listing.is_crowded;
             let nodes = listing.nodes.clone();
-            matches.extend(self.ask(nodes, &mut asked).await);
+            matches.extend(self.ask(nodes, asked).await);
             // A match on disk may reach beyond the position at which a fork begins.
             let further = matches.iter().filter(|found| found.blocks as usize > position);
             let ends = further.map(|found| (!found.is_on_disk, !found.is_guess, found.blocks as usize));
@@ -358,7 +406,7 @@ impl Search<'_> {
             // A parent may go further than the fork that was followed, and is indexed before it.
             let deepest_first =
                 self.listings.values().rev().flat_map(|listing| listing.nodes.iter().copied());
-            matches.extend(self.ask(deepest_first, &mut asked).await);
+            matches.extend(self.ask(deepest_first, asked).await);
         }
         matches
     }
@@ -366,7 +414,7 @@ impl Search<'_> {
     /// The first position, if the search has passed it without a lookup and a session may be indexed there.
     pub(super) fn head_to_look_up(&self) -> Option<usize> {
         let is_open = self.len > 0 && !self.listings.contains_key(&0);
-        let has_sessions = || !self.sessions.is_empty();
+        let has_sessions = || !self.sessions.is_empty() || self.followed.has_counted;
         (is_open && (has_sessions() || self.prefixes.quiet_heads.borrow_mut().try_insert(self.key_at(0))))
             .then_some(0)
     }

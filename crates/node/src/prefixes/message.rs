@@ -34,6 +34,8 @@ pub(super) enum Question {
     Ping,
     /// To the new owner of these chains, from the last: say the hints of their keys on disk again.
     ChainsUnread(RangeInclusive<KeyId>),
+    /// To the owner of a crowded index entry: which are all of its nodes?
+    Crowd(KeyId),
 }
 
 /// The answer to a [`Question`].
@@ -45,6 +47,8 @@ pub(super) enum Answer {
     /// Some hints, if there were any left, and where the next begin.
     Page(Option<(Namespace, Hints)>, Option<Cursor>),
     Noted,
+    /// The earliest first.
+    Crowd(Vec<NodeId>),
 }
 
 /// What a shard knows of a key.

@@ -272,6 +272,7 @@ impl Prefixes {
                     self.index_again(&session);
                 }
             }
+            Question::Crowd(key) => return Answer::Crowd(self.prefix_index.borrow().all(key)),
             Question::Ping => {}
             Question::ChainsUnread(chains) => self.disk_keys.take_over(chains),
         }

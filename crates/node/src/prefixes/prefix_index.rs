@@ -48,6 +48,11 @@ impl PrefixIndex {
         (hints.iter().take(MAX_NAMED).map(|hint| hint.node).collect(), hints.len() > MAX_NAMED)
     }
 
+    /// Those too that a lookup leaves out.
+    pub(super) fn all(&self, key: KeyId) -> Vec<NodeId> {
+        self.0.get(&key).into_iter().flatten().map(|hint| hint.node).collect()
+    }
+
     pub(super) fn len(&self) -> usize {
         self.0.len()
     }

@@ -195,11 +195,9 @@ impl Search<'_> {
         self.follow_best(matches).await;
         self.walk().await;
         while !self.is_done() && !self.is_shed && !self.is_full {
-            if !self.follow_chains().await && !self.is_shed && !self.is_full {
-                let matches = self.remote_matches().await;
-                if !self.follow_best(matches).await {
-                    return;
-                }
+            if !self.follow_chains().await && !self.is_shed && !self.is_full && !self.follow_sessions().await
+            {
+                return;
             }
             self.walk().await;
         }

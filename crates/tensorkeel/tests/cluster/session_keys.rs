@@ -147,3 +147,39 @@ async fn a_long_session_has_one_index_entry_that_survives_a_move_and_the_death_o
     eventually("the new home is found", async || Ok(cluster.caches[4].resolve(&keys).await?.len() == 200))
         .await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shorter_fork_does_not_hide_a_session_that_a_lookup_of_its_first_key_leaves_out() -> Result<()> {
+    let cluster = Fixture::without_spares(options(7)).await?;
+    cluster.switch_migration(false).await?;
+    cluster.caches[0].open("start").await?.append(blocks(0..12, 64)).await?;
+    for host in 1..4 {
+        let own = blocks(100 + host as u32..101 + host as u32, 64);
+        cluster.caches[host]
+            .open(&format!("other-{host}"))
+            .await?
+            .append([blocks(0..1, 64), own].concat())
+            .await?;
+    }
+    cluster.caches[4].open("whole").await?.append(blocks(0..20, 64)).await?;
+    cluster.caches[5].fork("start", "fork", None).await?.append(blocks(12..15, 64)).await?;
+
+    let cache = &cluster.caches[6];
+    eventually("it is counted", async || Ok(cache.prefix_len(&keys(0..20)).await? == 20)).await?;
+    let resolved = async || anyhow::Ok(numbers(&cache.resolve(&keys(0..20)).await?));
+    eventually("it is found", async || Ok(resolved().await? == Vec::from_iter(0..20))).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_count_goes_as_far_as_a_resolve_although_its_first_key_has_just_been_looked_up_in_vain()
+-> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    cluster.caches[1].put(blocks(0..20, 64)).await?;
+    assert_eq!(cluster.caches[1].prefix_len(&keys(0..30)).await?, 20);
+    cluster.caches[2].put(blocks(20..25, 64)).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..30, 64)).await?;
+    eventually("the hint has arrived", async || Ok(cluster.caches[3].prefix_len(&keys(0..30)).await? == 30))
+        .await?;
+
+    finds(&cluster.caches[1], &[0..25, 25..30]).await
+}

@@ -168,3 +168,28 @@ async fn a_restarted_home_s_sessions_are_found_although_a_lookup_of_their_first_
 
     agents_are_found(&cluster, 1, 30).await
 }
+
+/// Four of the hosts that have lost theirs are named for the prompt's first key, and four for each of the others.
+#[tokio::test]
+async fn sessions_that_the_drives_have_evicted_do_not_hide_one_in_memory() -> Result<()> {
+    let cluster = Fixture::without_spares(ClusterOptions { disk_bytes: 10 << 20, ..unstriped(10) }).await?;
+    cluster.switch_migration(false).await?;
+    agents(&cluster, 0..8, 8).await?;
+    for host in 0..8 {
+        push_out(&cluster, host).await?;
+    }
+    let (cache, mut newer) = (&cluster.caches[9], 1000..);
+    eventually("the prompt is lost", async || {
+        for (host, first) in (0..10).cycle().take(120).zip(&mut newer) {
+            append(&cluster, host, &format!("newer-{first}"), first..first + 1).await?;
+        }
+        Ok(cache.prefix_len(&keys(0..4)).await? == 0)
+    })
+    .await?;
+
+    cluster.caches[8].open("new").await?.append(blocks(0..6, 4096)).await?;
+
+    eventually("it is counted", async || Ok(cache.prefix_len(&keys(0..4)).await? == 4)).await?;
+    let resolved = async || anyhow::Ok(numbers(&cache.resolve(&keys(0..4)).await?));
+    eventually("it is found", async || Ok(resolved().await? == [0, 1, 2, 3])).await
+}

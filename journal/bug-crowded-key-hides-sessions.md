@@ -1,0 +1,19 @@
+# A crowded first key hid sessions in memory
+
+**How it showed.** Where over four hosts had sessions with one first key, searches by keys were short without any fault. A fork of 15 blocks hid a session of 20.
+Forty sessions that the drives had evicted hid a new one with their prompt from 28 of 56 searches, and since [orphans are indexed](bug-restarted-home-hides-session-keys.md) also after a restart.
+
+**Found by.** An independent tester of the fixes to sessions on disk.
+
+**Cause.** A lookup names four nodes, and the others are indexed at later keys. A search looked those up only if the last entry that it had followed was crowded, and no match claimed the whole query.
+A fork's entry is not crowded, and a lost session still claims its blocks. Besides, only eight further nodes were asked, and lost sessions can fill the four places of every key in the query.
+
+**Fix.** A search whose matches lead no further goes on (`follow_left_out`). If any entry was crowded, it looks up all later keys. It asks the nodes that it has not asked, eight at a time.
+If the entry of the very key that it lacks is crowded, it gets all of that entry's nodes from the owner (`Question::Crowd`) and asks those too.
+
+**Test.** `a_shorter_fork_does_not_hide_a_session_that_a_lookup_of_its_first_key_leaves_out` in `cluster/session_keys.rs`, and `sessions_that_the_drives_have_evicted_do_not_hide_one_in_memory` in `cluster/disks/by_keys.rs`.
+
+**Cost.** One more kind of message. A search that meets a crowded entry and ends short of its last key now always looks up all later keys, with one question to each owner for every 1,024. Turns by keys of sessions with a popular prompt pay that.
+It may ask up to 64 more nodes, and a silent one holds its round up for 0.5 s. This was not measured. Searches that meet no crowded entry make no more lookups.
+
+**Limits.** A session is missed if 64 further nodes are asked before its own. Of matches on disk three are tried in each round, so lost sessions whose keys were read earlier may still hide one that is only on disk. Neither has been seen.
