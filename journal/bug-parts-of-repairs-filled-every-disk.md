@@ -16,5 +16,5 @@ The fix deletes no file. Taking back a part was rejected, because it may have be
 **Cost.** One `statvfs` for an order that writes, and a new refusal on the wire. On a nearly full disk orders run one at a time, and a version may lie on more hosts.
 Blocks that are reserved for root, and what a file system would save by compression, no longer count as room.
 
-**What is left.** A part still stays if something else fills the disk during the order, or under a limit that `statvfs` does not show. It goes once two other hosts have the group.
-A repairer judges by a group's whole size, so for `repair_after` it also passes over a node that has most of that group's blobs from another version.
+**What is left.** A part still stays if something else fills the disk during the order, or under a limit that `statvfs` does not show. It goes once two other hosts have the group. `known_issues/part-of-a-repair-stays.py` shows it.
+A repairer judges by a group's whole size, so until that group's turn it also passes over a node that has most of its blobs from another version. [The claims had bugs of their own](bug-claims-of-space-held-up-other-orders.md).

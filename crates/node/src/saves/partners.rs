@@ -85,6 +85,15 @@ impl Partners {
         now - failures.first >= self.grace
     }
 
+    /// Sorts `placement_groups` by how long they have waited for a try, and otherwise keeps their order.
+    ///
+    /// One that fits nowhere has a node passed over for others too, so it must not always be the first.
+    pub(super) fn take_turns(&self, placement_groups: &mut [PlacementGroupId]) {
+        placement_groups.sort_by_cached_key(|id| {
+            self.failures.get(id).and_then(|of_nodes| of_nodes.values().map(|it| it.last).max())
+        });
+    }
+
     /// Passes over `holder` for a while. Returns whether that is new.
     pub(super) fn shun(&mut self, holder: NodeId) -> bool {
         self.shunned_until.insert(holder, Instant::now() + self.grace).is_none()

@@ -476,6 +476,7 @@ impl Repairer {
             self.saves.tally.set(tally);
         }
         let mut needy = Vec::from_iter(forwards.into_iter().chain(backwards.into_iter().rev()));
+        self.partners.take_turns(&mut needy);
         needy.sort_by_key(|id| !short.contains(id));
         let due = self.suspect.iter().copied().chain(needy);
         due.filter(|id| !self.resting.contains(id) && !self.busy.contains_key(id)).collect()

@@ -60,7 +60,7 @@ impl ReplicaWriter {
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
         let mut lock = self.wait_for(asker, || self.disk.try_lock(order.placement_group))?;
-        let claim = self.claim(order, asker);
+        let claim = self.claim(order, asker).map(|claim| lock.spend(claim));
         // Without room, what is here is still linked and mended. The manifest alone is not worth a directory.
         if let Err(refusal) = &claim
             && !order.blobs.iter().skip(1).any(|blob| self.disk.has(blob))
@@ -70,7 +70,7 @@ impl ReplicaWriter {
             return Err(refusal.clone());
         }
         let no_room = match &claim {
-            Ok(_) => None,
+            Ok(()) => None,
             Err(refusal @ Refusal::NoRoom { .. }) => Some(refusal),
             Err(refusal) => return Err(refusal.clone()),
         };
@@ -81,7 +81,7 @@ impl ReplicaWriter {
         filled.and(synced)
     }
 
-    /// Whoever has a claim waits for no lock and no other claim, so this wait ends.
+    /// Whoever has a claim waits for no lock and no other claim, and is waited for only while it advances.
     fn claim(&self, order: &Keep, asker: &mut dyn Asker) -> Result<Claim, Refusal> {
         self.wait_for(asker, || match self.disk.claim(&order.blobs) {
             Ok(claim) => Some(Ok(claim)),

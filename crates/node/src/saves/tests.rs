@@ -159,3 +159,17 @@ fn a_node_without_room_keeps_its_placement_groups_and_is_asked_for_smaller_ones(
         [false, true, true]
     );
 }
+
+#[test]
+fn placement_groups_that_were_refused_are_tried_after_the_others() {
+    let id = |index| PlacementGroupId { upload: UploadId(1), index };
+    let mut partners = partners::Partners::new(std::time::Duration::from_secs(30));
+    for index in [0, 1] {
+        partners.note_failure(id(index), tensorkeel_core::NodeKey::of(&Name::new("full").unwrap()));
+    }
+
+    let mut due = [0, 1, 3, 2].map(id);
+    partners.take_turns(&mut due);
+
+    assert_eq!(due, [3, 2, 0, 1].map(id));
+}

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tensorkeel_core::weights::{Blob, BlobHasher, ChunkHashes};
 use tensorkeel_protocol::saving::Safeguard;
 
+use super::Claim;
 use super::calls::Calls;
 
 /// The device is set to work after this many bytes, so that the `fsync` at the end has little left to do.
@@ -60,13 +61,24 @@ pub(in crate::saves) struct BlobWriter {
     file: io::Result<File>,
     hasher: BlobHasher,
     unflushed_bytes: usize,
+    written_bytes: u64,
+    claim: Option<Arc<Claim>>,
     calls: Arc<Calls>,
 }
 
 impl BlobWriter {
-    pub(super) fn create(calls: Arc<Calls>, path: PathBuf, blob: Blob) -> Self {
+    pub(super) fn create(calls: Arc<Calls>, claim: Option<Arc<Claim>>, path: PathBuf, blob: Blob) -> Self {
         let file = calls.make(|| File::create_new(&path));
-        Self { blob, path, file, hasher: BlobHasher::default(), unflushed_bytes: 0, calls }
+        Self {
+            blob,
+            path,
+            file,
+            hasher: BlobHasher::default(),
+            unflushed_bytes: 0,
+            written_bytes: 0,
+            claim,
+            calls,
+        }
     }
 
     pub(in crate::saves) fn write(&mut self, bytes: &[u8]) {
@@ -75,7 +87,11 @@ impl BlobWriter {
         self.unflushed_bytes += bytes.len();
         if let Err(error) = self.calls.make(|| file.write_all(bytes)) {
             self.file = Err(error);
-        } else if self.unflushed_bytes >= WRITEBACK_BYTES {
+            return;
+        }
+        self.written_bytes += bytes.len() as u64;
+        self.claim.iter().for_each(|claim| claim.note_written(self.blob, self.written_bytes));
+        if self.unflushed_bytes >= WRITEBACK_BYTES {
             self.unflushed_bytes = 0;
             self.calls.make(|| start_writeback(file));
         }
@@ -89,14 +105,17 @@ impl BlobWriter {
             return Ok(false);
         }
         self.calls.make(|| file.write_all(hashes.as_bytes()))?;
+        self.claim.iter().for_each(|claim| claim.note_whole(self.blob));
         self.calls.make(|| start_writeback(file));
         Ok(true)
     }
 
     /// Gives the completed file its name, but only once its bytes would survive a power cut.
-    pub(super) fn persist(self, path: &Path) -> io::Result<()> {
+    pub(super) fn persist(mut self, path: &Path) -> io::Result<()> {
         self.calls.make(|| self.file()?.sync_all())?;
-        self.calls.make(|| fs::rename(&self.path, path))
+        self.calls.make(|| fs::rename(&self.path, path))?;
+        self.claim.take().inspect(|claim| claim.note_progress());
+        Ok(())
     }
 
     fn file(&self) -> io::Result<&File> {
@@ -106,6 +125,8 @@ impl BlobWriter {
 
 impl Drop for BlobWriter {
     fn drop(&mut self) {
+        // The blob may be written again, from another source.
+        self.claim.iter().for_each(|claim| claim.note_written(self.blob, 0));
         // After a rename there is nothing to remove. Any other leftover goes when the node next starts.
         let _ = self.calls.make(|| fs::remove_file(&self.path));
     }

@@ -14,8 +14,8 @@ use std::time::Instant;
 use tensorkeel_core::weights::{Blob, PlacementGroupId};
 use tensorkeel_protocol::saving::Safeguard;
 
-use super::Disk;
 use super::file::{BlobWriter, RawBlob, each_chunk};
+use super::{Claim, Disk};
 
 /// Ends the name of a file that is not yet verified and durable.
 pub(super) const UNFINISHED: &str = ".part";
@@ -27,6 +27,7 @@ pub(in crate::saves) struct PlacementGroupLock {
     disk: Arc<Disk>,
     placement_group: PlacementGroupId,
     batch: Vec<BlobWriter>,
+    claim: Option<Arc<Claim>>,
     removed: bool,
 }
 
@@ -46,6 +47,7 @@ impl Disk {
             disk: self.clone(),
             placement_group,
             batch: Vec::new(),
+            claim: None,
             removed: false,
         })
     }
@@ -53,6 +55,11 @@ impl Disk {
 
 /// Every method blocks.
 impl PlacementGroupLock {
+    /// Has what is written from now on come out of `claim`, which ends with the lock.
+    pub(in crate::saves) fn spend(&mut self, claim: Claim) {
+        self.claim = Some(Arc::new(claim));
+    }
+
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
         if !self.disk.calls.make(|| self.disk.root.exists()) {
@@ -69,6 +76,10 @@ impl PlacementGroupLock {
         mut read: impl FnMut(usize) -> io::Result<()>,
     ) -> io::Result<bool> {
         let calls = &self.disk.calls;
+        let mut read = |bytes| {
+            self.claim.iter().for_each(|claim| claim.note_progress());
+            read(bytes)
+        };
         let mut is_intact = |path: &PathBuf| {
             let Ok(raw) = RawBlob::open(calls, path, blob) else { return false };
             each_chunk(blob, |index, chunk| raw.read_chunk(index, chunk), |chunk| read(chunk.len())).is_ok()
@@ -92,13 +103,14 @@ impl PlacementGroupLock {
         }
         if found {
             self.disk.index.lock().add(self.placement_group, blob);
+            self.claim.iter().for_each(|claim| claim.note_whole(blob));
         }
         Ok(found)
     }
 
     /// Starts a new file for `blob`.
     pub(in crate::saves) fn writer(&self, blob: Blob) -> BlobWriter {
-        BlobWriter::create(self.disk.calls.clone(), self.vacant_name(&blob), blob)
+        BlobWriter::create(self.disk.calls.clone(), self.claim.clone(), self.vacant_name(&blob), blob)
     }
 
     /// Keeps what `writer` was given if it is the blob, and returns whether it is.

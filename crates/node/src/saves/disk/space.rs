@@ -3,10 +3,11 @@
 //! A part of a placement group is never deleted, since it may be the last copy of its blobs. So orders that began
 //! without room for all of it would fill a disk with parts, and none of them could ever end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tensorkeel_core::weights::Blob;
 
 use super::Disk;
@@ -14,24 +15,40 @@ use super::Disk;
 const BLOCK_BYTES: u64 = 4096;
 /// For a file's entry in its directory.
 const NAME_BYTES: u64 = 256;
+/// Nobody waits for an order that has not advanced for this long. It keeps its claim.
+const ORDER_STALL: Duration = Duration::from_secs(5);
 
-/// The bytes that have ever been claimed and released. Both wrap.
+/// What the orders under way have yet to write.
 #[derive(Default)]
-pub(super) struct Claims {
-    claimed: AtomicU64,
-    released: AtomicU64,
+pub(super) struct Claims(Mutex<Ledger>);
+
+#[derive(Default)]
+struct Ledger {
+    /// The bytes that have ever been claimed, and those that have since been written or given up. Both wrap.
+    claimed: u64,
+    released: u64,
+    /// How often an order has been added or removed.
+    changes: u64,
+    orders: BTreeMap<u64, Order>,
 }
 
-/// Space that no other order counts on until this is dropped.
+struct Order {
+    /// The bytes that each of its new files does not yet take on the disk.
+    left: BTreeMap<Blob, u64>,
+    advanced_at: Instant,
+}
+
+/// Space that no other order counts on until it is written, or this is dropped.
 pub(in crate::saves) struct Claim {
     claims: Arc<Claims>,
-    bytes: u64,
+    /// `None` if it is for nothing.
+    number: Option<u64>,
 }
 
 /// Why there is no claim.
 #[derive(Debug, PartialEq, Eq)]
 pub(in crate::saves) enum Shortage {
-    /// That depends on how much the orders under way have yet to write.
+    /// That depends on orders that are advancing: they may end early, or be writing the same blobs.
     Contended,
     Certain {
         needed_bytes: u64,
@@ -42,11 +59,10 @@ pub(in crate::saves) enum Shortage {
 impl Disk {
     /// Claims space for those of `blobs` of which there is no file. Blocks.
     pub(in crate::saves) fn claim(&self, blobs: &[Blob]) -> Result<Claim, Shortage> {
-        let size = |blob: &Blob| {
-            (blob.len + blob.chunk_hashes_len() as u64).next_multiple_of(BLOCK_BYTES) + NAME_BYTES
-        };
-        let bytes = blobs.iter().filter(|blob| !self.has(blob)).map(size).fold(0, u64::saturating_add);
-        self.claims.claim(bytes, || self.free_bytes())
+        // An order that waits for the disk is not to blame, and the disk has a limit of its own.
+        let patience = if self.is_stalled() { Duration::MAX } else { ORDER_STALL };
+        self.claims
+            .claim(blobs.iter().copied().filter(|blob| !self.has(blob)), patience, || self.free_bytes())
     }
 
     /// `None` if the file system does not tell.
@@ -60,51 +76,178 @@ impl Disk {
 impl Claims {
     fn claim(
         self: &Arc<Self>,
-        bytes: u64,
+        missing: impl IntoIterator<Item = Blob>,
+        patience: Duration,
         free_bytes: impl FnOnce() -> Option<u64>,
     ) -> Result<Claim, Shortage> {
         // Read first, because what is released from here on may have been written after the measurement.
-        let released = self.released.load(SeqCst);
-        let Some(free_bytes) = (bytes > 0).then(free_bytes).flatten() else {
-            return Ok(Claim { claims: self.clone(), bytes: 0 });
+        let Ledger { released, changes, .. } = *self.0.lock();
+        let left = BTreeMap::from_iter(missing.into_iter().map(|blob| (blob, space_for(blob))));
+        let Some(free_bytes) = (!left.is_empty()).then(free_bytes).flatten() else {
+            return Ok(Claim { claims: self.clone(), number: None });
         };
-        let spare =
-            free_bytes.checked_sub(bytes).ok_or(Shortage::Certain { needed_bytes: bytes, free_bytes })?;
-        let add =
-            |claimed: u64| (claimed.wrapping_sub(released) <= spare).then(|| claimed.wrapping_add(bytes));
-        self.claimed.fetch_update(SeqCst, SeqCst, add).map_err(|_| Shortage::Contended)?;
-        Ok(Claim { claims: self.clone(), bytes })
+        let needed_bytes = sum(left.values());
+        let mut ledger = self.0.lock();
+        if needed_bytes <= free_bytes.saturating_sub(ledger.claimed.wrapping_sub(released)) {
+            ledger.claimed = ledger.claimed.wrapping_add(needed_bytes);
+            ledger.changes += 1;
+            let number = ledger.changes;
+            ledger.orders.insert(number, Order { left, advanced_at: Instant::now() });
+            return Ok(Claim { claims: self.clone(), number: Some(number) });
+        }
+
+        let (advancing, stalled): (Vec<_>, Vec<_>) =
+            ledger.orders.values().partition(|order| order.advanced_at.elapsed() < patience);
+        let free_bytes = free_bytes.saturating_sub(sum(stalled.iter().flat_map(|order| order.left.values())));
+        let own =
+            left.iter().filter(|(blob, _)| !advancing.iter().any(|order| order.left.contains_key(blob)));
+        // An order that has ended meanwhile may have brought some of what was missing.
+        if ledger.changes != changes || sum(own.map(|(_, bytes)| bytes)) <= free_bytes {
+            return Err(Shortage::Contended);
+        }
+        Err(Shortage::Certain { needed_bytes, free_bytes })
+    }
+}
+
+impl Claim {
+    /// Takes in that the order has advanced, and that its file of `blob` now takes `bytes` on the disk.
+    ///
+    /// It is told after a file has grown and before one is removed, so that no space ever looks free when it is not.
+    pub(super) fn note_written(&self, blob: Blob, bytes: u64) {
+        let ledger = &mut *self.claims.0.lock();
+        let Some(order) = self.number.and_then(|number| ledger.orders.get_mut(&number)) else { return };
+        order.advanced_at = Instant::now();
+        if let Some(left) = order.left.get_mut(&blob) {
+            let before = std::mem::replace(left, space_for(blob).saturating_sub(bytes));
+            ledger.released = ledger.released.wrapping_add(before.saturating_sub(*left));
+            ledger.claimed = ledger.claimed.wrapping_add(left.saturating_sub(before));
+        }
+    }
+
+    /// Takes in that the order has advanced without writing.
+    pub(super) fn note_progress(&self) {
+        let mut ledger = self.claims.0.lock();
+        if let Some(order) = self.number.and_then(|number| ledger.orders.get_mut(&number)) {
+            order.advanced_at = Instant::now();
+        }
+    }
+
+    /// Takes in that the file of `blob` will take no more.
+    pub(super) fn note_whole(&self, blob: Blob) {
+        self.note_written(blob, u64::MAX);
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.claims.released.fetch_add(self.bytes, SeqCst);
+        let mut ledger = self.claims.0.lock();
+        if let Some(order) = self.number.and_then(|number| ledger.orders.remove(&number)) {
+            ledger.released = ledger.released.wrapping_add(sum(order.left.values()));
+            ledger.changes += 1;
+        }
     }
+}
+
+fn space_for(blob: Blob) -> u64 {
+    (blob.len + blob.chunk_hashes_len() as u64).next_multiple_of(BLOCK_BYTES) + NAME_BYTES
+}
+
+fn sum<'a>(bytes: impl Iterator<Item = &'a u64>) -> u64 {
+    bytes.copied().fold(0, u64::saturating_add)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
+    use tensorkeel_core::weights::{PlacementGroupId, UploadId};
+
     use super::*;
+
+    /// What each of [`blobs`] takes.
+    const FILE: u64 = BLOCK_BYTES + NAME_BYTES;
+    const PATIENT: Duration = Duration::MAX;
+
+    fn blobs(numbers: Range<u8>) -> Vec<Blob> {
+        numbers.map(|number| Blob::of(&[number])).collect()
+    }
+
+    fn room(files: u64) -> impl FnOnce() -> Option<u64> {
+        move || Some(files * FILE)
+    }
+
+    fn certain(needed: u64, free: u64) -> Option<Shortage> {
+        Some(Shortage::Certain { needed_bytes: needed * FILE, free_bytes: free * FILE })
+    }
 
     #[test]
     fn two_orders_never_count_on_the_same_space() {
         let claims = Arc::<Claims>::default();
-        let first = claims.claim(10, || Some(14)).unwrap();
-        assert_eq!(claims.claim(10, || Some(14)).err(), Some(Shortage::Contended));
-        assert!(claims.claim(4, || Some(14)).is_ok());
-        assert!(claims.claim(0, || Some(0)).is_ok(), "a full disk still vouches for what it has");
+        let first = claims.claim(blobs(0..10), PATIENT, room(14)).unwrap();
+        assert_eq!(claims.claim(blobs(10..20), PATIENT, room(14)).err(), Some(Shortage::Contended));
+        assert!(claims.claim(blobs(10..14), PATIENT, room(14)).is_ok());
+        assert!(claims.claim([], PATIENT, room(0)).is_ok(), "a full disk still vouches for what it has");
 
         let ends_after_the_measurement = || {
             drop(first);
-            Some(14)
+            Some(14 * FILE)
         };
-        assert_eq!(claims.claim(10, ends_after_the_measurement).err(), Some(Shortage::Contended));
+        let second = claims.claim(blobs(10..20), PATIENT, ends_after_the_measurement);
+        assert_eq!(second.err(), Some(Shortage::Contended));
 
-        assert_eq!(
-            claims.claim(10, || Some(4)).err(),
-            Some(Shortage::Certain { needed_bytes: 10, free_bytes: 4 })
-        );
-        assert!(claims.claim(4, || Some(4)).is_ok() && claims.claim(10, || None).is_ok());
+        assert_eq!(claims.claim(blobs(10..20), PATIENT, room(4)).err(), certain(10, 4));
+        assert!(claims.claim(blobs(10..14), PATIENT, room(4)).is_ok());
+        assert!(claims.claim(blobs(10..20), PATIENT, || None).is_ok());
+    }
+
+    #[test]
+    fn a_claim_shrinks_as_it_is_written_and_grows_back_if_that_is_discarded() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::load(dir.path()).unwrap();
+        let mut lock = disk.try_lock(PlacementGroupId { upload: UploadId(1), index: 0 }).unwrap();
+        let (bytes, fits) = ([7; 3 * FILE as usize], |files, free| {
+            disk.claims.claim(blobs(0..files), PATIENT, room(free)).is_ok()
+        });
+        let blob = Blob::of(&bytes);
+        lock.spend(disk.claims.claim([blob], PATIENT, room(4)).unwrap());
+        lock.prepare().unwrap();
+        assert!(!fits(1, 4));
+
+        let mut writer = lock.writer(blob);
+        writer.write(&bytes[..2 * FILE as usize]);
+        assert!(fits(1, 3) && !fits(2, 3));
+        assert!(!lock.put(writer).unwrap());
+        assert!(!fits(1, 4));
+
+        let mut writer = lock.writer(blob);
+        writer.write(&bytes);
+        assert!(lock.put(writer).unwrap() && fits(1, 1));
+        lock.sync().unwrap();
+        assert!(fits(1, 1));
+    }
+
+    #[test]
+    fn nobody_waits_for_an_order_that_has_stalled_or_takes_its_space() {
+        let claims = Arc::<Claims>::default();
+        let _first = claims.claim(blobs(0..10), PATIENT, room(14)).unwrap();
+        assert_eq!(claims.claim(blobs(10..15), Duration::ZERO, room(14)).err(), certain(5, 4));
+        assert_eq!(claims.claim(blobs(0..10), Duration::ZERO, room(14)).err(), certain(10, 4));
+        assert!(claims.claim(blobs(10..14), Duration::ZERO, room(14)).is_ok());
+    }
+
+    #[test]
+    fn an_order_waits_for_blobs_that_another_is_writing() {
+        let claims = Arc::<Claims>::default();
+        let first = claims.claim(blobs(0..10), PATIENT, room(14)).unwrap();
+        blobs(0..5).into_iter().for_each(|blob| first.note_whole(blob));
+        assert_eq!(claims.claim(blobs(0..11), PATIENT, room(9)).err(), Some(Shortage::Contended));
+        assert_eq!(claims.claim(blobs(0..20), PATIENT, room(9)).err(), certain(20, 9));
+
+        let ends_before_the_measurement = || {
+            drop(first);
+            Some(4 * FILE)
+        };
+        let second = claims.claim(blobs(0..11), PATIENT, ends_before_the_measurement);
+        assert_eq!(second.err(), Some(Shortage::Contended));
     }
 }
