@@ -74,10 +74,16 @@ pub(crate) fn watch_and_reset_on_close(socket: &impl AsFd) -> io::Result<()> {
     )
 }
 
-/// If bytes are in flight, how long ago the peer's kernel last acknowledged anything.
+/// If bytes are in flight or cannot leave this host, how long ago the peer's kernel last acknowledged anything.
 pub(crate) fn unacknowledged_for(socket: &TcpStream) -> Option<Duration> {
-    let info = info(socket).filter(|info| info.tcpi_unacked > 0)?;
+    let info = info(socket).filter(is_outstanding)?;
     Some(Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
+
+/// What this host's own firewall drops counts as unsent. So does what a peer has no room for, but that is no fault of the way.
+fn is_outstanding(info: &libc::tcp_info) -> bool {
+    let has_room = info.tcpi_snd_wnd >= info.tcpi_notsent_bytes.min(info.tcpi_snd_mss);
+    info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0 && has_room
 }
 
 /// Whether the peer's kernel has been heard just now, or answers a keepalive probe within `timeout`. It blocks.
@@ -156,6 +162,19 @@ mod tests {
             assert!(is_answered(&socket, Duration::from_secs(10)));
             assert!(!SockRef::from(&socket).keepalive()?);
         }
+        Ok(())
+    }
+
+    #[test]
+    fn bytes_that_cannot_leave_this_host_are_outstanding_unless_the_peer_has_no_room() -> io::Result<()> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let mut state = info(&std::net::TcpStream::connect(listener.local_addr()?)?).unwrap();
+        assert!(!is_outstanding(&state));
+
+        (state.tcpi_notsent_bytes, state.tcpi_snd_wnd) = (100, 65_536);
+        assert!(is_outstanding(&state));
+        state.tcpi_snd_wnd = 50;
+        assert!(!is_outstanding(&state));
         Ok(())
     }
 
