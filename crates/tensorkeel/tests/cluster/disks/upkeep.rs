@@ -247,12 +247,12 @@ async fn a_lifetime_that_ends_after_a_stop_removes_what_was_put_for_the_session(
     eventually("its block has gone", async || Ok(found(10).await? == 0)).await
 }
 
-/// With a wait of 5 s in each sweep, these would go in two or three batches.
+/// They end a second apart. With a wait for the silent host in each sweep, they would go in about eight batches.
 #[tokio::test]
 async fn a_restarted_home_that_is_silent_holds_up_no_other_lifetime() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
     let mut names = Vec::new();
-    for (host, count) in [(0, 12), (1, 1)] {
+    for (host, count) in [(0, 20), (1, 1)] {
         for number in 0..count {
             let name = cluster.name_owned_by(2, &format!("agent-{host}-{number}")).await?;
             cluster.caches[host].open(&name).await?.append(blocks(0..1, 64)).await?;
@@ -278,7 +278,7 @@ async fn a_restarted_home_that_is_silent_holds_up_no_other_lifetime() -> Result<
     })
     .await?;
 
-    assert!(batches > 4, "they went in {batches} batches");
+    assert!(batches > 11, "they went in {batches} batches");
     Ok(())
 }
 
