@@ -11,7 +11,7 @@ A put then worked with a chunk that was not its own. With other keys it could co
 A put also replaces a listed chunk whose resident namesake begins with another key.
 
 **Test.** `a_false_version_is_not_taken_for_the_chunk_that_has_it` in `crates/node/tests/engines`, and `false_versions.rs` in the cluster tests.
-The script that first showed the bug greets with protocol 8. A copy that greets with 9 passes: the put is refused and the node lives.
+The script that first showed the bug greets with protocol 8. A copy that greets with 9, and has that protocol's new fields, passes: the put is refused and the node lives.
 `a_put_that_repeats_a_key_under_a_resident_chunks_versions_does_not_end_the_node` takes the same steps.
 
 **Cost.** As for [the rotten copy](bug-append-of-sound-bytes-gets-rotten-copy.md).
