@@ -140,6 +140,18 @@ def test_a_dense_module_of_any_size_is_part_of_an_embedding_model(publish, tmp_p
     assert not (folder / "old/model.safetensors").exists()
 
 
+@pytest.mark.parametrize(
+    "text",
+    ["", "null", '["q_proj"]', '{"modules": 1}', '[{"type": "Normalize"}]', '[{"path": [], "type": null}]'],
+)
+def test_an_odd_list_of_modules_does_not_keep_a_model_from_loading(publish, tmp_path, text):
+    (tmp_path / "modules.json").write_text(text)
+
+    model = load(*publish({"model.safetensors": FINAL}))
+
+    assert torch.equal(model.model.embed_tokens.weight, FINAL["model.embed_tokens.weight"])
+
+
 @pytest.mark.parametrize("name", ["adapters/retrieval/adapter_model.safetensors", "mask_embedding.pt"])
 def test_vllm_finds_the_weights_that_it_reads_outside_its_loader(publish, tmp_path, name):
     folder = checkout(*publish({"model.safetensors": FINAL, name: {"one": torch.ones(1)}}))

@@ -124,11 +124,7 @@ def _top_shards(weights: tk.Weights) -> list[str]:
 
 def _side_files(weights: tk.Weights) -> dict[str, bytes]:
     """Weights that an engine reads by itself, such as a Sentence-Transformers module or a task's adapter."""
-    named, top = {"adapters"}, _top_shards(weights)
-    if "modules.json" in weights.shards:
-        modules = json.loads(bytes(weights.shards["modules.json"]))
-        modules = modules.get("modules", []) if isinstance(modules, dict) else modules
-        named |= {one["path"] for one in modules if not one.get("type", "").endswith("Transformer")}
+    named, top = {"adapters"} | _module_folders(weights), _top_shards(weights)
 
     def is_wanted(path: PurePosixPath) -> bool:
         # By that name vLLM would expect Mistral's format, and the loader prefers the other.
@@ -140,6 +136,23 @@ def _side_files(weights: tk.Weights) -> dict[str, bytes]:
         return is_small or any(path.is_relative_to(folder) for folder in named if PurePosixPath(folder).parts)
 
     return {name: bytes(weights.shards[name]) for name in weights.shards if is_wanted(PurePosixPath(name))}
+
+
+def _module_folders(weights: tk.Weights) -> set[str]:
+    """Those that ``modules.json`` names. The file may be another program's, so what is odd is skipped."""
+    if "modules.json" not in weights.shards:
+        return set()
+    try:
+        modules = json.loads(bytes(weights.shards["modules.json"]))
+    except ValueError:
+        return set()
+    modules = modules.get("modules") if isinstance(modules, dict) else modules
+    return {
+        one["path"]
+        for one in (modules if isinstance(modules, list) else [])
+        if isinstance(one, dict) and isinstance(one.get("path"), str)
+        if not str(one.get("type")).endswith("Transformer")
+    }
 
 
 def _headers(weights: tk.Weights) -> dict[str, bytes]:
