@@ -19,3 +19,5 @@ A prompt that is fed again was recognised only by its positions, which MPT and B
 
 **Cost.** Jamba and Zamba are refused, as is a hybrid that takes no positions. Making a `Sessions` takes up to six more passes of four tokens. A model without positions
 sometimes restores fewer blocks. The namespaces change once, which also leaves Bamba's wrong blocks behind.
+
+This fix [missed some models](bug-transformers-dropped-positions.md).

@@ -14,6 +14,7 @@ from tensorkeel.engines.transformers import Sessions
 from transformers import (
     AutoConfig,
     AutoModelForCausalLM,
+    AutoModelForImageTextToText,
     LlamaConfig,
     Qwen2VLConfig,
     Qwen2VLForConditionalGeneration,
@@ -342,6 +343,92 @@ def test_a_model_without_positions_may_be_fed_its_prompt_again(hosts, family, re
 
     cached = take_turn(there, answer + prompt("next", 5), use_cache=True)[1]
     assert (restored, cached) == (32 if repeats else 64, 96)
+
+
+def small_for_pictures(family, **settings):
+    torch.manual_seed(0)
+    sizes = TEXT | {"num_key_value_heads": 4, "head_dim": 32, "out_hidden_size": 128, "pad_token_id": 1}
+    sizes |= {"embed_dim": 128, "ffn_dim": 64, "layers": 2, "attention_heads": 4, "depth": 1, "num_heads": 4}
+    sizes |= {"initializer_range": 0.2, "init_std": 0.2} | settings
+    parts = {
+        part: {name: sizes.get(name, value) for name, value in values.items()}
+        for part, values in AutoConfig.for_model(family).to_dict().items()
+        if part in ("text_config", "vision_config")
+    }
+    return AutoModelForImageTextToText.from_config(AutoConfig.for_model(family, **parts)).eval()
+
+
+@pytest.mark.parametrize("family", ["hyperclovax_vision_v2", "kosmos-2.5"])
+@pytest.mark.parametrize(
+    "options",
+    [{"prompt_lookup_num_tokens": 4}, {"prefill_chunk_size": 16}, {"use_cache": False}, {}],
+    ids=str,
+)
+def test_a_model_whose_generate_drops_the_positions_is_served_as_one_without(hosts, family, options):
+    here, there = hosts(small_for_pictures(family))
+    tokens = prompt(str(options), 100)
+    take_turn(here, tokens[:70])
+
+    answer, restored = take_turn(here, tokens, **options)
+
+    assert (restored, take_turn(there, answer + prompt("next", 5))[1]) == (64, 96)
+
+
+def test_a_model_that_counts_in_its_own_way_must_not_be_told_its_positions(hosts):
+    here, _ = hosts(model := small_for_pictures("kosmos-2.5"))
+    tokens, positions = prompt("told", 100), torch.arange(100).unsqueeze(0)
+    turn = here.restore(None, tokens)
+
+    model(input_ids=torch.tensor([tokens]), position_ids=positions, past_key_values=turn.cache)
+
+    assert not turn.save(tokens)
+    assert [take_turn(here, tokens)[1] for _ in range(2)] == [0, 96]
+
+
+def test_a_model_that_does_not_count_padding_shares_no_prompt_that_has_some(hosts):
+    here, there = hosts(small_for_pictures("kosmos-2.5"))
+    tokens, mask = [*prompt("padded", 20), *[1] * 10, *prompt("the rest", 70)], torch.ones(1, 100).long()
+
+    assert [take_turn(sessions, tokens, attention_mask=mask)[1] for sessions in (here, there)] == [0, 0]
+
+
+@pytest.mark.parametrize("make", [bamba, partial(small, "llama")], ids=["hybrid", "dense"])
+def test_a_model_that_is_quantized_dynamically_is_refused(hosts, make):
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* quantized dynamically"):
+        hosts(torch.ao.quantization.quantize_dynamic(make(), {torch.nn.Linear}))
+
+
+def test_a_model_that_takes_only_single_tokens_after_its_prompt_is_refused(hosts):
+    sizes = {"hidden_size": 64, "decoder_ffn_dim": 64, "num_decoder_layers": 2, "num_encoder_layers": 2}
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* failed to continue"):
+        hosts(AutoModelForCausalLM.from_config(AutoConfig.for_model("prophetnet", **sizes)).eval())
+
+
+def test_a_model_that_puts_tokens_of_its_own_before_the_prompt_is_refused(hosts):
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* one entry for each token"):
+        hosts(small("cpmant", dim_head=32, dim_ff=64))
+
+
+def test_a_restored_cache_is_refused_to_a_call_that_would_overlook_it(hosts):
+    here, _ = hosts(model := small("whisper", decoder_layers=2, decoder_attention_heads=4, pad_token_id=0))
+    tokens = prompt("overlooked", 97)
+    take_turn(here, tokens)
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* use_cache=False"):
+        generate(model, tokens, here.restore(None, tokens).cache, use_cache=False)
+
+
+def test_a_model_whose_positions_begin_at_one_is_refused(hosts):
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* from 0"):
+        hosts(small_for_pictures("paligemma"))
+
+
+def test_a_model_with_layers_that_attend_to_a_picture_is_refused(hosts):
+    layers = {"num_hidden_layers": 3, "cross_attention_layers": [1], "num_global_layers": 1}
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot .* keep nothing for text"):
+        hosts(small_for_pictures("mllama", **layers))
 
 
 def test_implementations_of_attention_share_no_block(hosts):

@@ -1,9 +1,11 @@
 """transformers: load a model from the layer, and keep a conversation's cache in a session."""
 
 import hashlib
+import re
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import PurePosixPath
 from typing import Any, NoReturn
 
@@ -24,7 +26,7 @@ from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import copy_blocks
-from tensorkeel.engines.transformers_inputs import Inputs, Rules
+from tensorkeel.engines.transformers_inputs import PROBED, Inputs, Rules
 
 # Not their other subclasses, which hold more than we would store.
 _KNOWN_LAYERS = (
@@ -81,6 +83,8 @@ class Sessions:
         self, model: Any, layer: Layer, *, block_tokens: int = 32, weights: str | None = None
     ) -> None:
         self.model, self.layer, self.block_tokens = model, layer, block_tokens
+        if any(map(_rounds_by_the_call, model.modules())):
+            _refuse("it is quantized dynamically, so each token's keys depend on the others of its call")
         with torch.no_grad():
             sample = model(torch.zeros((1, 1), dtype=torch.long, device=model.device), use_cache=True)
         cache: Any = getattr(sample, "past_key_values", None)
@@ -90,11 +94,20 @@ class Sessions:
             _refuse(f"it has layers of the kind {min(unknown)}")
         if not (layers := _full_layers(cache)):
             _refuse("it has no layer with full attention")
-        self.sample_cache, self.rules = cache, Rules(model)
+        if any(one.keys is None for one in cache.layers if isinstance(one, DynamicLayer)):
+            _refuse("it has layers that keep nothing for text, such as those that attend to a picture")
+        with _trial():
+            self.sample_cache, self.rules = cache, Rules(model)
+            held = self.rules.probe(self.rules.probe()).get_seq_length()
+            forgets_states = _forgets_states(self.rules)
+        if held != 2 * PROBED:
+            _refuse("its cache does not have one entry for each token")
+        if self.rules.moves_positions:
+            _refuse("its positions do not count its tokens from 0")
         self.is_hybrid = bool(_checkpoint_of(cache))
         if self.is_hybrid and not self.rules.takes_positions:
             _refuse("it is a hybrid that takes no position_ids")
-        if _forgets_states(self.rules):
+        if forgets_states:
             _refuse("it forgets its recurrent states when it is given several tokens at once")
         # One token's keys and values, [1, heads, 1, width], layer after layer.
         self.samples = [tensor for one in layers for tensor in (one.keys, one.values)]
@@ -279,6 +292,22 @@ def _checkpoint_of(cache: DynamicCache) -> list[torch.Tensor]:
         if isinstance(layer, LinearAttentionLayer):
             tensors += [*layer.conv_states.values(), *layer.recurrent_states.values()]
     return [tensor for tensor in tensors if tensor is not None]
+
+
+def _rounds_by_the_call(module: Any) -> bool:
+    """As the layers of `quantize_dynamic`, which take their scale from all tokens that they are given."""
+    is_dynamic = re.match(r"torch\.ao\..*\.dynamic\.", type(module).__module__)
+    return bool(is_dynamic) and getattr(getattr(module, "_packed_params", None), "dtype", None) == torch.qint8
+
+
+@contextmanager
+def _trial() -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise ValueError(
+            f"tensorkeel cannot share this model's cache: it failed to continue a trial cache: {error!r}."
+        ) from error
 
 
 def _forgets_states(rules: Rules) -> bool:

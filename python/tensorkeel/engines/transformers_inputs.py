@@ -22,7 +22,7 @@ _KNOWN_ARGUMENTS = frozenset(
 _PLACEHOLDER = re.compile(r"(image|img|video|audio)(_context)?_token_(id|index)")
 _NOISE = re.compile(r"p|.*dropout.*|.*jitter_noise|layerdrop")
 _ATTRIBUTE = "_tensorkeel_inputs"
-_PROBED = 4
+PROBED = 4
 
 
 class Rules:
@@ -44,9 +44,21 @@ class Rules:
         self._shifting = [one for one in model.modules() if hasattr(one, "rope_deltas")]
         self.attention = self._attention()
         """Not all of its implementations compute the same: only some cap Gemma 2's logits."""
-        self.takes_positions = "position_ids" in inspect.signature(inner.forward).parameters
-        self.needs_positions = self.takes_positions and self._counts_otherwise()
-        """Whether a call without them puts its tokens elsewhere than `generate` would."""
+        names_positions = "position_ids" in inspect.signature(inner.forward).parameters
+        passed = self._passed_positions() if names_positions else None
+        self.takes_positions = passed is not None
+        """Whether `generate` gives it `position_ids`."""
+        self.moves_positions = passed is not None and not _counts(passed, PROBED, 2 * PROBED)
+        """Whether those are not the tokens' indices. PaliGemma's begin at 1."""
+        self.counts_otherwise = names_positions and self._counts_otherwise()
+        """Whether a call with them and one without put their tokens in different places."""
+        self.probe(cache := transformers.DynamicCache(config=inner.config), use_cache=False)
+        self.needs_use_cache = not cache.get_seq_length()
+        """Whether it overlooks the cache that it is given under `use_cache=False`, as Whisper does."""
+        self._unshared = set(self.placeholders)
+        if self.counts_otherwise and not self.takes_positions:
+            # Kosmos skips padding when it counts the tokens of a call, but not those of its cache.
+            self._unshared.add(getattr(inner.config.get_text_config(decoder=True), "pad_token_id", -1))
         if _before not in inner._forward_pre_hooks.values():
             inner.register_forward_pre_hook(_before, with_kwargs=True)
             inner.register_forward_hook(_after, with_kwargs=True)
@@ -56,7 +68,7 @@ class Rules:
         """Whether keys can name what is computed now for ``tokens``, which follow ``start`` others."""
         return (
             start + len(tokens) <= self.max_tokens
-            and (not self.placeholders or self.placeholders.isdisjoint(map(int, tokens)))
+            and (not self._unshared or self._unshared.isdisjoint(map(int, tokens)))
             and self.has_same_adapters()
             and self._autocast() == self.autocast
             and self._attention() == self.attention
@@ -83,8 +95,9 @@ class Rules:
             one.training = False
         try:
             with torch.no_grad():
-                ids = torch.arange(_PROBED, 2 * _PROBED, device=self.model.device).unsqueeze(0)
-                return self.model(ids, past_key_values=cache, use_cache=True, **options).past_key_values
+                ids = torch.arange(PROBED, 2 * PROBED, device=self.model.device).unsqueeze(0)
+                output = self.model(ids, past_key_values=cache, **{"use_cache": True} | options)
+                return output.past_key_values
         finally:
             for one in noisy:
                 one.training = True
@@ -104,8 +117,18 @@ class Rules:
             if (names := getattr(hook, "keywords", {}).get("adapter_names"))
         ]
 
+    def _passed_positions(self) -> Any:
+        """What `generate` makes of the positions of a second probe."""
+        ids = torch.arange(PROBED, 2 * PROBED, device=self.model.device).unsqueeze(0)
+        if not (prepare := getattr(self.model, "prepare_inputs_for_generation", None)):
+            return ids
+        call = prepare(
+            ids, past_key_values=self.probe(), position_ids=ids, use_cache=True, is_first_iteration=True
+        )
+        return call.get("position_ids")
+
     def _counts_otherwise(self) -> bool:
-        positions = torch.arange(_PROBED, 2 * _PROBED, device=self.model.device).unsqueeze(0)
+        positions = torch.arange(PROBED, 2 * PROBED, device=self.model.device).unsqueeze(0)
         caches = self.probe(self.probe()), self.probe(self.probe(), position_ids=positions)
         own, told = (
             next(one.keys.float() for one in cache.layers if getattr(one, "keys", None) is not None)
@@ -152,8 +175,10 @@ class Inputs:
             others.append("another model or adapter")
         if start and not positions and self._rules.shifts_positions():
             others.append("the positions of another prompt's picture")
-        if not positions and self._rules.needs_positions:
-            others.append("a call of this model without position_ids")
+        if self._rules.counts_otherwise and bool(positions) != self._rules.takes_positions:
+            others.append(f"a call of this model {'with' if positions else 'without'} position_ids")
+        if call.get("use_cache") is False and self._rules.needs_use_cache:
+            others.append("use_cache=False in this model")
         if start and start == self._restored:
             if others:
                 _refuse(others[0])
