@@ -11,3 +11,5 @@
 **Test.** `one_of_two_hosts_still_waits_for_the_other_s_copies_after_its_own_restart`.
 
 **Cost.** On two hosts or racks, a stop soon after a start takes a round of repair, for up to 20 s.
+
+**Still open.** An independent tester of the fix showed that a stop which comes while the drives are being opened does not yet know what it owes: `known_issues/stop-while-drives-open-forgets-copies.py`. It should wait for them. That was not tried.

@@ -1,4 +1,4 @@
-# Stripes stayed wide while one of four hosts was out
+# Stripes stay wide while one of four hosts was out
 
 **How it showed.** One of four hosts was drained, killed or restarted without drives. However much later one more host stopped, 3 to 24 of 24 sessions were missed. So it was with a drained rack of three.
 
@@ -6,12 +6,17 @@
 
 **Cause.** Holders took the layout that a chunk should have from all members, until one was forgotten. So it stayed 3+1, for which three hosts have no place.
 
-**Fix.** A member is *out* once it has been stopped, silent, draining or without a working drive for `repair_after` on end. The layout is then that of the others, and the stripes that this narrows become due.
-Answers to pings say whether the drives work. A silent member is still pinged once it is passed over, or it would seem to be back.
-A holder that returns drops a fragment that is of no use any more, once it has had the narrower ones read back.
+**A fix was tried and undone.** It counted a member as out once it had been stopped, silent, draining or without a working drive for `repair_after`, and cut chunks anew for the others. The script then missed nothing.
+But it did nothing on full drives, since cutting anew evicts nothing. And an independent tester of it found that it made plain use worse, where this bug takes the absence of two hosts:
 
-**Test.** The three in `disks::placement` whose names begin with `stripes_`. `a_stripe_is_narrowed_only_once_a_member_has_been_of_no_use_for_the_whole_grace` also shows that a shorter absence rewrites nothing.
+| with that fix | without |
+|---|---|
+| A drain of drives that were 64% full stalled in 8 of 9 runs, since the narrower chunks took its room. With the default `repair_after` it took 186 s | it ended, in 57 s |
+| After one SIGTERM the drives filled up, and the next appends evicted 5 to 8 of 22 to 37 sessions | none was evicted |
+| A host that returned meanwhile left chunks in both layouts: over 210 fragments | 160 |
 
-**Cost.** After a longer one every chunk is written again, in the background, until the host is back. Those stay 2+1, which takes an eighth more space. Clusters with a host or rack to spare rewrite nothing.
+**Left to try.** Count a draining host as out only once it is empty, cut anew only up to a lower mark, and drop a wide fragment whenever narrower ones replace it. The undone commit is "Cut stripes anew once a host has long been drained, away or without drives".
 
-**Limits.** A second loss within `repair_after`, or before a chunk has been cut anew, still costs misses. Cutting anew evicts nothing, so it is [left undone on full drives](bug-stripes-stay-in-one-rack.md).
+**Test.** `known_issues/stripes-stay-wide.py`, which is expected to fail. Until then, forget a host that is out for long.
+
+**Cost.** None.

@@ -130,3 +130,10 @@ def bench(*workload):
     with tempfile.NamedTemporaryFile() as trace:
         subprocess.run([sys.executable, "-B", "bench/generate.py", *workload], stdout=trace, check=True)
         return subprocess.run([BINARY, "bench", "--json", trace.name], capture_output=True, text=True)
+
+
+def forget(cluster, host):
+    """Runs `tensorkeel forget` for a host that has ended."""
+    endpoints = ",".join(cluster.metadata.endpoints)
+    command = [BINARY, "forget", f"host-{host}", "--etcd-endpoints", endpoints]
+    subprocess.run(command, check=True, capture_output=True)

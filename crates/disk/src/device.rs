@@ -146,10 +146,6 @@ impl Device {
         self.health.lock().is_hung(Instant::now())
     }
 
-    pub(crate) fn is_broken(&self) -> bool {
-        self.health.lock().is_broken(Instant::now())
-    }
-
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.health.lock().is_in_doubt(Instant::now())
     }

@@ -183,11 +183,6 @@ impl Drives {
         self.all().any(|drive| drive.device.is_hung() && drive.index.lock().get(id).is_some())
     }
 
-    /// Whether every drive hangs or keeps failing. This is cheap.
-    pub fn are_all_broken(&self) -> bool {
-        self.all().all(|drive| drive.device.is_broken())
-    }
-
     /// Whether a record is on a drive that hangs, or whose last operation has failed. This is cheap.
     pub fn is_in_doubt(&self, id: RecordId) -> bool {
         self.all().any(|drive| drive.device.is_in_doubt() && drive.index.lock().get(id).is_some())

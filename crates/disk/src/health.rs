@@ -8,8 +8,6 @@ const SLOW_FOR: Duration = Duration::from_secs(30);
 /// A drive counts as failed for as long as one has taken longer than this.
 const HUNG: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_secs(1);
-/// A drive has failed for about this long when it is left alone for so long.
-const BROKEN_BACKOFF: Duration = Duration::from_secs(16);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(64);
 
 /// The better compares as less.
@@ -50,12 +48,6 @@ impl Health {
         self.is_hung(now) || self.has_failed_last
     }
 
-    /// It hangs, or keeps failing. Unlike its condition, that holds while it is being tried again.
-    pub(crate) fn is_broken(&self, now: Instant) -> bool {
-        let is_recent = self.failed_until.is_some_and(|until| now < until + LONGEST_BACKOFF);
-        self.is_hung(now) || is_recent && self.backoff >= BROKEN_BACKOFF
-    }
-
     pub(crate) fn ended(&mut self, began: Instant) {
         if let Some(at) = self.under_way.iter().position(|it| *it == began) {
             self.under_way.swap_remove(at);
@@ -93,10 +85,8 @@ mod tests {
             now += Duration::from_secs(seconds);
             assert_eq!(health.condition(now - Duration::from_millis(1)), Condition::Failed);
             assert_eq!(health.condition(now), Condition::Good);
-            assert_eq!(health.is_broken(now), seconds >= 16);
         }
         now += LONGEST_BACKOFF;
-        assert!(!health.is_broken(now));
         health.failed(now);
         assert_eq!(health.condition(now + FIRST_BACKOFF), Condition::Good);
     }

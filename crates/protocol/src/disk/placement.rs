@@ -80,20 +80,14 @@ impl Placement<'_> {
         self.homes(own).1.get(&own).copied()
     }
 
-    /// The step for a chunk whose fragments are too many for the cluster's hosts or racks, or have been.
+    /// The step for a chunk whose fragments are too many for the cluster's hosts or racks.
     fn narrow(&self, own: Fragment, siblings: &Locations) -> Option<Step> {
         let needed = self.layout.fragments().next()?.needed();
-        if !self.layout.has_parity() {
+        if own.needed() <= needed || !self.layout.has_parity() {
             return None;
         }
-        let all = self.locations.0.iter().map(|(_, it)| *it);
-        let mut narrower = all.filter(|it| it.needed() <= needed && it.needed() < own.needed());
-        let is_replaced = narrower.clone().any(|it| self.homes(it).0.len() > it.needed());
-        if own.needed() <= needed {
-            // The chunk was cut anew while this holder was out.
-            return (is_replaced && !siblings.is_readable()).then_some(Step::Drop);
-        }
-        if is_replaced {
+        let mut narrower = self.locations.0.iter().map(|(_, it)| *it).filter(|it| it.needed() <= needed);
+        if narrower.clone().any(|it| self.homes(it).0.len() > it.needed()) {
             return Some(Step::Drop);
         }
         if narrower.any(|it| self.family(it).is_readable()) {

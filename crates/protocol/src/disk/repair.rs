@@ -22,8 +22,6 @@ const SILENCE_DIVISOR: u32 = 6;
 #[derive(Debug, Clone, Default)]
 pub struct Siblings {
     members: BTreeMap<NodeKey, Seen>,
-    /// Those that have last said that they have no drive that works.
-    driveless: BTreeSet<NodeKey>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -31,10 +29,6 @@ struct Seen {
     id: NodeId,
     is_leaving: bool,
     presence: Presence,
-    /// Since when it has taken no fragments, for one reason or another.
-    unfit_since: Option<Time>,
-    /// That has been so for the whole grace.
-    is_out: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,7 +41,6 @@ enum Presence {
 impl Siblings {
     /// Those of `stripes` that may lack fragments because of a member: it has restarted, was forgotten, has been stopped for
     /// `grace` or silent for a part of that, or can take fragments since it has joined, is back or drains no more.
-    /// And those that call for another layout, since a member [is out](Self::is_out).
     ///
     /// Each change is reported once. Call it regularly.
     pub fn review(
@@ -62,19 +55,11 @@ impl Siblings {
         let is_first = self.members.is_empty();
         let forgotten = self.members.extract_if(.., |key, _| topology.member(*key).is_none());
         let mut changed: Vec<_> = forgotten.map(|(key, _)| key).collect();
-        self.driveless.retain(|key| topology.member(*key).is_some());
-        let mut newly_out = Vec::new();
         for &Member { id, stopping, draining, .. } in topology.members() {
             let (is_leaving, has_joined) =
                 (draining && !stopping, !is_first && !self.members.contains_key(&id.key));
-            let new = Seen { id, is_leaving, presence: Presence::Here, unfit_since: None, is_out: false };
-            let (seen, is_driveless) =
-                (self.members.entry(id.key).or_insert(new), self.driveless.contains(&id.key));
-            let is_unfit = draining || stopping || is_driveless || is_silent(id);
-            let unfit_since = is_unfit.then(|| seen.unfit_since.unwrap_or(now));
-            // Silence gets the whole grace here, since a chunk that is cut anew is written whole and stays narrow.
-            let is_out = unfit_since.is_some_and(|since| now.since(since) >= grace);
-            newly_out.extend((is_out && !seen.is_out).then_some(id));
+            let seen =
+                self.members.entry(id.key).or_insert(Seen { id, is_leaving, presence: Presence::Here });
             let grace = if stopping { grace } else { grace / SILENCE_DIVISOR };
             let (presence, is_news) = match (stopping || is_silent(id), seen.presence) {
                 (false, before) => (Presence::Here, before != Presence::Here),
@@ -82,10 +67,9 @@ impl Siblings {
                 (true, Presence::AwaySince(since)) if now.since(since) >= grace => (Presence::GivenUp, true),
                 (true, away) => (away, false),
             };
-            let is_news = is_news || is_out != seen.is_out && (is_driveless || !is_out);
             let is_undone = seen.is_leaving && !draining;
             changed.extend((is_news || has_joined || is_undone || seen.id != id).then_some(id.key));
-            *seen = Seen { id, is_leaving, presence, unfit_since, is_out };
+            *seen = Seen { id, is_leaving, presence };
         }
         let is_hit = |stripe: &Stripe| {
             let distance = |key: NodeKey| key.0.wrapping_sub(u64::from(stripe.0.get()) << u32::BITS);
@@ -95,29 +79,12 @@ impl Siblings {
             let reach = nearest.iter().map(|it| distance(it.key)).max().filter(|_| !is_all);
             changed.iter().any(|key| reach.is_none_or(|reach| distance(*key) <= reach))
         };
-        let is_narrowed = |stripe: Stripe| {
-            let before =
-                layout.for_members(topology, stripe, |it| self.is_out(it) && !newly_out.contains(&it));
-            layout.for_members(topology, stripe, |it| self.is_out(it)) != before
-        };
-        let is_due =
-            |it: &Stripe| !changed.is_empty() && is_hit(it) || !newly_out.is_empty() && is_narrowed(*it);
-        stripes.into_iter().filter(is_due).collect()
-    }
-
-    /// `node` has said whether it lacks a drive that works. That counts from the next review on.
-    pub fn heard(&mut self, node: NodeKey, is_driveless: bool) {
-        _ = if is_driveless { self.driveless.insert(node) } else { self.driveless.remove(&node) };
-    }
-
-    /// Whether `node` has last said so.
-    pub fn is_driveless(&self, node: NodeId) -> bool {
-        self.driveless.contains(&node.key)
+        stripes.into_iter().filter(|_| !changed.is_empty()).filter(is_hit).collect()
     }
 
     /// The members that should have fragments of `stripe` or may stand in, and all that come before them.
     pub fn nearest(&self, topology: &Topology, stripe: Stripe, layout: Layout) -> Vec<NodeId> {
-        let usable = writable(topology, stripe, &[], |node| !self.is_given_up(node) && !self.is_out(node));
+        let usable = writable(topology, stripe, &[], |node| !self.is_given_up(node));
         let last = usable.get(..layout.fragments().len() + SUBSTITUTES);
         let mut nearest = Vec::from_iter(members(topology, stripe).iter().map(|it| it.id));
         while last.is_some_and(|last| nearest.pop_if(|it| !last.contains(it)).is_some()) {}
@@ -129,12 +96,7 @@ impl Siblings {
         self.members.get(&node.key).is_some_and(|seen| seen.presence != Presence::Here)
     }
 
-    /// Whether `node` has been away, drained or without drives for the whole grace. Stripes are then cut for the others.
-    pub fn is_out(&self, node: NodeId) -> bool {
-        self.members.get(&node.key).is_some_and(|seen| seen.is_out)
-    }
-
-    /// Whether `node` has been [away](Self::is_away) for too long.
+    /// Whether that has been so for too long.
     pub fn is_given_up(&self, node: NodeId) -> bool {
         self.members.get(&node.key).is_some_and(|seen| seen.presence == Presence::GivenUp)
     }

@@ -99,16 +99,10 @@ impl Layout {
     }
 
     /// The same for all the [`members`] of `stripe`, whether or not they could take a fragment now.
-    ///
-    /// Those that are out for long do not count, unless the parity would go with them.
-    pub fn for_members(self, topology: &Topology, stripe: Stripe, is_out: impl Fn(NodeId) -> bool) -> Self {
-        let all = members(topology, stripe);
-        let among = |counts: &dyn Fn(NodeId) -> bool| {
-            let mut hosts = BTreeSet::new();
-            let one_a_host = all.iter().filter(|member| counts(member.id) && hosts.insert(&member.host));
-            self.among(topology, &Vec::from_iter(one_a_host.map(|member| member.id)))
-        };
-        Some(among(&|node| !is_out(node))).filter(|it| it.parity).unwrap_or_else(|| among(&|_| true))
+    pub fn for_members(self, topology: &Topology, stripe: Stripe) -> Self {
+        let mut hosts = BTreeSet::new();
+        let one_a_host = members(topology, stripe).into_iter().filter(|member| hosts.insert(&member.host));
+        self.among(topology, &Vec::from_iter(one_a_host.map(|member| member.id)))
     }
 
     /// The same or a narrower one, whose fragments fit on this many hosts. Parity is given up last.

@@ -138,47 +138,6 @@ mod stripes {
     }
 
     #[test]
-    fn a_stripe_is_narrowed_only_once_a_member_has_been_of_no_use_for_the_whole_grace() {
-        // Member 1 is so for `seconds`, and then again after one second of work.
-        let narrowed_at = |hosts: usize, why: &str, seconds: u32| {
-            let (mut siblings, stripe, usual) =
-                (Siblings::default(), stripe_of(node(0).key), Layout::default());
-            (0..2 * seconds).find(|&second| {
-                let is = |reason| why == reason && second != seconds;
-                let (draining, stopping) = (is("drained") || is("stopped"), is("stopped"));
-                let mut topology = ring(&[("a", None)]);
-                topology.learn_member(Member { draining, stopping, ..member(node(1), "b", None) });
-                (2..hosts)
-                    .for_each(|n| topology.learn_member(member(node(n as u64), &format!("h{n}"), None)));
-                siblings.heard(node(1).key, is("driveless"));
-                let (grace, is_silent) = (Duration::from_secs(30), |it| it == node(1) && is("silent"));
-                let due = siblings.review(at(second.into()), &topology, [stripe], usual, grace, is_silent);
-                let is_narrow = usual.for_members(&topology, stripe, |it| siblings.is_out(it)) != usual;
-                assert!(!is_narrow || due == [stripe]);
-                is_narrow
-            })
-        };
-
-        for why in ["drained", "stopped", "silent", "driveless"] {
-            let outcomes = [narrowed_at(4, why, 40), narrowed_at(4, why, 29), narrowed_at(5, why, 40)];
-            assert_eq!(outcomes, [Some(30), None, None], "{why}");
-        }
-    }
-
-    #[test]
-    fn a_rack_that_is_out_narrows_a_stripe_and_the_last_other_host_does_not() {
-        let layout = |places: &[_], out: &[u64]| {
-            let is_out = |it| out.iter().any(|number| node(*number) == it);
-            Layout::default().for_members(&ring(places), stripe_of(node(0).key), is_out)
-        };
-        let racks = [("a", Some("x")), ("b", Some("y")), ("c", Some("z")), ("d", Some("z"))];
-
-        let layouts = [layout(&racks, &[2]), layout(&racks, &[2, 3]), layout(&racks[..2], &[1])];
-
-        assert_eq!(layouts, ["2+1", "1+1", "1+1"].map(|text| text.parse().unwrap()));
-    }
-
-    #[test]
     fn one_holder_rebuilds_what_a_restarted_member_has_lost() {
         let (mut topology, mut siblings) =
             (ring(&["a", "b", "c", "d"].map(|it| (it, None))), Siblings::default());
@@ -253,18 +212,6 @@ mod placements {
     #[test]
     fn two_fragments_stay_on_one_host_while_there_is_no_other() {
         assert_eq!(settled(&[(0, 0), (1, 1), (2, 2), (2, 3)], 3).len(), 4);
-    }
-
-    #[test]
-    fn a_holder_that_is_back_drops_its_fragment_only_if_narrower_ones_are_all_in_place() {
-        let step = |halves: usize| {
-            let narrow = (0..).map(node).zip(Layout::default().on_hosts(3).fragments().take(halves));
-            let locations = &Locations(narrow.chain([(node(3), fragment(3))]).collect());
-            let (ranked, layout) = (&Vec::from_iter((0..4).map(node)), Layout::default());
-            Placement { me: node(3), locations, ranked, unheard: &[], layout, may_recut: true }
-                .step(fragment(3))
-        };
-        assert_eq!([step(2), step(3)], [Step::Stay, Step::Drop]);
     }
 
     #[test]

@@ -160,11 +160,6 @@ impl Holder {
         self.drives.get().is_some()
     }
 
-    /// Whether it was given no drives, or none of them can be opened or has worked for some time.
-    pub(super) fn is_driveless(&self) -> bool {
-        self.is_open() && self.drives().is_none_or(Drives::are_all_broken)
-    }
-
     pub(super) fn drives(&self) -> Option<&Drives> {
         self.drives.get()?.as_ref()
     }

@@ -41,15 +41,7 @@ pub(super) struct Locator {
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
-    heard: RefCell<BTreeMap<NodeId, Pong>>,
-}
-
-/// What a member says of its drives when it is pinged.
-#[derive(Clone, Copy)]
-pub(super) struct Pong {
-    /// See [`Holder::losses`].
-    pub(super) losses: u32,
-    pub(super) is_driveless: bool,
+    heard: RefCell<BTreeMap<NodeId, u32>>,
 }
 
 /// Whom a search asks, and why.
@@ -110,22 +102,17 @@ impl Locator {
                 locator.links.send(
                     from,
                     Channel::Fragments,
-                    &Message::Located {
-                        search,
-                        holdings,
-                        losses: holder.losses(),
-                        is_driveless: holder.is_driveless(),
-                    },
+                    &Message::Located { search, holdings, losses: holder.losses() },
                 );
             }
-            Message::Located { search, holdings, losses, is_driveless } => {
+            Message::Located { search, holdings, losses } => {
                 if let Some(latecomers) =
                     locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
                 {
                     latecomers.heard(clock.now(), from.key);
                 }
                 if search == PING && !holdings.may_grow {
-                    locator.heard.borrow_mut().insert(from, Pong { losses, is_driveless });
+                    locator.heard.borrow_mut().insert(from, losses);
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
@@ -201,8 +188,8 @@ impl Locator {
         self.links.pulse(node)
     }
 
-    /// Those that have answered a ping since the last call, with their drives open.
-    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, Pong> {
+    /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`].
+    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, u32> {
         self.heard.take()
     }
 

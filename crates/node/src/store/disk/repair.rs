@@ -199,12 +199,7 @@ impl Repair {
         let (chunks, references): (Vec<_>, Vec<_>) =
             puts.iter().map(|it| (chunk(it.stored), it.reference.clone())).unzip();
         let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
-        let is_away = |node: &NodeId| {
-            let siblings = self.rounds.siblings();
-            // What drives list that have long failed is not counted on.
-            siblings.is_away(*node) || siblings.is_out(*node) && siblings.is_driveless(*node)
-        };
-        let away = Vec::from_iter(members.into_iter().filter(is_away));
+        let away = Vec::from_iter(members.into_iter().filter(|it| self.rounds.siblings().is_away(*it)));
         let scope = Scope::Siblings { away: &away, is_leaving };
         let found = self.locator.find(&chunks, &references, goal, scope).await;
         let unheard = Rc::<[_]>::from([away, found.unheard].concat());
@@ -285,9 +280,9 @@ impl Repair {
         let has_room = |node| self.placer.is_usable(node) && !full.contains(&node);
         let ranked = &writable(topology, stripe, &[], |node| {
             locations.0.iter().any(|(holder, _)| *holder == node)
-                || has_room(node) && !siblings.is_given_up(node) && !siblings.is_out(node)
+                || has_room(node) && !siblings.is_given_up(node)
         });
-        let layout = self.layout.for_members(topology, stripe, |node| siblings.is_out(node));
+        let layout = self.layout.for_members(topology, stripe);
         let may_recut = layout.among(topology, ranked) == layout
             && ranked.iter().take(layout.fragments().len()).all(|it| has_room(*it) && !unheard.contains(it));
         look(Placement { me: self.me, locations, ranked, unheard, layout, may_recut })

@@ -108,8 +108,7 @@ impl Rounds {
             let (mut pings, mut last_round) = (Pings::new(), Instant::now());
             loop {
                 let stripes = holder.look(|references| Vec::from_iter(references.stripes()));
-                let all = stripes.iter().copied();
-                let troubled = pings.collect(&locator, &placer, &mut rounds.siblings.borrow_mut());
+                let (all, troubled) = (stripes.iter().copied(), pings.collect(&locator, &placer));
                 {
                     let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
                     pings.note_starts(directory.topology());
@@ -125,11 +124,7 @@ impl Rounds {
                         let is_hit =
                             |it: &Stripe| nearest(*it).iter().any(|node| troubled.contains(&node.key));
                         rounds.add(all.clone().filter(is_hit), true);
-                        // One that is passed over is no longer among the nearest, and must not seem to be back for that.
-                        let members = topology.members().map(|it| it.id);
-                        let unfit = members.filter(|it| pings.is_silent(*it) || siblings.is_driveless(*it));
-                        let nodes = all.flat_map(nearest).chain(unfit).collect();
-                        pings.send(&locator, nodes);
+                        pings.send(&locator, all.flat_map(nearest).collect());
                     }
                 }
                 // Nothing says what an earlier life has left undone.
@@ -227,12 +222,7 @@ impl Pings {
     }
 
     /// If it is time for the next pings, it counts the answers, and returns those whose losses have changed.
-    fn collect(
-        &mut self,
-        locator: &Locator,
-        placer: &Placer,
-        siblings: &mut Siblings,
-    ) -> Option<BTreeSet<NodeKey>> {
+    fn collect(&mut self, locator: &Locator, placer: &Placer) -> Option<BTreeSet<NodeKey>> {
         let heard = (Instant::now() >= self.next).then(|| locator.take_heard())?;
         // Writes that came while it was opening its drives may have failed.
         self.starting
@@ -244,8 +234,7 @@ impl Pings {
             .keys()
             .filter(|node| self.unanswered.contains_key(&node.key))
             .for_each(|node| placer.readmit(*node));
-        heard.iter().for_each(|(node, pong)| siblings.heard(node.key, pong.is_driveless));
-        let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, pong)| (node.key, pong.losses)));
+        let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, losses)| (node.key, losses)));
         let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
         self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();
         let has_changed =

@@ -31,8 +31,6 @@ pub(super) enum Message {
         holdings: Holdings,
         /// Changes when fragments of the holder have become unreadable, or readable again.
         losses: u32,
-        /// It has no drive that works.
-        is_driveless: bool,
     },
 }
 
