@@ -19,6 +19,7 @@ A repairer first tries the placement groups that have gone longest without a ref
 **Test.** Three in `saves/disk/space.rs`, and `placement_groups_that_were_refused_are_tried_after_the_others`.
 
 **Cost.** A lock for each write. For up to 120 s a stalled publisher keeps the space that it has yet to write, so a publish that needs that space goes elsewhere or gets `Full`, even if it has the same shards.
+A repair that is refused for that reason waits for `repair_after`. An independent tester of the fix measured 29 s on one copy, where it was 2 s.
 On a file system whose `statvfs` lags behind writes, a claim shrinks early, and an order may meet a full disk.
 
 **What is left.** Repairs that fit nowhere still take their turns, up to 16 for each `repair_after`. So many of them delay a larger one that needs no room by some of those periods.

@@ -14,6 +14,17 @@ If the entry of the very key that it lacks is crowded, it gets all of that entry
 **Test.** `a_shorter_fork_does_not_hide_a_session_that_a_lookup_of_its_first_key_leaves_out` in `cluster/session_keys.rs`, and `sessions_that_the_drives_have_evicted_do_not_hide_one_in_memory` in `cluster/disks/by_keys.rs`.
 
 **Cost.** One more kind of message. A search that meets a crowded entry and ends short of its last key now always looks up all later keys, with one question to each owner for every 1,024. Turns by keys of sessions with a popular prompt pay that.
-It may ask up to 64 more nodes, and a silent one holds its round up for 0.5 s. This was not measured. Searches that meet no crowded entry make no more lookups.
+It may ask up to 64 more nodes, and a silent one holds its round up for 0.5 s. Searches that meet no crowded entry make no more lookups.
+
+An independent tester of the fix measured that, with named sessions of one prompt on every host and turns by keys. No turn failed, but the traffic grows with the square of the hosts, up to about 76:
+
+| | before | after |
+|---|---|---|
+| 64 hosts, bytes for each turn | 0.24 MB | 1.13 MB |
+| the same with one host paused, 90th percentile | 4.6 ms | 587 ms |
+| 64 hosts on links of 25 MB/s, median | 70 ms | 455 ms |
+| 48 such hosts in overload, turns in 8 s | 1,729 | 977 |
+
+It would cost less to ask all of them at once, and only about the one key that is lacking. That was not tried.
 
 **Limits.** A session is missed if 64 further nodes are asked before its own. Of matches on disk three are tried in each round, so lost sessions whose keys were read earlier may still hide one that is only on disk. Neither has been seen.

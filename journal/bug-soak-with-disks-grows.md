@@ -49,7 +49,10 @@ That run **failed** on etcd's keys and their bytes (5,156 to 5,409), which also 
 **Only small tables are rebuilt.** A model of the table with 1.4 million chunks was rebuilt after every 2 million that came and went, and each time took about as long as a lease.
 So a table of over 65,536 chunks, or one of the 64 tables of keys with over 8,192, doubles once as it did before, perhaps late. `a_large_table_of_chunks_is_not_rebuilt` shows it.
 
-**Still open.** No soak of 45 minutes at the real pace has run since, so the known issue stays.
+**The heap now stands still.** The soak of 16 hosts ran again for 45 minutes, on a release build of 03bd0fee and a loaded machine. The heap was 19,781, 20,037 and 19,923 KiB by thirds. No turn of 864,153 failed and no block was wrong.
+
+**Still open.** That run **failed** on three other figures. Resident memory was 97,499, 88,638 and 91,338 KiB, which shows no trend. etcd's keys were 122, 134 and 149, and their bytes rose with them.
+By reading, those are [the signatures](bug-rollback-without-a-witness.md): one key of about 100 bytes for each process that has written, which nothing removes. The soak of 64 hosts has not run.
 
 **Cost.** The first reads of a burst allocate their buffers anew. A small table is rehashed on the control thread each time it has worn, where it used to double once.
 On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.

@@ -21,3 +21,5 @@ That takes its scale from all tokens of a call, so no key can name its blocks.
 
 **Cost.** Making a `Sessions` takes up to four more passes of four tokens. Dynamically quantized models had hits with `weights=`, and now have none. CPM-Ant and PaliGemma never had any.
 EXAONE 4.5, whose plain turns were right, is now refused as a hybrid without positions: at its checkpoint, nothing tells a prompt that goes on from one that is fed again.
+
+**A bug of this fix.** It also refused a model of which only the head is quantized, as an independent tester of it found. The head comes after all keys, and is left out now: `test_a_model_whose_head_alone_is_quantized_dynamically_is_served`.

@@ -398,6 +398,15 @@ def test_a_model_that_is_quantized_dynamically_is_refused(hosts, make):
         hosts(torch.ao.quantization.quantize_dynamic(make(), {torch.nn.Linear}))
 
 
+def test_a_model_whose_head_alone_is_quantized_dynamically_is_served(hosts):
+    model = torch.ao.quantization.quantize_dynamic(small("llama"), {"lm_head"})
+    here, there = (Sessions(model, it.layer, weights="a quantized head") for it in hosts(small("llama")))
+    tokens = prompt("a quantized head", 100)
+    take_turn(here, tokens[:70])
+
+    assert take_turn(there, tokens)[1] == 64
+
+
 def test_a_model_that_takes_only_single_tokens_after_its_prompt_is_refused(hosts):
     sizes = {"hidden_size": 64, "decoder_ffn_dim": 64, "num_decoder_layers": 2, "num_encoder_layers": 2}
 
@@ -441,3 +450,17 @@ def test_implementations_of_attention_share_no_block(hosts):
     model.set_attn_implementation("eager")
 
     assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]
+
+
+@pytest.mark.xfail(reason="the trial calls and the turns' caches need more graphs than Dynamo allows")
+def test_a_forward_that_is_compiled_as_one_graph_takes_turns(hosts):
+    model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt("compiled", 300)
+    model.forward = torch.compile(model.forward, fullgraph=True, backend="eager")
+    try:
+        here, _ = hosts(model)
+        for length in (70, 110, 200, 300):
+            turn = here.restore("compiled", tokens[:length])
+            ids = torch.tensor([tokens[:length]])
+            turn.save(model.generate(ids, past_key_values=turn.cache, max_new_tokens=4)[0].tolist())
+    finally:
+        torch.compiler.reset()

@@ -83,7 +83,8 @@ class Sessions:
         self, model: Any, layer: Layer, *, block_tokens: int = 32, weights: str | None = None
     ) -> None:
         self.model, self.layer, self.block_tokens = model, layer, block_tokens
-        if any(map(_rounds_by_the_call, model.modules())):
+        head = model.get_output_embeddings()  # It comes after all keys.
+        if any(_rounds_by_the_call(one) for one in model.modules() if one is not head):
             _refuse("it is quantized dynamically, so each token's keys depend on the others of its call")
         with torch.no_grad():
             sample = model(torch.zeros((1, 1), dtype=torch.long, device=model.device), use_cache=True)
