@@ -8,7 +8,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fstatvfs};
+use rustix::fs::{CWD, FallocateFlags, OFlags, RenameFlags, fallocate, fstatvfs, renameat_with};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Digest, NodeKey, Protocol, Protocols, frame};
 use tensorkeel_protocol::directory::Checkpoint;
@@ -76,7 +76,11 @@ impl CheckpointFile {
             }
             written => written?,
         }
-        fs::rename(self.draft(), &self.path)?;
+        // A last file that has not been used up may have the space. It becomes the draft.
+        let exchange = || renameat_with(CWD, self.draft(), CWD, &self.path, RenameFlags::EXCHANGE).is_ok();
+        if held_bytes(&self.path) <= held_bytes(&self.draft()) || !exchange() {
+            fs::rename(self.draft(), &self.path)?;
+        }
         File::open(self.path.parent().expect("it is in the data directory"))?.sync_all()?;
         Ok(count)
     }
@@ -252,6 +256,21 @@ mod tests {
             assert!(draft.ino() == reserved.metadata()?.ino() && draft.blocks() * 512 >= 1 << 20);
             assert!(!file.path.exists() && fs::read(file.draft())?.iter().all(|byte| *byte == 0));
         }
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_that_is_replaced_before_it_was_used_keeps_its_space_too() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let file = CheckpointFile::new(dir.path(), CLUSTER, ME, 1 << 20);
+        assert!(file.reserve()?);
+        file.write(vec![owned_by(ME)])?;
+
+        file.write(vec![owned_by(ME); 2])?;
+
+        assert_eq!(file.read().len(), 2);
+        file.recycle()?;
+        assert!(held_bytes(&file.draft()) >= 1 << 20);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ const BACKUPS: usize = 2;
 const MAX_PROBED: usize = 16;
 /// While none of those answers, it tries the rest of the ring as many at a time, each for so many terms.
 const SEARCH_TERMS: u32 = 2;
-/// Terms of the others' silence before an owner goes on alone, or with a backup that is drained.
+/// Terms of the others' silence before an owner goes on alone.
 pub(super) const SOLITUDE_TERMS: u32 = 10;
 /// Other racks are sought only among so many successors, which bounds how many owners a small rack backs up.
 const RACK_HORIZON: usize = 16;
@@ -81,7 +81,8 @@ impl Group {
             group.search_further(now, myself, topology, leases);
         }
         group.is_cut_off = group.backups.is_empty() && !may_be_alone(myself, topology);
-        if group.is_cut_off && group.decided && group.others_silent_for >= leases.term() * SOLITUDE_TERMS {
+        // One that is only silent may come back with the shard's state, and a drained host may be switched off at any time.
+        if group.is_cut_off && group.decided && group.others_silent_for == Duration::MAX {
             group.turn_to_the_drained(now, myself, topology, leases);
         }
         group
