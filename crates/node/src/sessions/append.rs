@@ -54,7 +54,8 @@ impl Sessions {
         }
         let kept_blocks = kept.map_or(0, |kept| kept.blocks);
         let appending =
-            Appending::new(Handle { len, ..handle }, at - kept_blocks, kept_blocks + blocks, truncate);
+            Appending::new(Handle { len, ..handle }, at - kept_blocks, kept_blocks + blocks, truncate)
+                .only_cutting(kept.is_some() && blocks == 0);
         let outcome = self
             .drive_append(lock, appending, &chunks, kept, &[], || agreement == Ok(true), report, deadline)
             .await?;

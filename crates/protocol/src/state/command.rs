@@ -83,6 +83,8 @@ pub enum SessionOp {
         truncate: bool,
         /// The sender holds these.
         chunks: Vec<ChunkRef>,
+        /// They are only a copy of blocks that a truncate keeps, so finding them there shows no repeat.
+        only_cuts: bool,
     },
     /// Lists it.
     Read {

@@ -136,7 +136,10 @@ impl Edit<'_> {
             {
                 self.announce_free()
             }
-            SessionOp::Append { epoch, at, truncate, chunks } => {
+            SessionOp::Append { epoch, only_cuts: true, .. } if !is_home_in(epoch) => {
+                return Verdict::Superseded;
+            }
+            SessionOp::Append { epoch, at, truncate, chunks, .. } => {
                 let is_home = is_home_in(epoch);
                 return self.append(is_home, *at, *truncate, chunks);
             }

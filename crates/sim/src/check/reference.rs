@@ -71,7 +71,7 @@ impl Reference {
             SessionOp::Open | SessionOp::Create(_) | SessionOp::CommitMove(_) => {
                 (live.home, live.epoch, live.moving) = (from, fresh, None);
             }
-            SessionOp::Append { epoch, at, truncate, chunks } => {
+            SessionOp::Append { epoch, at, truncate, chunks, .. } => {
                 let new: Vec<_> = blocks_of(chunks).collect();
                 let standing = live.blocks.get(*at as usize..);
                 match standing {

@@ -111,7 +111,8 @@ impl Forks {
         let found: BTreeMap<_, _> =
             chunks.iter().map(|chunk| chunk.id).zip(found.into_iter().zip(were_queued)).collect();
         let (is_hurried, mut awaited, mut absent) = (self.writer.is_flushing(), Vec::new(), Vec::new());
-        let mut open = self.open.borrow_mut();
+        // These may be the last references to the bytes, and so must last until the writer has its own.
+        let (mut open, mut held) = (self.open.borrow_mut(), Vec::new());
         open.get_mut(key).expect("only its own task ends it").retain_mut(|it| {
             let (locations, was_queued) = &found[&it.chunk.id];
             it.unwritten.take_if(|_| locations.is_readable());
@@ -128,10 +129,12 @@ impl Forks {
             }
             let is_due = it.was_queued || is_hurried || pauses >= PAUSES_FOR_OTHERS;
             absent.extend(is_due.then(|| (it.chunk, it.reference.clone())));
+            held.extend(it.unwritten.take_if(|_| is_due));
             !is_due
         });
         drop(open);
         self.write(absent);
+        drop(held);
         awaited
     }
 

@@ -240,3 +240,31 @@ async fn a_session_is_not_taken_for_lost_while_its_drive_has_yet_to_be_opened() 
 
     eventually("all is read", async || Ok(read(&cluster, 0, "agent").await? == [0, 1])).await
 }
+
+#[tokio::test]
+async fn a_superseded_truncate_is_refused_although_the_new_home_has_cut_at_the_same_place() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    let mut superseded = Vec::new();
+    for number in 0..8 {
+        let name = cluster.name_owned_by(1, &format!("agent-{number}")).await?;
+        let session = cluster.caches[0].open(&name).await?;
+        session.append(blocks(number * 8..number * 8 + 8, 4096)).await?;
+        cluster.caches[1].read(&name).await?;
+        superseded.push((name, session));
+    }
+    written(&cluster, 0).await?;
+    cluster.pause(0)?;
+
+    // The old home finds these in its socket before it hears of the opens.
+    let late = futures::future::join_all(superseded.iter().map(|(_, session)| session.truncate(4)));
+    let (late, overtaken) = tokio::join!(late, async {
+        for (name, _) in &superseded {
+            cluster.caches[1].open(name).await?.truncate(4).await?;
+        }
+        anyhow::Ok(cluster.resume(0).await?)
+    });
+
+    overtaken?;
+    assert!(!late.iter().any(Result::is_ok), "{late:?}");
+    Ok(())
+}
