@@ -6,14 +6,12 @@
 
 **Cause.** The drained host counts as a third, so the survivor may not go on alone. But it was never offered as a backup.
 
-**Fix.** An owner that would be cut off takes one drained host as its backup, unless that is marked as stopping. It gives it up as soon as a host that stays answers.
-It does so only if all the others refuse connections.
-Such an owner still takes no shard on request. No shard goes without a backup that did not before.
+**A fix was tried and undone.** An owner that would be cut off took a drained host as its backup (04f08860). That cured the case, and 12,000 seeds of the simulator passed.
+But the drained host displaced a backup that was only paused. It was then stopped and forgotten, as a drained host may be, and the owner crashed. 100 of 100 sessions were lost that the paused backup had held.
+A second version did so only if the others refused connections, and a firewall's resets lost the same sessions. Independent testers of the two versions found both. That is worse than the wait.
 
-**Half of the fix was undone.** At first ten leases of silence were enough too. An independent tester of the fix then paused a backup, which the drained host displaced. That was stopped and forgotten, the owner crashed, and 100 of 100 sessions were lost that the paused one had held.
-That is worse than the wait. So after a power loss the shards still stand still until the host is back or forgotten. `a_drained_host_is_a_backup_after_a_power_loss_too` is expected to fail.
+**Left to try.** Turn to a drained host only once the other backup is proved dead. But that takes its restart or a `forget`, and either ends the wait anyway.
 
-**Tests.** `a_drained_host_does_not_displace_a_backup_that_is_only_silent`, `a_drained_host_is_a_backup_for_as_long_as_no_other_answers` and `a_brief_silence_gives_a_drained_host_no_seat`, in the simulator.
+**Test.** `known_issues/one-death-beside-a-drained-host.py`, which is expected to fail. Undo the drain, or forget the dead host.
 
-**Cost.** An owner that is cut off probes up to 16 more nodes. A drained host that has such a seat no longer counts as drained, and takes the shard over if its owner dies too.
-A drained host that has been switched off cannot help: `tensorkeel forget` it.
+**Cost.** None.

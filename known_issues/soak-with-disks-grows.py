@@ -12,4 +12,5 @@ command = [sys.executable, "-B", "bench/soak.py", "--disk=32", "--minutes=45"]
 soak = subprocess.run(command, stderr=subprocess.PIPE, text=True)
 verdict = (soak.stderr.strip().splitlines() or ["nothing grew"])[-1]
 print(verdict)
-sys.exit(0 if soak.returncode == 0 else 1 if "grew" in verdict else 2)
+is_known = "etcd_keys" in verdict and all(it.startswith(("etcd_", "resident_")) for it in verdict.split(", "))
+sys.exit(0 if soak.returncode == 0 else 1 if is_known else 2)

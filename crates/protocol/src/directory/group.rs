@@ -20,8 +20,6 @@ const BACKUPS: usize = 2;
 const MAX_PROBED: usize = 16;
 /// While none of those answers, it tries the rest of the ring as many at a time, each for so many terms.
 const SEARCH_TERMS: u32 = 2;
-/// Terms of the others' silence before an owner goes on alone.
-pub(super) const SOLITUDE_TERMS: u32 = 10;
 /// Other racks are sought only among so many successors, which bounds how many owners a small rack backs up.
 const RACK_HORIZON: usize = 16;
 
@@ -81,24 +79,7 @@ impl Group {
             group.search_further(now, myself, topology, leases);
         }
         group.is_cut_off = group.backups.is_empty() && !may_be_alone(myself, topology);
-        // One that is only silent may come back with the shard's state, and a drained host may be switched off at any time.
-        if group.is_cut_off && group.decided && group.others_silent_for == Duration::MAX {
-            group.turn_to_the_drained(now, myself, topology, leases);
-        }
         group
-    }
-
-    /// Takes one backup that is drained but still runs, since the shards would otherwise stand still.
-    fn turn_to_the_drained(&mut self, now: Time, me: &Member, topology: &Topology, leases: &Leases) {
-        let is_drained = |it: &&Member| it.draining && !it.stopping && it.host != me.host;
-        for candidate in topology.successors(me.id.key).filter(is_drained).take(MAX_PROBED) {
-            self.probed.push(candidate.id);
-            if let Health::Alive(span) = leases.health(now, candidate.id) {
-                self.backups.push(candidate.id);
-                (self.steady_for, self.is_cut_off) = (span, false);
-                return;
-            }
-        }
     }
 
     /// Takes one backup from beyond the nearest candidates, since any host that runs is better than none.

@@ -317,7 +317,6 @@ impl Directory {
             && !situation.is_stopping()
             && situation.group.decided
             && !situation.group.is_cut_off
-            && situation.group.backups.iter().all(stays)
             && situation.group.backups.len() + 1 >= config.members().filter(stays).count()
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tensorkeel_core::{Member, NodeId, ShardConfig, ShardId, Slot};
 
 use super::checkpoint::Checkpoints;
-use super::group::{Group, SOLITUDE_TERMS};
+use super::group::Group;
 use super::handover::Plan;
 use super::lease::{Health, Leases};
 use super::log::Log;
@@ -20,6 +20,8 @@ use crate::Time;
 const ABANDONED_TERMS: u32 = 2;
 /// Terms for which a returning peer must answer before a whole group is changed to include it.
 const STEADY_TERMS: u32 = 4;
+/// Terms before an owner goes on alone while the only other host is silent.
+const SOLITUDE_TERMS: u32 = 10;
 /// Terms after which the founding of a shard passes to the next member.
 const FOUNDING_TERMS: u32 = 50;
 /// Terms for which an owner with a checkpoint waits for its backups to start, so that it need not begin alone.

@@ -74,62 +74,6 @@ fn the_last_of_three_hosts_goes_on_alone_only_once_the_others_are_forgotten() {
 }
 
 #[test]
-fn a_drained_host_is_a_backup_for_as_long_as_no_other_answers() {
-    crash_beside_a_drained_host(Crash::Kill);
-}
-
-/// Expected to fail: the README lists it as a known issue.
-#[test]
-#[should_panic(expected = "the drained host has no seat")]
-fn a_drained_host_is_a_backup_after_a_power_loss_too() {
-    crash_beside_a_drained_host(Crash::PowerLoss);
-}
-
-fn crash_beside_a_drained_host(crash: Crash) {
-    for seat in [0, 1] {
-        let (mut sim, session) = (Sim::with_nodes(3, 0), session(0));
-        sim.drain(0, LONG * 5);
-        assert!(sim.run_until(LONG, |sim| !sim.is_needed(0)));
-        let group = sim.group_of(&session);
-        let (dead, survivor) = (group[seat], group[1 - seat]);
-        let chunks = vec![sim.new_chunk(1)];
-        sim.call(survivor, &session, Call::Open);
-        sim.call(survivor, &session, Call::Append { dropping: 0, chunks: chunks.clone() });
-
-        sim.crash(dead, crash);
-        sim.run_for(LEASE * 15);
-
-        assert_eq!(sim.group_of(&session), [survivor, 0], "the drained host has no seat");
-        assert_eq!(sim.call(survivor, &session, Call::Open), Outcome::Done(chunks));
-        sim.restart(dead);
-        assert!(sim.run_until(LONG, |sim| !sim.is_needed(0)));
-        sim.wind_up(&[session]).unwrap();
-    }
-}
-
-#[test]
-fn a_brief_silence_gives_a_drained_host_no_seat() {
-    let mut sim = Sim::with_nodes(3, 0);
-    sim.drain(0, LONG * 5);
-    assert!(sim.run_until(LONG, |sim| !sim.is_needed(0)));
-
-    sim.partition(Barrier::around(&[1]), LEASE * 5);
-
-    assert!(!sim.run_until(LONG, |sim| sim.is_needed(0)));
-}
-
-#[test]
-fn a_drained_host_does_not_displace_a_backup_that_is_only_silent() {
-    let mut sim = Sim::with_nodes(3, 0);
-    sim.drain(0, LONG * 5);
-    assert!(sim.run_until(LONG, |sim| !sim.is_needed(0)));
-
-    sim.partition(Barrier::around(&[1]), LEASE * 30);
-
-    assert!(!sim.run_until(LEASE * 30, |sim| sim.is_needed(0)));
-}
-
-#[test]
 fn an_owner_finds_a_backup_however_many_of_its_successors_are_down() {
     let (mut sim, session) = (Sim::with_nodes(40, 0), session(0));
     let owner = sim.group_of(&session)[0];
