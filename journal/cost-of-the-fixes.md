@@ -12,5 +12,13 @@ These runs are of seed 1, on 32 cores of an otherwise idle EPYC, with the two co
 
 So `turns` is about 7% slower. Which fix costs that was not traced. One pair of `workday` cannot tell 1% from noise.
 
-Later fixes are not measured. Two are on a turn's path: the probe of an idle stream, and the longer life of an admission ticket.
+`turns` was measured again in the same way on 94b8a52c. That has the probe of an idle stream, the longer life of an admission ticket, and the report of each append's fate. No turn failed or missed.
+
+| | f5a7baf | 94b8a52c |
+|---|---|---|
+| `turns`, `tail_ms` | 46.6, 46.1, 51.1 | 50.9, 51.8, 53.6 |
+| `turns`, median in ms | 2.71, 2.51, 2.75 | 2.69, 2.76, 2.79 |
+
+The median tail is 11% longer, though the ranges just overlap. `workday` was not measured again. Searches by keys have [a cost of their own](bug-crowded-key-hides-sessions.md).
+
 On this machine f5a7baf itself takes 50 ms, where [the benchmarks](../docs/benchmarks.md) have about 30 from another. Compare only within the table.

@@ -134,6 +134,10 @@ impl Device {
         self.operate(|| self.file.file.set_len(file_bytes))
     }
 
+    pub(crate) fn unlock(&self) {
+        self.file.unlock();
+    }
+
     pub(crate) fn path(&self) -> &Path {
         &self.file.path
     }

@@ -247,6 +247,7 @@ impl Drop for Drives {
         for error in self.all().filter_map(|drive| drive.close().err()) {
             tracing::warn!(%error, "cannot close a drive of the cache cleanly");
         }
+        self.all().for_each(|drive| drive.device.unlock());
     }
 }
 

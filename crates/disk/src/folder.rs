@@ -24,10 +24,15 @@ pub(crate) struct CacheFile {
     pub(crate) path: PathBuf,
     pub(crate) layout: Layout,
     /// Keeps other processes out of the folder.
-    _lock: File,
+    lock: File,
 }
 
 impl CacheFile {
+    /// Closing it would not do: a program that another thread is just starting has a copy of the descriptor.
+    pub(crate) fn unlock(&self) {
+        _ = self.lock.unlock();
+    }
+
     /// Opens or creates the owner's file under `dir`, and deletes every other cache file there.
     ///
     /// One of another size is left as it is, unless `file_bytes` would not hold one of its segments.
@@ -76,7 +81,7 @@ impl CacheFile {
             fs::remove_file(&path)?;
             return Err(error.into());
         }
-        Ok(Self { file, layout, path, _lock: lock })
+        Ok(Self { file, layout, path, lock })
     }
 }
 

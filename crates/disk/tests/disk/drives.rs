@@ -160,3 +160,15 @@ fn turns_whose_reads_overlap_leave_writes_the_rest_of_the_rate() {
     });
     assert!(Instant::now() < patience, "the write waited until the reads had ceased");
 }
+
+#[test]
+fn a_folder_is_free_at_once_although_other_threads_are_starting_programs() {
+    let host = Host::new(1, 256 * KIB);
+
+    std::thread::scope(|scope| {
+        let openings = scope.spawn(|| (0..300).for_each(|_| drop(host.open())));
+        while !openings.is_finished() {
+            std::process::Command::new("true").status().unwrap();
+        }
+    });
+}
