@@ -452,15 +452,18 @@ def test_implementations_of_attention_share_no_block(hosts):
     assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]
 
 
-@pytest.mark.xfail(reason="the trial calls and the turns' caches need more graphs than Dynamo allows")
 def test_a_forward_that_is_compiled_as_one_graph_takes_turns(hosts):
     model, tokens = AutoModelForCausalLM.from_pretrained(TINY), prompt("compiled", 300)
+    options = {"min_new_tokens": 4, "max_new_tokens": 4, "do_sample": False}
+    prompts = [torch.tensor([tokens[:length]]) for length in (70, 110, 200, 300)]
+    answers = [model.generate(ids, **options)[0].tolist() for ids in prompts]
     model.forward = torch.compile(model.forward, fullgraph=True, backend="eager")
     try:
         here, _ = hosts(model)
-        for length in (70, 110, 200, 300):
-            turn = here.restore("compiled", tokens[:length])
-            ids = torch.tensor([tokens[:length]])
-            turn.save(model.generate(ids, past_key_values=turn.cache, max_new_tokens=4)[0].tolist())
+        for ids, answer, cached in zip(prompts, answers, (0, 64, 96, 192), strict=True):
+            turn = here.restore("compiled", ids[0].tolist())
+            assert turn.cached_tokens == cached
+            assert model.generate(ids, past_key_values=turn.cache, **options)[0].tolist() == answer
+            assert turn.save(answer)
     finally:
         torch.compiler.reset()

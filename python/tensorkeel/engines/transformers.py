@@ -2,10 +2,11 @@
 
 import hashlib
 import re
+import threading
 from array import array
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import PurePosixPath
 from typing import Any, NoReturn
 
@@ -36,6 +37,8 @@ _KNOWN_LAYERS = (
     cache_utils.LinearAttentionAndFullAttentionLayer,
     cache_utils.LinearAttentionAndSlidingWindowAttentionLayer,
 )
+# The compiler's stance is the whole process's, so two threads could restore it in the wrong order.
+_STANCE = threading.RLock()
 
 
 # `shared` saves each process its own copy of the parameters. Off because a change in place then ends the
@@ -86,7 +89,7 @@ class Sessions:
         head = model.get_output_embeddings()  # It comes after all keys.
         if any(_rounds_by_the_call(one) for one in model.modules() if one is not head):
             _refuse("it is quantized dynamically, so each token's keys depend on the others of its call")
-        with torch.no_grad():
+        with torch.no_grad(), _uncompiled():
             sample = model(torch.zeros((1, 1), dtype=torch.long, device=model.device), use_cache=True)
         cache: Any = getattr(sample, "past_key_values", None)
         if type(cache) is not DynamicCache:
@@ -97,7 +100,7 @@ class Sessions:
             _refuse("it has no layer with full attention")
         if any(one.keys is None for one in cache.layers if isinstance(one, DynamicLayer)):
             _refuse("it has layers that keep nothing for text, such as those that attend to a picture")
-        with _trial():
+        with _trial(), _uncompiled():
             self.sample_cache, self.rules = cache, Rules(model)
             held = self.rules.probe(self.rules.probe()).get_seq_length()
             forgets_states = _forgets_states(self.rules)
@@ -309,6 +312,13 @@ def _trial() -> Iterator[None]:
         raise ValueError(
             f"tensorkeel cannot share this model's cache: it failed to continue a trial cache: {error!r}."
         ) from error
+
+
+@contextmanager
+def _uncompiled() -> Iterator[None]:
+    """Dynamo allows a function eight graphs, and the trials would take five. Stances came with torch 2.6."""
+    with _STANCE, getattr(torch.compiler, "set_stance", nullcontext)("force_eager"):
+        yield
 
 
 def _forgets_states(rules: Rules) -> bool:

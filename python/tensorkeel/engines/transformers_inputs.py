@@ -150,7 +150,7 @@ class Inputs:
 
     def __init__(self, rules: Rules, cache: Any, restored: Sequence[int]) -> None:
         self._rules, self._tokens = rules, list(map(int, restored))
-        self._restored = len(self._tokens)
+        self._restored = self._count = len(self._tokens)
         self._under_way: list[int] = []
         setattr(cache, _ATTRIBUTE, self)
 
@@ -199,12 +199,16 @@ class Inputs:
 
     def rewind(self, length: int) -> None:
         """The cache holds only so many tokens now."""
-        del self._tokens[length:]
+        # This is traced within a compiled `forward`, where a look at the list would cost a graph per length.
+        if length < self._count:
+            del self._tokens[length:]
+            self._count = length
 
     def end(self, cache: Any) -> None:
         """The call has succeeded."""
         if cache.get_seq_length() == len(self._tokens) + len(self._under_way):
             self._tokens += self._under_way
+            self._count = len(self._tokens)
         self._under_way = []
 
     def _begins_again(self, call: Mapping[str, Any], positions: list[Any], start: int) -> bool:
