@@ -38,7 +38,9 @@ pub use host::{Call, Outcome};
 pub use leases::{failover_time, needless_takeovers};
 pub use memory::run_memory_seed;
 pub use network::{Barrier, Weather};
-pub use scenario::{Summary, campaign, has_disks, is_by_key, run_large_seed, run_seed, run_seed_with};
+pub use scenario::{
+    Summary, campaign, has_disks, is_by_key, run_harsh_seed, run_large_seed, run_seed, run_seed_with,
+};
 pub use shutdown::Disk;
 pub use sim::{LEASE, Sim, session};
 pub use trap::{Blow, Step, Trap, Victim};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use tensorkeel_sim::{
-    Crash, Model, Summary, campaign, failover_time, needless_takeovers, run_large_seed, run_memory_seed,
-    run_seed,
+    Crash, Model, Summary, campaign, failover_time, needless_takeovers, run_harsh_seed, run_large_seed,
+    run_memory_seed, run_seed,
 };
 
 /// The simulator of tensorkeel's directory.
@@ -35,6 +35,12 @@ enum Command {
         /// Begin with large shards.
         #[arg(long, conflicts_with = "memory")]
         large: bool,
+        // Adds the sequences of faults behind bugs that plain seeds missed: journal/bug-checks-lacked-faults.md.
+        // Off so that the seeds which tests and the journal name keep their histories. Turn it on for one
+        // campaign after any change to groups, drains or placement.
+        /// Add cuts that a crash follows, resets, stalls during drains, and growth.
+        #[arg(long, conflicts_with_all = ["memory", "large"])]
+        harsh: bool,
     },
     /// Runs one seed, and prints its events.
     Replay {
@@ -46,6 +52,9 @@ enum Command {
         /// It is a seed of `campaign --large`.
         #[arg(long, conflicts_with = "memory")]
         large: bool,
+        /// It is a seed of `campaign --harsh`.
+        #[arg(long, conflicts_with_all = ["memory", "large"])]
+        harsh: bool,
     },
     /// Visits every state of the small models.
     Explore {
@@ -58,12 +67,12 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Campaign { from, seeds, threads, memory, large } => {
-            let summary = campaign(runner(memory, large), from..from + seeds, threads);
+        Command::Campaign { from, seeds, threads, memory, large, harsh } => {
+            let summary = campaign(runner(memory, large, harsh), from..from + seeds, threads);
             print!("{}", summary.coverage);
             conclude(&summary)
         }
-        Command::Replay { seed, memory, large } => conclude(&runner(memory, large)(seed, true)),
+        Command::Replay { seed, memory, large, harsh } => conclude(&runner(memory, large, harsh)(seed, true)),
         Command::Explore { name } => explore(name.as_deref()),
         Command::Leases => {
             tabulate_leases();
@@ -72,10 +81,11 @@ fn main() -> ExitCode {
     }
 }
 
-fn runner(memory: bool, large: bool) -> fn(u64, bool) -> Summary {
-    match (memory, large) {
-        (true, _) => run_memory_seed,
-        (_, true) => run_large_seed,
+fn runner(memory: bool, large: bool, harsh: bool) -> fn(u64, bool) -> Summary {
+    match (memory, large, harsh) {
+        (true, ..) => run_memory_seed,
+        (_, true, _) => run_large_seed,
+        (.., true) => run_harsh_seed,
         _ => run_seed,
     }
 }

@@ -10,6 +10,7 @@ mod conversations;
 mod crowds;
 mod disk_faults;
 mod disks;
+mod endings;
 mod engine;
 mod finale;
 mod names;

@@ -23,11 +23,13 @@ use super::engine::{self, EngineProcess};
 use super::probes::{self, LocalCopies};
 use super::scenario::Memory;
 use super::stage::{HOSTS, Stage};
-use super::{clocks, disk_faults, operator, quota, stranding, tokens};
+use super::{clocks, disk_faults, endings, operator, quota, stranding, tokens};
 use crate::Promise;
 use crate::record::{FaultKind, Host};
 
 const LONG_PAUSE: Duration = Duration::from_secs(20);
+/// A shorter run has no time for all of the other decks as it is.
+const WARM_UP: Duration = Duration::from_secs(40);
 /// On average, so many episodes come between one forget and the next.
 const EPISODES_PER_FORGET: u32 = 12;
 /// So many episodes come between one of [`RARE`] and the next.
@@ -53,6 +55,12 @@ enum Episode {
     /// A shard loses its owner and a backup to this fault, while a session of it has turns.
     Strand(FaultKind),
     Crowd,
+    /// A host is cut off from its peers but not from etcd, and then crashes.
+    CutThenCrash,
+    /// A host is paused during a drain, its own or another's.
+    StalledDrain,
+    CancelledCalls,
+    Endings,
 }
 
 const DECK: &[Episode] = {
@@ -124,6 +132,12 @@ const ON_TURNS: &[Episode] = {
     &[Strand(Kill), Strand(Pause), Strand(Partition), Crowd, Crowd, Single(SessionMoves)]
 };
 
+/// One of these follows every other episode, once [`WARM_UP`] has passed.
+const LATE: &[Episode] = {
+    use Episode::*;
+    &[CutThenCrash, StalledDrain, CancelledCalls, Endings]
+};
+
 /// All that happens where memory is snug. None of it may cost a block.
 const PLANNED: &[Episode] = {
     use Episode::*;
@@ -175,8 +189,9 @@ impl<'a> Nemesis<'a> {
     pub(super) async fn run(mut self) -> Result<()> {
         let cluster = &self.stage.cluster;
         let is_snug = self.stage.memory == Memory::Snug;
-        let [mut deck, mut rare, mut on_disks, mut on_turns] =
-            [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS, ON_TURNS].map(Deck::of);
+        let [mut deck, mut rare, mut on_disks, mut on_turns, mut late] =
+            [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS, ON_TURNS, LATE].map(Deck::of);
+        let began = Instant::now();
         cluster.metadata().snapshot(Members::All).await?;
         for host in 0..HOSTS {
             self.stage.snapshot(host).await?;
@@ -201,6 +216,7 @@ impl<'a> Nemesis<'a> {
                 (self.stage.disks.is_some(), &mut on_disks),
                 (count % EPISODES_PER_RARE == 0, &mut rare),
                 (count % 2 == 0, &mut on_turns),
+                (count % 2 == 1 && began.elapsed() > WARM_UP, &mut late),
             ];
             for (is_due, deck) in extras {
                 if is_due && !is_snug && Instant::now() < self.until {
@@ -237,12 +253,22 @@ impl<'a> Nemesis<'a> {
                 .await
             }
             Episode::Flap => self.flap(hosts).await,
-            Episode::HarshDrain => operator::drain_then_kill(stage, hosts[0], hosts[1], true).await,
+            Episode::HarshDrain => {
+                operator::drain_then_kill(stage, hosts[0], hosts[1], true, async || Ok(())).await
+            }
             Episode::RollingRestart => operator::roll(stage, hosts).await,
             Episode::DiskRace => disk_faults::race(stage, hosts, &mut self.rng).await,
             Episode::LoseHome => disk_faults::lose_the_home(stage, hosts).await,
             Episode::FreeWhileAway => disk_faults::free_while_away(stage, hosts, &mut self.rng).await,
             Episode::Strand(kind) => stranding::strand(stage, kind, &mut self.rng).await,
+            Episode::CutThenCrash => self.cut_then_crash(hosts).await,
+            Episode::StalledDrain => self.stalled_drain(hosts).await,
+            Episode::CancelledCalls => {
+                let mut rng = SmallRng::seed_from_u64(self.rng.random());
+                let cancelled = endings::cancel_calls(stage, hosts[0], hosts[1], &mut rng);
+                tokio::join!(cancelled, self.strike(FaultKind::Pause, hosts[2])).1
+            }
+            Episode::Endings => endings::expire_and_drop(stage, hosts[0], hosts[1]).await,
             Episode::Crowd => {
                 let Some(crowd) = Crowd::prepare(stage, hosts, &mut self.rng).await else { return Ok(()) };
                 let (kind, lead) = (self.brief_fault(), self.a_while(0, 20));
@@ -288,7 +314,7 @@ impl<'a> Nemesis<'a> {
             WrongClock => clocks::jump(stage, host, &mut self.clock_rng),
             Forget => clocks::forget_then_rejoin(stage, host, &mut self.clock_rng).await,
             DeadLinks => self.dead_links(hosts).await,
-            Drain => operator::drain_then_kill(stage, host, hosts[1], false).await,
+            Drain => operator::drain_then_kill(stage, host, hosts[1], false, async || Ok(())).await,
             Overfill => {
                 operator::overfill(stage, host).await;
                 Ok(())
@@ -370,6 +396,28 @@ impl<'a> Nemesis<'a> {
         self.a_while(0, 100).await;
         self.strike(FaultKind::Kill, second).await?;
         Ok(self.stage.cluster.restart(first, Disk::Same).await?)
+    }
+
+    async fn cut_then_crash(&mut self, hosts: &[Host]) -> Result<()> {
+        let (stage, cluster) = (self.stage, &self.stage.cluster);
+        let cut = stage.inject(FaultKind::Partition, &hosts[..1]);
+        cluster.partition(&[hosts[..1].to_vec(), hosts[1..].to_vec()], false).await?;
+        cut.during(self.a_while(600, 2000)).await;
+        tokens::catch_up(stage).await?;
+        let _kill = stage.inject(FaultKind::Kill, &hosts[..1]);
+        cluster.kill(hosts[0]).await?;
+        cluster.heal().await?;
+        drop(cut);
+        Ok(cluster.restart(hosts[0], Disk::Same).await?)
+    }
+
+    async fn stalled_drain(&mut self, hosts: &[Host]) -> Result<()> {
+        let (stage, victim) = (self.stage, hosts[if self.rng.random() { 0 } else { 2 }]);
+        let stall = async || {
+            self.a_while(0, 100).await;
+            self.strike(FaultKind::Pause, victim).await
+        };
+        operator::drain_then_kill(stage, hosts[0], hosts[1], false, stall).await
     }
 
     /// One host loses its links to two or three others, and the rest reach both ends. Sometimes one of those

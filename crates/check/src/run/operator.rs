@@ -28,7 +28,14 @@ const MOVES_A_ROUND: usize = 4;
 /// Drains `host`, and kills it the moment that it says that this is safe. A pinned session must not suffer.
 ///
 /// With `is_harsh`, etcd is paused for a while during the drain, and the host loses its disk too.
-pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host, is_harsh: bool) -> Result<()> {
+/// `meanwhile` comes as soon as the drain has begun.
+pub(super) async fn drain_then_kill(
+    stage: &Stage,
+    host: Host,
+    other: Host,
+    is_harsh: bool,
+    meanwhile: impl AsyncFnOnce() -> Result<()>,
+) -> Result<()> {
     if is_harsh && !disks::weights_are_safe(stage).await {
         return Ok(());
     }
@@ -44,6 +51,7 @@ pub(super) async fn drain_then_kill(stage: &Stage, host: Host, other: Host, is_h
     let _fault = stage.inject(FaultKind::Drain, &[host]);
     let mark = async |draining| Ok(there.client().set_draining(&name, draining).await?);
     stage.eventually(Promise::Progress, "a drain to begin", async || mark(true).await).await;
+    meanwhile().await?;
     let drained = async {
         while !there.client().remains(&name).await.is_ok_and(|remains| remains.is_drained()) {
             // Otherwise no drain would end on full drives. Where memory is snug, that must cost no miss.

@@ -74,6 +74,10 @@ enum Fault {
     CutAllPower,
     ChangeDisk,
     Rot,
+    CutThenCrash,
+    Reject,
+    StallDrain,
+    Grow,
 }
 
 struct Scenario {
@@ -91,6 +95,8 @@ struct Scenario {
     clocks: Option<SmallRng>,
     /// The size of pieces, in the runs in which shards begin large.
     large_pieces: Option<usize>,
+    /// The nodes that are no members until the cluster grows.
+    newcomers: Range<usize>,
     faults: u64,
 }
 
@@ -116,6 +122,19 @@ pub fn run_large_seed(seed: u64, verbose: bool) -> Summary {
     let mut scenario = Scenario::draw(seed);
     scenario.sim.verbose = verbose;
     scenario.large_pieces = Some(1 << (seed % 23 % 5));
+    summarize(seed, scenario)
+}
+
+/// As [`run_seed`], with sequences of faults that chance alone hardly ever brings, and with clusters that grow.
+pub fn run_harsh_seed(seed: u64, verbose: bool) -> Summary {
+    let mut scenario = Scenario::draw(seed);
+    scenario.sim.verbose = verbose;
+    scenario.kinds.extend([Fault::CutThenCrash, Fault::Reject, Fault::StallDrain]);
+    if seed.is_multiple_of(2) {
+        let nodes = scenario.sim.nodes.len();
+        scenario.newcomers = nodes.div_ceil(2)..nodes;
+        scenario.kinds.push(Fault::Grow);
+    }
     summarize(seed, scenario)
 }
 
@@ -175,7 +194,7 @@ pub fn campaign(run: fn(u64, bool) -> Summary, seeds: Range<u64>, threads: usize
 
 impl Summary {
     /// Each failure, with the command that replays it. Those of [`crate::run_memory_seed`] need `--memory` too,
-    /// and those of [`run_large_seed`] need `--large`.
+    /// those of [`run_large_seed`] need `--large`, and those of [`run_harsh_seed`] need `--harsh`.
     pub fn failure_reports(&self) -> impl Iterator<Item = String> {
         self.failures.iter().map(|(seed, violation)| {
             format!("seed {seed}: {violation}\n  replay: cargo run -p tensorkeel-sim -- replay {seed}")
@@ -255,12 +274,20 @@ impl Scenario {
             kinds,
             fault_rate,
             large_pieces: None,
+            newcomers: 0..0,
             faults: 0,
         }
     }
 
     fn run(&mut self) -> Result<(), Violation> {
         let ballast = self.large_pieces.map_or(Ok(Vec::new()), |size| self.enlarge_shards(size))?;
+        if !self.newcomers.is_empty() {
+            self.sim.settle()?;
+            for node in self.newcomers.clone() {
+                self.sim.crash(node, Crash::Kill);
+                self.sim.forget(node);
+            }
+        }
         let only_store_fails = self.kinds == [Fault::StopStore];
         if only_store_fails || self.rng.random_bool(0.8) {
             self.sim.settle()?;
@@ -447,6 +474,24 @@ impl Scenario {
                     .change_disk(node, [Disk::Empty, Disk::Old, Disk::Foreign][self.rng.random_range(0..3)]);
                 self.sim.schedule(span, Event::Mend(Mend::Restart(node)));
             }
+            Fault::CutThenCrash => {
+                let (owner, cut) = (*group.first().unwrap_or(&node), LEASE + self.span(LEASE * 4, 1));
+                self.cut_from_peers(owner, cut);
+                self.sim.run_for(cut.mul_f64(self.rng.random_range(0.5..1.2)));
+                self.sim.crash(owner, Crash::Kill);
+                self.sim.schedule(span, Event::Mend(Mend::Restart(owner)));
+            }
+            Fault::Reject => {
+                self.cut_from_peers(node, span);
+                self.sim.reject(node);
+            }
+            Fault::StallDrain => {
+                self.sim.drain(node, span * 2);
+                let lead = self.span(LEASE, 2);
+                self.sim.run_for(lead);
+                self.sim.pause(if self.rng.random() { node } else { other }, span, Clock::Running);
+            }
+            Fault::Grow => self.newcomers.next().into_iter().for_each(|node| self.sim.restart(node)),
             Fault::Rot => self.sim.rot(node),
             Fault::Forget => self.sim.forget(node),
             Fault::Pause => {
@@ -482,6 +527,12 @@ impl Scenario {
             Fault::StopAll | Fault::CutAllPower => self.restart_all(kind == Fault::StopAll),
             Fault::Trap => self.sim.set_trap(*Trap::all().choose(&mut self.rng).expect("there are some")),
         }
+    }
+
+    /// All of them still reach the store.
+    fn cut_from_peers(&mut self, node: usize, span: Duration) {
+        let barrier = Barrier { inside: vec![node], outbound: true, inbound: true, hides_store: false };
+        self.sim.partition(barrier, span);
     }
 
     /// Now and then sets a clock: under a running process, across a restart, or across a forget.

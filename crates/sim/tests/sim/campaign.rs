@@ -1,7 +1,7 @@
 //! A short, fixed part of the campaign.
 
 use tensorkeel_sim::{
-    Call, Crash, Outcome, Sim, campaign, run_large_seed, run_memory_seed, run_seed, session,
+    Call, Crash, Outcome, Sim, campaign, run_harsh_seed, run_large_seed, run_memory_seed, run_seed, session,
 };
 
 #[test]
@@ -10,6 +10,7 @@ fn random_runs_keep_every_promise_and_reach_every_interleaving() {
     let mut summary = campaign(run_seed, 0..400, threads);
     summary.add(campaign(run_memory_seed, 0..200, threads));
     summary.add(campaign(run_large_seed, 0..60, threads));
+    summary.add(campaign(run_harsh_seed, 0..100, threads));
 
     assert!(summary.failures.is_empty(), "{}", summary.failure_reports().collect::<Vec<_>>().join("\n"));
     assert_eq!(summary.coverage.unreached(), []);
