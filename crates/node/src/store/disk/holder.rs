@@ -71,6 +71,8 @@ struct State {
     is_closed: bool,
     /// What is about to be erased if others have it, and for how many sessions.
     leaving: HashMap<FragmentId, u32>,
+    /// How many writes of each fragment are under way, and whether two have been at once. Either's label may then stay.
+    writing: BTreeMap<FragmentId, (u32, bool)>,
     /// The stripes of which other holders have passed fragments on to this one.
     arrivals: BTreeSet<Stripe>,
     /// Those that an earlier life has left.
@@ -314,6 +316,7 @@ impl Holder {
             return Err(Refusal::OverQuota);
         }
         state.quotas.begin_write(&growth);
+        puts.iter().for_each(|put| state.begin_write(put.stored.id));
         let were_present: Vec<_> = puts.iter().map(is_present).collect();
         for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
             state.refer(self.clock.now(), put.stored, &put.reference);
@@ -325,10 +328,12 @@ impl Holder {
 
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
-        for (Put { stored, reference, is_pinned }, was_present) in
-            puts.iter().zip(were_present).filter(|(put, _)| is_present(put))
-        {
-            if was_present || state.references.has(stored.id) {
+        for (put @ Put { stored, reference, is_pinned }, was_present) in puts.iter().zip(were_present) {
+            let had_rival = state.end_write(stored.id);
+            if !is_present(put) {
+                continue;
+            }
+            if was_present || had_rival || state.references.has(stored.id) {
                 state.refer(self.clock.now(), *stored, reference);
             } else {
                 // Its label has this reference.
@@ -575,6 +580,19 @@ impl State {
         is_of_use
     }
 
+    fn begin_write(&mut self, id: FragmentId) {
+        let (count, had_rival) = self.writing.entry(id).or_default();
+        *had_rival |= *count > 0;
+        *count += 1;
+    }
+
+    /// Returns whether another write of it may have overlapped this one.
+    fn end_write(&mut self, id: FragmentId) -> bool {
+        let (count, had_rival) = self.writing.remove(&id).expect("it has begun");
+        self.writing.extend((count > 1).then_some((id, (count - 1, had_rival))));
+        had_rival
+    }
+
     /// Adds a reference that the fragment's label lacks, and so needs a note.
     fn refer(&mut self, now: Time, stored: Stored, reference: &Reference) {
         if self.references.add(now, stored, reference) {
@@ -654,6 +672,35 @@ mod tests {
         });
 
         assert!(new.iter().all(|put| holder.read(put.stored.id, Urgency::Turn).is_some()));
+    }
+
+    #[test]
+    fn two_sessions_that_write_one_fragment_at_once_both_have_it_after_a_restart() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let start = || {
+            let dirs = Vec::from_iter(["a", "b"].map(|it| dir.path().join(it)));
+            let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _] };
+            let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+            while !holder.has_found_all() || Arc::strong_count(&holder) > 1 {
+                thread::yield_now();
+            }
+            holder
+        };
+        let (holder, puts) = (start(), [put("first", 0), put("second", 0)]);
+        let write = |put: &Put| {
+            holder.write(std::slice::from_ref(put), &[vec![&BYTES[..]]], Urgency::Turn, Reason::New).unwrap()
+        };
+        // The write to the first drive, whose label the next life keeps, ends last.
+        holder.drives().unwrap().inject(Some(0), Some(Fault::Slow(Duration::from_millis(400))));
+        holder.drives().unwrap().inject(Some(1), Some(Fault::Slow(Duration::from_millis(100))));
+        thread::scope(|scope| puts.iter().for_each(|put| drop(scope.spawn(|| write(put)))));
+        holder.drives().unwrap().inject(None, None);
+        holder.close();
+        drop(holder);
+
+        let holder = start();
+
+        assert!(puts.iter().all(|put| holder.look(|it| it.of_session(&put.reference.session).count()) == 1));
     }
 
     fn holder_of(put: &Put) -> (tempfile::TempDir, Arc<Holder>) {
