@@ -150,6 +150,18 @@ impl Device {
         self.health.lock().is_hung(Instant::now())
     }
 
+    pub(crate) fn is_out(&self) -> bool {
+        self.health.lock().is_out(Instant::now())
+    }
+
+    pub(crate) fn needs_probe(&self) -> bool {
+        self.health.lock().needs_probe(Instant::now())
+    }
+
+    pub(crate) fn probed(&self, is_readable: bool) {
+        self.health.lock().probed(is_readable);
+    }
+
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.health.lock().is_in_doubt(Instant::now())
     }

@@ -26,6 +26,7 @@ pub(crate) struct Drive {
     pub(crate) device: Arc<Device>,
     pub(crate) capacity_bytes: u64,
     shrinking: Mutex<Option<Shrinking>>,
+    last_probed: Mutex<Option<RecordId>>,
 }
 
 /// The file is longer than it may be. Its end takes no writes, and is cut off once the records there have been moved.
@@ -72,6 +73,7 @@ impl Drive {
             device,
             capacity_bytes: areas.map(|area| area.end - area.start).sum(),
             shrinking: Mutex::new(shrinking),
+            last_probed: Mutex::default(),
         });
         drive.start_eraser();
         (drive, found)
@@ -158,6 +160,15 @@ impl Drive {
             range: range.start..range.end.min(range.start + len as usize),
         };
         result.map(|contents| contents.map(shorten))
+    }
+
+    /// Reads a page of a record, each time of another, so that one bad place does not condemn the drive.
+    pub(crate) fn probe(&self) {
+        let last = *self.last_probed.lock();
+        let next = self.index.lock().after(last);
+        *self.last_probed.lock() = next.map(|(id, _)| id);
+        let is_readable = |(_, offset)| self.device.read_range(pages_around(offset..offset + 1)).is_ok();
+        self.device.probed(next.is_none_or(is_readable));
     }
 
     pub(crate) fn remove(self: &Arc<Self>, ids: &[RecordId]) {

@@ -168,9 +168,19 @@ impl Drives {
         Some(extents.iter().map(|extent| extent.content_bytes()).sum())
     }
 
-    /// How many drives have had an operation under way for seconds. They count as failed meanwhile. This is cheap.
+    /// How many drives have had an operation under way for seconds, or have failed several probes. They count as failed meanwhile. This is cheap.
     pub fn hung_drives(&self) -> u32 {
-        self.all().filter(|drive| drive.device.is_hung()).count() as u32 + self.late_drives()
+        self.all().filter(|drive| drive.device.is_out()).count() as u32 + self.late_drives()
+    }
+
+    /// Whether [`Self::probe`] has anything to do. This is cheap.
+    pub fn needs_probe(&self) -> bool {
+        self.all().any(|drive| drive.device.needs_probe())
+    }
+
+    /// Tries to read from each drive that has had an error. Call it every second.
+    pub fn probe(&self) {
+        self.all().filter(|drive| drive.device.needs_probe()).for_each(|drive| drive.probe());
     }
 
     /// Whether no drive takes writes for now. This is cheap.
@@ -180,7 +190,7 @@ impl Drives {
 
     /// Whether a record is on such a drive. This is cheap.
     pub fn is_stuck(&self, id: RecordId) -> bool {
-        self.all().any(|drive| drive.device.is_hung() && drive.index.lock().get(id).is_some())
+        self.all().any(|drive| drive.device.is_out() && drive.index.lock().get(id).is_some())
     }
 
     /// Whether a record is on a drive that hangs, or whose last operation has failed. This is cheap.

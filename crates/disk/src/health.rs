@@ -7,6 +7,8 @@ const SLOW: Duration = Duration::from_millis(500);
 const SLOW_FOR: Duration = Duration::from_secs(30);
 /// A drive counts as failed for as long as one has taken longer than this.
 const HUNG: Duration = Duration::from_secs(5);
+/// So does one that has failed this many probes in a row.
+const FAILED_PROBES: u32 = 5;
 const FIRST_BACKOFF: Duration = Duration::from_secs(1);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(64);
 
@@ -24,13 +26,14 @@ pub(crate) struct Health {
     failed_until: Option<Instant>,
     backoff: Duration,
     has_failed_last: bool,
+    failed_probes: u32,
     /// When each operation that is under way began.
     pub(crate) under_way: Vec<Instant>,
 }
 
 impl Health {
     pub(crate) fn condition(&self, now: Instant) -> Condition {
-        if Some(now) < self.failed_until || self.is_hung(now) {
+        if Some(now) < self.failed_until || self.is_out(now) {
             Condition::Failed
         } else if Some(now) < self.slow_until {
             Condition::Slow
@@ -43,9 +46,26 @@ impl Health {
         self.under_way.iter().any(|began| now - *began >= HUNG)
     }
 
-    /// It hangs, or its last operation has failed.
+    /// It hangs, or nothing can be read from it.
+    pub(crate) fn is_out(&self, now: Instant) -> bool {
+        self.is_hung(now) || self.failed_probes >= FAILED_PROBES
+    }
+
+    pub(crate) fn needs_probe(&self, now: Instant) -> bool {
+        (self.has_failed_last || self.failed_probes > 0) && !self.is_hung(now)
+    }
+
+    pub(crate) fn probed(&mut self, is_readable: bool) {
+        if is_readable && self.failed_probes >= FAILED_PROBES {
+            // The probes themselves have made the wait as long as it is.
+            self.failed_until = None;
+        }
+        self.failed_probes = if is_readable { 0 } else { self.failed_probes.saturating_add(1) };
+    }
+
+    /// It is out, or its last operation has failed.
     pub(crate) fn is_in_doubt(&self, now: Instant) -> bool {
-        self.is_hung(now) || self.has_failed_last
+        self.is_out(now) || self.has_failed_last
     }
 
     pub(crate) fn ended(&mut self, began: Instant) {

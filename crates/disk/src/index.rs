@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::ops::Bound;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -38,6 +39,12 @@ impl Index {
     pub(crate) fn get(&self, id: RecordId) -> Option<Extents> {
         let first = self.first_pieces.get(&id)?;
         Some([first].into_iter().chain(self.further_pieces.get(&id).into_iter().flatten()).copied().collect())
+    }
+
+    /// The record after `id`, or else the first, with where it begins.
+    pub(crate) fn after(&self, id: Option<RecordId>) -> Option<(RecordId, u64)> {
+        let later = self.first_pieces.range((id.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        later.chain(&self.first_pieces).next().map(|(id, extent)| (*id, extent.offset))
     }
 
     /// Takes the place of any record of that id.

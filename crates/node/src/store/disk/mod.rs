@@ -153,6 +153,7 @@ impl Disks {
             spawn_local(repair.run());
             spawn_local(this.clone().run_upkeep());
             spawn_local(this.clone().shrink());
+            spawn_local(this.clone().probe());
         }
         Ok(this)
     }
@@ -386,6 +387,17 @@ impl Disks {
             let holder = self.holder.clone();
             if !is_due || !spawn_blocking(move || holder.shrink()).await.unwrap_or(false) {
                 sleep(UPKEEP_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Finds out whether a drive that has had an error gives nothing else, and when it works again.
+    async fn probe(self: Rc<Self>) {
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            if self.holder.drives().is_some_and(Drives::needs_probe) {
+                let holder = self.holder.clone();
+                drop(spawn_blocking(move || holder.drives().map(Drives::probe)).await);
             }
         }
     }

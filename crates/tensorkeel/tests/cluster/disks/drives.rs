@@ -8,7 +8,8 @@ use tensorkeel_client::Retention;
 
 use super::*;
 
-/// While the file that `FAULT` names exists, writes to the cache's files under `FAILING` fail, and reads under `HANGING` block.
+/// While the file that `FAULT` names exists, writes to the cache's files under `FAILING` fail, reads under
+/// `UNREADABLE` fail, and reads under `HANGING` block.
 const FAULTS: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -28,6 +29,7 @@ ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
     return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, from, len, at);
 }
 ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
+    if (strikes(fd, "UNREADABLE")) return errno = EIO, -1;
     while (strikes(fd, "HANGING")) usleep(100000);
     return ((ssize_t (*)(int, void *, size_t, off64_t))dlsym(RTLD_NEXT, "pread64"))(fd, to, len, at);
 }
@@ -84,6 +86,23 @@ async fn a_restart_with_another_size_keeps_what_fits_and_what_is_pinned() -> Res
     assert_eq!(read(&cluster, 0, "agent").await?, Vec::from_iter(10..15));
     assert_eq!(read(&cluster, 0, "idle").await?, [0, 1]);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_drive_that_gives_only_errors_is_made_up_for_and_taken_back_once_it_works() -> Result<()> {
+    let mut options = with_disks(5);
+    let dir = prepare_fault(&mut options, "UNREADABLE", "/host-0/")?;
+    let cluster = start(options).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+    eventually("only the agent is left", async || Ok(fragments(&cluster, [0]).await? == [3])).await?;
+
+    fs::write(dir.path().join("fault"), "")?;
+
+    assert_eq!(read(&cluster, 0, "agent").await?, [0, 1, 2]);
+    eventually("the others have all", async || Ok(fragments(&cluster, 1..5).await? == [3; 4])).await?;
+    fs::remove_file(dir.path().join("fault"))?;
+    eventually("it works", async || Ok(disk(&cluster, 0).await?.failed_drives == 0)).await
 }
 
 #[tokio::test]
