@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Query, View};
 use tensorkeel_core::{ChunkRef, KeyHash, NodeId, Result, SessionId};
@@ -51,7 +51,7 @@ enum Question {
     Copy(SessionId),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct List {
     chunks: Vec<ChunkRef>,
     home: NodeId,
@@ -124,22 +124,30 @@ impl StaleReads {
     async fn search(&self, session: &SessionId, reading: &mut Reading<'_>) -> Option<()> {
         reading.follow(self.sessions.locate(session, |_, _| true)).await?;
         let group = Vec::from_iter(self.directory.machine().topology().shard_at(session.slot())?.members());
-        let record = self.ask(group, Question::Record(session.clone())).await?;
-        reading.follow(record.wants(self.me)).await?;
-        let copy = self.ask(vec![record.home], Question::Copy(session.clone())).await?;
-        reading.follow(copy.wants(self.me)).await
+        let deadline = Instant::now() + LIST_TIMEOUT;
+        let ask = |node| self.ask(node, Question::Record(session.clone()), deadline);
+        let mut records = FuturesUnordered::from_iter(group.into_iter().map(ask));
+        let (mut tried, mut has_met_home) = (Vec::new(), false);
+        // A backup may be behind, and name a former home. Most turns ask for more than any list has, though. So
+        // members that are silent are waited for only as long as no home has answered with a copy.
+        loop {
+            let next = if has_met_home { records.next().now_or_never()? } else { records.next().await };
+            let Some(record) = next?.filter(|record| !tried.contains(record)) else { continue };
+            reading.follow(record.wants(self.me)).await?;
+            if tried.iter().all(|earlier: &List| earlier.home != record.home)
+                && let Some(copy) = self
+                    .ask(record.home, Question::Copy(session.clone()), Instant::now() + LIST_TIMEOUT)
+                    .await
+            {
+                has_met_home |= !copy.chunks.is_empty();
+                reading.follow(copy.wants(self.me)).await?;
+            }
+            tried.push(record);
+        }
     }
 
-    /// The first list that any of `nodes` gives.
-    async fn ask(&self, nodes: Vec<NodeId>, question: Question) -> Option<List> {
-        let deadline = Instant::now() + LIST_TIMEOUT;
-        let ask = |node| self.lists.call(node, question.clone(), deadline);
-        let mut answers = FuturesUnordered::from_iter(nodes.into_iter().map(ask));
-        loop {
-            if let Some(Ok(Some(list))) = answers.next().await? {
-                return Some(list);
-            }
-        }
+    async fn ask(&self, node: NodeId, question: Question, deadline: Instant) -> Option<List> {
+        self.lists.call(node, question, deadline).await?.ok()?
     }
 
     fn answer(&self, question: Question) -> Option<List> {

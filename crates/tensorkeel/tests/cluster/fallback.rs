@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tensorkeel_client::{Blocks, Error, FetchLimit, Key, Turn};
+use tensorkeel_cluster::Members;
 use tensorkeel_core::{KeyId, Name, Namespace, SessionId, ShardConfig};
 
 use crate::fixture::{BLOCK_BYTES, Fixture, NAMESPACE, blocks, eventually, numbers, options};
@@ -116,6 +117,28 @@ async fn a_turn_that_fell_back_gets_only_its_own_keys_and_shows_them_to_no_other
     assert!(cache.resolve(&keys(&[0, 1])).await?.is_empty());
     assert!(matches!(cache.read(&story.name).await, Err(Error::Unavailable(_))));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_turn_that_fell_back_looks_beyond_a_backup_that_has_not_heard_of_a_move() -> Result<()> {
+    let story = Story::begin().await?;
+    let (cluster, &[former, home, ..]) = (&story.cluster, &story.others[..]) else { unreachable!() };
+    let (_, group) = story.shards.iter().find(|(_, group)| group[0] == 0).expect("it was found before");
+    let (owner, behind) = (group[0], group[2]);
+    cluster.metadata().pause(Members::All)?;
+    cluster.isolate(behind).await?;
+    let target = cluster.name(home);
+    eventually("it has moved", async || Ok(cluster.caches[home].move_to(&story.name, &target).await.is_ok()))
+        .await?;
+    cluster.kill(owner).await?;
+    cluster.kill(former).await?;
+    cluster.rejoin(behind).await?;
+
+    // Its own record is always the first that it gets.
+    let turn = cluster.caches[behind].turn(&story.name).await?;
+    assert!(turn.fell_back());
+    eventually("it is found", async || Ok(numbers(&resolve(&turn, &[0, 1, 2, 3]).await?) == [0, 1, 2, 3]))
+        .await
 }
 
 #[tokio::test]
