@@ -1,9 +1,10 @@
 //! `tensorkeel metadata backup` and `restore`. [`Backup`] says what is kept, and why not more.
 
 use std::fmt;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
@@ -11,6 +12,9 @@ use tensorkeel_catalog::Backup;
 
 use crate::output::{Output, counted};
 use crate::target::{CatalogTarget, listening};
+
+const MAX_WAIT: Duration = Duration::from_secs(300);
+const LOCK_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct BackupArgs {
@@ -50,8 +54,14 @@ pub(super) struct RestoreArgs {
 }
 
 pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<()> {
-    let backup = args.catalog.connect()?.back_up().await?;
-    let (file, draft) = (std::path::absolute(&args.file)?, args.file.with_added_extension("new"));
+    let (catalog, file) = (args.catalog.connect()?, std::path::absolute(&args.file)?);
+    // From before etcd is read, or the slower of two would take the other's file for a sign that etcd has gone backwards.
+    let turn = take_turn(&file.with_added_extension("lock")).await?;
+    let backup = catalog.back_up().await?;
+    let draft = match turn {
+        Some(_) => file.with_added_extension("new"),
+        None => file.with_added_extension(format!("new-{}", std::process::id())),
+    };
     let kept = protect(&file, &backup)?;
     let write = || {
         let mut out = File::create(&draft)?;
@@ -63,6 +73,24 @@ pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<
     write().with_context(|| format!("cannot write {}", file.display()))?;
     output.print(&Saved { file, versions: backup.versions(), kept });
     Ok(())
+}
+
+/// Waits until no other backup to this file is under way. `None` if its file system has no locks.
+async fn take_turn(path: &Path) -> anyhow::Result<Option<File>> {
+    // It may be another user's.
+    let opened =
+        File::options().create(true).append(true).open(path).or_else(|error| File::open(path).or(Err(error)));
+    let (lock, began) = (opened.with_context(|| format!("cannot write {}", path.display()))?, Instant::now());
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(Some(lock)),
+            Err(TryLockError::Error(_)) => return Ok(None),
+            Err(TryLockError::WouldBlock) => {
+                ensure!(began.elapsed() < MAX_WAIT, "another backup still holds {}", path.display());
+                tokio::time::sleep(LOCK_POLL).await;
+            }
+        }
+    }
 }
 
 /// Sees to it that a regular backup does not destroy the last good one. Returns the name under which that is kept.

@@ -216,6 +216,28 @@ async fn a_backup_is_not_overwritten_by_that_of_a_cluster_founded_in_an_empty_et
 }
 
 #[tokio::test]
+async fn backups_to_one_file_take_turns() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    let file = back_up(&cluster).await?;
+    let (before, lock) = (std::fs::read(&file)?, std::fs::File::create(format!("{file}.lock"))?);
+    lock.lock()?;
+
+    let meanwhile = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        publish(&cluster, "2").await?;
+        assert!(std::fs::read(&file)? == before);
+        Ok(lock.unlock()?)
+    };
+    let command = ["metadata", "backup", &file];
+    let (reports, ()) =
+        tokio::try_join!(try_join_all((0..4).map(|_| succeed(&cluster, &command))), meanwhile)?;
+
+    assert!(reports.iter().all(|report| report["versions"] == 2), "{reports:?}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     publish(&cluster, "1").await?;
