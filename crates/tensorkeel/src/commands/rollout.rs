@@ -1,5 +1,6 @@
 //! `tensorkeel rollout`: puts a version in the memory of some nodes ahead of their engines, and keeps it there.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,27 @@ use crate::target::NodeTarget;
 use crate::version_name;
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
+/// A node that begins again more often than this is stuck, however much it loads each time.
+const MAX_SETBACKS: u32 = 3;
+
+/// How far one node has come since it last began.
+#[derive(Default)]
+struct Mark {
+    loaded_bytes: u64,
+    setbacks: u32,
+}
+
+impl Mark {
+    fn advances(&mut self, loaded_bytes: u64) -> bool {
+        let is_further = loaded_bytes > self.loaded_bytes;
+        let is_setback = loaded_bytes < self.loaded_bytes && self.setbacks < MAX_SETBACKS;
+        self.setbacks += u32::from(is_setback);
+        if is_further || is_setback {
+            self.loaded_bytes = loaded_bytes;
+        }
+        is_further
+    }
+}
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -106,7 +128,7 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
     )?);
     let (mut version, mut advanced) = (args.version().to_owned(), Instant::now());
     // An alias is looked up only once, so later answers do not make up for a stale one.
-    let mut stale = false;
+    let (mut stale, mut marks) = (false, BTreeMap::<Name, Mark>::new());
     loop {
         let rollout = match client.declare(&args.model, &version, shards, nodes).await {
             Ok(rollout) => rollout,
@@ -120,9 +142,13 @@ async fn declare(args: &Args, client: &Client, nodes: &[Name], output: Output) -
         stale |= rollout.stale;
         let progress = || rollout.replicas.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
         let loaded_bytes = progress().map(|progress| progress.loaded_bytes).sum();
-        if loaded_bytes > bar.position() {
-            advanced = Instant::now();
-            bar.set_position(loaded_bytes);
+        bar.set_position(loaded_bytes);
+        for (node, progress) in
+            rollout.replicas.iter().filter_map(|(node, it)| Some((node, it.as_ref().ok()?)))
+        {
+            if marks.entry(node.clone()).or_default().advances(progress.loaded_bytes) {
+                advanced = Instant::now();
+            }
         }
         bar.set_length(
             progress().map(|progress| progress.total_bytes).max().unwrap_or(0) * nodes.len() as u64,
@@ -190,5 +216,18 @@ impl fmt::Display for Report {
             writeln!(f, "\n{}", table(["NODE", "PROBLEM"], self.unfinished().map(row)))?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_has_restarted_advances_but_not_one_that_restarts_for_ever() {
+        let mut mark = Mark::default();
+        assert_eq!([9, 9, 0, 1, 2].map(|bytes| mark.advances(bytes)), [true, false, false, true, true]);
+
+        assert_eq!((0..9).filter(|_| [0, 2].map(|bytes| mark.advances(bytes))[1]).count(), 2);
     }
 }
