@@ -87,7 +87,8 @@ impl Entry {
     pub(super) fn pieces(&self, ahead: usize) -> impl Stream<Item = Result<Bytes>> + Unpin + use<> {
         let entry = self.clone();
         let read = move |start: u64| entry.clone().read(start..entry.len.min(start + PIECE_BYTES));
-        stream::iter((0..self.len).step_by(PIECE_BYTES as usize)).map(read).buffered(ahead)
+        // An empty one is read too, since only a read finds out whether it is still what was listed.
+        stream::iter((0..self.len.max(1)).step_by(PIECE_BYTES as usize)).map(read).buffered(ahead)
     }
 
     /// Exactly the bytes in `range`, which lies within it, unless it is no longer what was listed.
@@ -119,13 +120,18 @@ fn read_file(path: &Path, listed: Stamp, range: Range<u64>) -> io::Result<Option
 
 /// `None` if the object has changed.
 async fn read_object(store: &AmazonS3, listed: &ObjectMeta, range: Range<u64>) -> Result<Option<Bytes>> {
-    let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+    // No store takes an empty range.
+    let (head, range) = (range.is_empty(), (!range.is_empty()).then(|| range.into()));
+    let options = GetOptions { range, head, ..GetOptions::default() };
     let found = store.get_opts(&listed.location, options).await.map_err(from_store)?;
     // Some stores quote a tag in their answers and not in their listings, and some give none.
     let tags = found.meta.e_tag.as_ref().zip(listed.e_tag.as_ref());
     let is_other = tags.is_some_and(|(now, then)| now.trim_matches('"') != then.trim_matches('"'));
     if is_other || found.meta.size != listed.size {
         return Ok(None);
+    }
+    if head {
+        return Ok(Some(Bytes::new()));
     }
     found.bytes().await.map(Some).map_err(from_store)
 }
@@ -255,6 +261,18 @@ mod tests {
             assert!(matches!(entry.read(0..3).await, Err(Error::Invalid(why)) if why.contains("changed")));
         }
         Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_file_that_was_empty_when_it_was_listed_is_not_taken_for_empty_once_it_is_written() {
+        let file = tempfile::NamedTempFile::with_prefix("config").unwrap();
+        let entry = list_path(file.path()).unwrap().remove(0);
+        let contents = async || entry.pieces(1).try_collect::<Vec<_>>().await.map(|pieces| pieces.concat());
+        assert_eq!(contents().await, Ok(Vec::new()));
+
+        fs::write(file.path(), "new").unwrap();
+
+        assert!(matches!(contents().await, Err(Error::Invalid(why)) if why.contains("changed")));
     }
 
     #[tokio::test]
