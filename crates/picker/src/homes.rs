@@ -23,7 +23,7 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(1);
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 /// A turn costs a lookup in each. A pool has two while its engines are upgraded.
-const MAX_NAMESPACES: usize = 4;
+pub(crate) const MAX_NAMESPACES: usize = 4;
 
 pub(crate) struct Homes {
     socket: PathBuf,

@@ -11,6 +11,7 @@ use lru::LruCache;
 use tensorkeel_client::Name;
 use twox_hash::XxHash3_64;
 
+use crate::homes::MAX_NAMESPACES;
 use crate::request::Request;
 
 /// The first choice, and those to which Envoy may turn if it cannot connect.
@@ -25,9 +26,17 @@ const PREFIX_SHARE: f64 = 0.25;
 pub(crate) struct Pool {
     engines: BTreeMap<SocketAddr, Engine>,
     draining: BTreeSet<Name>,
-    /// Where each session's last turn went, by the hash of its name.
-    sessions: LruCache<u64, SocketAddr>,
+    /// By the hashes of their names.
+    sessions: LruCache<u64, LastTurn>,
     picks: u64,
+}
+
+#[derive(Clone, Copy)]
+struct LastTurn {
+    engine: SocketAddr,
+    /// The hashes of the session's homes, as of the last time that none seemed to be missing.
+    homes: [u32; MAX_NAMESPACES],
+    home_count: u8,
 }
 
 struct Engine {
@@ -80,15 +89,19 @@ impl Pool {
     /// The engines to try for `request`, the best first. There are none only if its subset has none.
     pub(crate) fn pick(&mut self, request: &Request, homes: &[Name]) -> Vec<SocketAddr> {
         let session = request.session.as_ref().map(|name| XxHash3_64::oneshot(name.as_bytes()));
-        let previous = session.and_then(|session| self.sessions.peek(&session).copied());
+        let last = session.and_then(|session| self.sessions.peek(&session).copied());
+        let previous = last.map(|last| last.engine);
+        // Of several namespaces only one is in use, and a move is most likely that one's.
+        let is_news =
+            |node: &Name| homes.contains(node) && last.is_some_and(|it| !it.homes.contains(&hash(node)));
         let allowed = |address| request.subset.as_ref().is_none_or(|subset| subset.contains(address));
         let engines = Vec::from_iter(self.engines.iter().filter(|(address, _)| allowed(address)));
         let mean_load = engines.iter().map(|(_, engine)| engine.load()).sum::<f64>() / engines.len() as f64;
         let prefix_worth = PREFIX_REQUESTS + PREFIX_SHARE * mean_load;
         let mut ranked = Vec::from_iter(engines.into_iter().map(|(address, engine)| {
             let is_draining = self.draining.contains(&engine.node);
-            let standing =
-                (engine.is_down, is_draining, !homes.contains(&engine.node), previous != Some(*address));
+            let place = (!homes.contains(&engine.node), !is_news(&engine.node), previous != Some(*address));
+            let standing = (engine.is_down, is_draining, place);
             let cost = engine.load() - prefix_worth * engine.matched_share(&request.prefixes);
             (standing, cost, engine.last_pick, *address)
         }));
@@ -97,10 +110,25 @@ impl Pool {
         if let Some(first) = picked.first() {
             self.picks += 1;
             self.engines.get_mut(first).expect("it was ranked").take(request, self.picks);
-            session.inspect(|session| _ = self.sessions.put(*session, *first));
+            session.inspect(|session| _ = self.sessions.put(*session, LastTurn::after(last, *first, homes)));
         }
         picked
     }
+}
+
+impl LastTurn {
+    fn after(last: Option<Self>, engine: SocketAddr, homes: &[Name]) -> Self {
+        let home_count = homes.len() as u8;
+        match last {
+            // A lookup that was not answered in time must not make its home look new at the next turn.
+            Some(last) if home_count < last.home_count => Self { engine, ..last },
+            _ => Self { engine, homes: std::array::from_fn(|at| homes.get(at).map_or(0, hash)), home_count },
+        }
+    }
+}
+
+fn hash(node: &Name) -> u32 {
+    XxHash3_64::oneshot(node.as_str().as_bytes()) as u32
 }
 
 impl Engine {
@@ -173,6 +201,18 @@ mod tests {
         assert_eq!(pool.pick(&turn(), &[node(2)]), [3, 2, 1].map(address));
         report(&mut pool, [0, 0, 0, 9]);
         assert_eq!(first(&mut pool, &turn(), &[node(2)]), 3);
+    }
+
+    #[test]
+    fn a_turn_follows_a_move_although_a_namespace_that_nobody_serves_still_names_the_former_home() {
+        let mut pool = pool();
+        assert_eq!(first(&mut pool, &turn(), &[node(0), node(0)]), 0);
+
+        for homes in [&[node(0), node(1)][..], &[], &[node(0), node(1)], &[node(1)], &[node(0), node(1)]] {
+            assert_eq!(first(&mut pool, &turn(), homes), 1);
+        }
+        assert_eq!(first(&mut pool, &turn(), &[node(0), node(0)]), 0);
+        assert_eq!(first(&mut pool, &turn(), &[node(0), node(1)]), 1);
     }
 
     #[test]
