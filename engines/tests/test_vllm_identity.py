@@ -1,6 +1,7 @@
 """Engines share no block if their weights or adapters differ, although their names and paths are the same."""
 
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 from harness.models import TINY, TINY_RETRAINED
@@ -74,3 +75,30 @@ def test_weights_that_are_not_those_of_the_folder_must_be_named(load_format):
         layout.weights(config)
     options["weights"] = "step 100"
     assert layout.weights(config) == "step 100"
+
+
+def test_a_length_that_was_fitted_to_the_memory_is_not_taken_for_one_that_was_given(monkeypatch):
+    from vllm.config import ModelConfig
+
+    monkeypatch.setattr(layout, "iter_layer_specs", lambda _: [SimpleNamespace(block_size=32)])
+    config, caches = MagicMock(), MagicMock(kv_cache_groups=[MagicMock()], kv_tp_replicas=1)
+    config.parallel_config.world_size = 1
+
+    def namespace(length):
+        config.model_config = ModelConfig(str(TINY), max_model_len=length)
+        config.model_config.max_model_len = 256
+        return layout.namespace(config, caches, [], 0, "weights", None)
+
+    assert namespace(256) == namespace(256) != namespace(-1)
+
+
+@pytest.mark.parametrize(("child", "policy"), [("TensorkeelConnector", "recompute"), ("Other", "fail")])
+def test_a_failed_load_is_recomputed_under_a_multi_connector_too(child, policy):
+    from vllm.config import KVTransferConfig
+    from vllm.engine.arg_utils import EngineArgs
+
+    children = {"connectors": [{"kv_connector": child, "kv_role": "kv_both"}]}
+    transfer = KVTransferConfig(kv_connector="MultiConnector", kv_role="kv_both", kv_connector_extra_config=children)
+    arguments = EngineArgs(str(TINY), kv_transfer_config=transfer, disable_hybrid_kv_cache_manager=True)
+
+    assert arguments.create_engine_config().kv_transfer_config.kv_load_failure_policy == policy

@@ -29,6 +29,9 @@ def install() -> None:
         config = make_config(*arguments, **options)
         if config.kv_transfer_config:
             os.environ[_VARIABLE] = json.dumps({_place(config.model_config): _stamp(config.model_config)})
+            if config.kv_transfer_config.has_connector("TensorkeelConnector"):
+                # Under `MultiConnector` ours gets only a copy, which the scheduler does not read.
+                config.kv_transfer_config.kv_load_failure_policy = "recompute"
         return config
 
     @wraps(make_worker)
