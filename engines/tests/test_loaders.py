@@ -103,6 +103,23 @@ def test_transformers_makes_up_no_parameter(publish, files):
         by_transformers(publish(files))
 
 
+def test_transformers_does_not_leave_out_an_adapter_that_the_folder_has(publish, tmp_path):
+    (tmp_path / "adapter_config.json").write_text('{"peft_type": "LORA"}')
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot load .* adapter"):
+        by_transformers(publish({"model.safetensors": FINAL}))
+
+
+def test_transformers_does_not_pass_over_code_that_it_was_told_to_trust(publish, tmp_path):
+    own = {"auto_map": {"AutoModelForCausalLM": "own.LlamaForCausalLM"}}
+    (tmp_path / "config.json").write_text(json.dumps(json.loads((TINY / "config.json").read_text()) | own))
+    published = publish({"model.safetensors": FINAL})
+
+    assert same(by_transformers(published), FINAL)
+    with pytest.raises(ValueError, match=r"tensorkeel cannot load .* code"):
+        by_transformers(published, trust_remote_code=True)
+
+
 def test_a_head_of_its_own_is_kept_although_the_configuration_ties_it(publish, tmp_path):
     config = json.loads((TINY / "config.json").read_text()) | {"tie_word_embeddings": True}
     (tmp_path / "config.json").write_text(json.dumps(config))

@@ -3,6 +3,7 @@
 from contextlib import closing
 from copy import deepcopy
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -190,6 +191,37 @@ def test_another_adapter_meets_no_block_of_the_first(hosts):
     layer.disable_adapters = True
 
     assert [take_turn(sessions, tokens)[1] for sessions in (here, *hosts(model))] == [0, 0, 96]
+
+
+def test_an_activated_lora_is_refused(hosts):
+    model = small("llama")
+    model.peft_config = {"default": SimpleNamespace(alora_invocation_tokens=None)}
+    hosts(model)
+
+    model.peft_config["judge"] = SimpleNamespace(alora_invocation_tokens=[7, 8, 9])
+
+    with pytest.raises(ValueError, match="activated LoRA"):
+        hosts(model)
+
+
+def test_a_cast_that_rounds_only_the_rotary_frequencies_changes_the_namespace(hosts):
+    def namespace(*casts):
+        model = AutoModelForCausalLM.from_pretrained(TINY, dtype=torch.bfloat16)
+        for dtype in casts:
+            model.to(dtype)
+        return hosts(model)[0].namespace
+
+    assert namespace() == namespace() != namespace(torch.bfloat16)
+    assert namespace(torch.float32) != namespace(torch.bfloat16, torch.float32)
+
+
+def test_frequencies_that_a_long_sequence_has_changed_do_not_change_the_namespace(hosts):
+    model = small("llama", max_position_embeddings=64, rope_parameters={"rope_type": "dynamic", "factor": 2.0})
+    before = hosts(model)[0].namespace
+
+    model(torch.tensor([prompt("long", 200)]))
+
+    assert hosts(model)[0].namespace == before
 
 
 def by_name(layer, arguments, adapter_names):

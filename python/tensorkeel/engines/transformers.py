@@ -56,6 +56,10 @@ def load(
     root, subfolder = checkout(client, model, version), options.pop("subfolder", None) or ""
     folder = root / subfolder
     config = transformers.AutoConfig.from_pretrained(folder)
+    if (folder / "adapter_config.json").exists():
+        raise ValueError(f"tensorkeel cannot load {model}@{version}: it has an adapter, which would be left out")
+    if options.get("trust_remote_code") and getattr(config, "auto_map", None):
+        raise ValueError(f"tensorkeel cannot load {model}@{version}: its own code would not be run")
     with open_weights(client, root) as weights:
         shards = _shards_of(weights, config, PurePosixPath(subfolder), options.pop("variant", None))
         with open_tensors(client, root, weights, shards) as chosen:
@@ -89,6 +93,9 @@ class Sessions:
         head = model.get_output_embeddings()  # It comes after all keys.
         if any(_rounds_by_the_call(one) for one in model.modules() if one is not head):
             _refuse("it is quantized dynamically, so each token's keys depend on the others of its call")
+        tunings = [it for one in model.modules() for it in vars(one).get("peft_config", {}).values()]
+        if any(getattr(it, "alora_invocation_tokens", None) for it in tunings):
+            _refuse("it has an activated LoRA, so each token's keys depend on the tokens after it")
         with torch.no_grad(), _uncompiled():
             sample = model(torch.zeros((1, 1), dtype=torch.long, device=model.device), use_cache=True)
         cache: Any = getattr(sample, "past_key_values", None)
@@ -121,6 +128,7 @@ class Sessions:
             "adapters": self.rules.adapters,
             "autocast": self.rules.autocast,
             "attention": self.rules.attention,
+            "buffers": _hash_buffers(model),
             "cache": [[tensor.shape, tensor.dtype] for tensor in self.samples + _checkpoint_of(cache)],
         }
         self.namespace = identity.namespace(
@@ -382,3 +390,16 @@ def _hash_parameters(model: Any) -> str:
             lambda tensor: hashlib.sha256(_as_bytes(tensor).numpy()).hexdigest(), state.values()
         )
         return identity.digest(dict(zip(state, hashes, strict=True)))
+
+
+def _hash_buffers(model: Any) -> str:
+    """Those that are not saved, such as the rotary frequencies, which ``model.to(dtype)`` rounds.
+
+    Each process computes them, and two processors may differ in the last bit. So the last eight are left out.
+    """
+    saved, hashes = model.state_dict().keys(), {}
+    for name, buffer in model.named_buffers(remove_duplicate=False):
+        if name not in saved and buffer.is_floating_point() and not buffer.is_meta:
+            rounded = (buffer.detach().cpu().float().view(torch.int32) + 128) >> 8
+            hashes[name] = [buffer.dtype, hashlib.sha256(_as_bytes(rounded).numpy()).hexdigest()]
+    return identity.digest(hashes)
