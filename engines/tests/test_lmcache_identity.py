@@ -123,7 +123,9 @@ def salts_of_an_engine(prefix_caching=True, processor_cache_gb=4, hashes_picture
             if hashes_pictures:
                 self.mm_adjusted_prompt_ids = []
 
-    methods = dict.fromkeys(("__init__", "reset_cache", "get_num_new_matched_tokens"), lambda *_: None)
+    methods = dict.fromkeys(
+        ("__init__", "update_state_after_alloc", "reset_cache", "get_num_new_matched_tokens"), lambda *_: None
+    )
     module = ModuleType("connector")
     module.LMCacheMPRequestTracker, module.LMCacheMPConnector = Tracker, type("Connector", (), methods)
     lmcache_salts._complete(module)
@@ -150,6 +152,32 @@ def test_pictures_are_shared_only_if_they_are_named_by_their_contents(prefix_cac
 
     assert (first("renderer0-mm-1-image-0") == second("renderer0-mm-1-image-0")) == is_shared
     assert first() == second()
+
+
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_pages_that_a_failed_load_has_cost_a_request_are_not_stored(is_loaded):
+    from lmcache.integration.vllm import lmcache_mp_connector as module
+
+    lmcache_salts._complete(module)
+    connector = MagicMock(_mamba_relocation_window=0)
+    plain = dict.fromkeys(("lora_request", "prompt_embeds", "sampling_params", "kv_transfer_params"))
+    request = MagicMock(mm_features=[], cache_salt="", num_computed_tokens=0, **plain)
+    tracker = module.LMCacheMPRequestTracker(request)
+    connector.request_trackers = {request.request_id: tracker}
+    connector._get_request_tracker.return_value = tracker
+
+    def allocate(pages):
+        blocks = SimpleNamespace(get_block_ids=lambda: (pages,))
+        module.LMCacheMPConnector.update_state_after_alloc(connector, request, blocks, 0)
+
+    allocate([1, 2, 3])
+    request.num_computed_tokens = 96 if is_loaded else 0
+    allocate(pages := [1, 2, 3, 4] if is_loaded else [3, 2, 1, 4])
+
+    assert tracker.allocated_block_ids == {0: pages}
+    assert (tracker.max_offload_tokens, bool(tracker.cache_salt)) == (
+        (None, False) if is_loaded else (0, True)
+    )
 
 
 def test_what_the_connector_does_not_hash_is_in_the_salt():

@@ -216,7 +216,9 @@ def test_a_cast_that_rounds_only_the_rotary_frequencies_changes_the_namespace(ho
 
 
 def test_frequencies_that_a_long_sequence_has_changed_do_not_change_the_namespace(hosts):
-    model = small("llama", max_position_embeddings=64, rope_parameters={"rope_type": "dynamic", "factor": 2.0})
+    model = small(
+        "llama", max_position_embeddings=64, rope_parameters={"rope_type": "dynamic", "factor": 2.0}
+    )
     before = hosts(model)[0].namespace
 
     model(torch.tensor([prompt("long", 200)]))

@@ -98,7 +98,9 @@ def test_a_failed_load_is_recomputed_under_a_multi_connector_too(child, policy):
     from vllm.engine.arg_utils import EngineArgs
 
     children = {"connectors": [{"kv_connector": child, "kv_role": "kv_both"}]}
-    transfer = KVTransferConfig(kv_connector="MultiConnector", kv_role="kv_both", kv_connector_extra_config=children)
+    transfer = KVTransferConfig(
+        kv_connector="MultiConnector", kv_role="kv_both", kv_connector_extra_config=children
+    )
     arguments = EngineArgs(str(TINY), kv_transfer_config=transfer, disable_hybrid_kv_cache_manager=True)
 
     assert arguments.create_engine_config().kv_transfer_config.kv_load_failure_policy == policy

@@ -57,7 +57,9 @@ def load(
     folder = root / subfolder
     config = transformers.AutoConfig.from_pretrained(folder)
     if (folder / "adapter_config.json").exists():
-        raise ValueError(f"tensorkeel cannot load {model}@{version}: it has an adapter, which would be left out")
+        raise ValueError(
+            f"tensorkeel cannot load {model}@{version}: it has an adapter, which would be left out"
+        )
     if options.get("trust_remote_code") and getattr(config, "auto_map", None):
         raise ValueError(f"tensorkeel cannot load {model}@{version}: its own code would not be run")
     with open_weights(client, root) as weights:

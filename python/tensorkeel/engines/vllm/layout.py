@@ -88,7 +88,7 @@ def namespace(
         # A folder may hold several saves, and the format chooses among them.
         "loader": [config.load_config.load_format, model.model_impl, model.code_revision],
         "media": [processor, media_settings(model.multimodal_config)],
-        # Some rotary embeddings are chosen by it, and before it is fitted to the memory if that was asked for.
+        # Some rotary embeddings are chosen by it, before vLLM fits it to the memory.
         "max_model_len": [model.max_model_len, model.original_max_model_len == -1],
         "quantization": [model.quantization, getattr(model, "quantization_config", None)],
         "cache": [config.cache_config.cache_dtype, config.cache_config.kv_cache_layout],

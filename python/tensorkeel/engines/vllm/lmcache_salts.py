@@ -41,7 +41,7 @@ def _complete(module: Any) -> None:
         return
     begin, reset = tracker.__init__, module.LMCacheMPConnector.reset_cache
     match = module.LMCacheMPConnector.get_num_new_matched_tokens
-    connect = module.LMCacheMPConnector.__init__
+    connect, allocate = module.LMCacheMPConnector.__init__, module.LMCacheMPConnector.update_state_after_alloc
     engine, resets, numbers_media = os.urandom(16).hex(), 0, False
 
     @wraps(connect)
@@ -80,6 +80,17 @@ def _complete(module: Any) -> None:
             return 0, False  # These are the old weights' objects. LMCache unlocks what is not loaded.
         return found
 
+    @wraps(allocate)
+    def update_state_after_alloc(self: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        begun = self.request_trackers.get(request.request_id)
+        if begun and begun.allocated_block_ids and not request.num_computed_tokens:
+            # Another connector's load has come to nothing, and these pages have been taken from the request.
+            begun.allocated_block_ids.clear()
+            # Its counts of computed tokens are as old. vLLM's own copy of the connector heeds no limit.
+            begun.max_offload_tokens, begun.cache_salt = 0, os.urandom(16).hex()
+        return allocate(self, request, *arguments, **options)
+
+    module.LMCacheMPConnector.update_state_after_alloc = update_state_after_alloc
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
     module.LMCacheMPConnector.__init__ = make_connector
     module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
