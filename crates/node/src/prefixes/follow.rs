@@ -38,6 +38,8 @@ pub(super) struct Followed {
     /// It only counts, and has met a chain or a session that a fetch would have used.
     pub(super) has_counted: bool,
     listed: HashSet<KeyId>,
+    /// Those of them that had a copy here then. One without bytes is cleared away after a second.
+    copied: HashSet<KeyId>,
     /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
     /// Chunks that could not be had from a chain, or were not what the query accepts.
@@ -85,6 +87,10 @@ impl Search<'_> {
             self.prefixes.relink(chain).await
         };
         join_all(unlisted.iter().map(list)).await;
+        let has_copy = |chain: &SessionId| self.prefixes.sessions.lists(chain, |_| true);
+        self.followed
+            .copied
+            .extend(unlisted.iter().filter(|it| has_copy(it)).filter_map(SessionId::as_chain));
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
@@ -106,6 +112,7 @@ impl Search<'_> {
 
         let mut tried = Vec::new();
         for (head, middles) in &leads {
+            self.list_again_if_cleared(*head).await;
             tried.extend(self.request(*head, middles).await.into_iter().map(|chunk| (*head, chunk)));
         }
         self.walk().await;
@@ -138,6 +145,19 @@ impl Search<'_> {
         let known_failures = self.followed.failed.len();
         self.followed.failed.extend(failed);
         self.len > start || self.followed.failed.len() > known_failures
+    }
+
+    async fn list_again_if_cleared(&mut self, head: KeyId) {
+        let (prefixes, chain) = (self.prefixes, SessionId::chain(&self.query.namespace, head));
+        let is_gone = || !prefixes.sessions.lists(&chain, |_| true);
+        if self.followed.copied.contains(&head) && is_gone() && !prefixes.directory.is_down(chain.slot()) {
+            let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
+            drop(Box::pin(prefixes.sessions.list(&chain, deadline)).await);
+            Box::pin(prefixes.relink(&chain)).await;
+            if is_gone() {
+                self.followed.copied.remove(&head);
+            }
+        }
     }
 
     /// The chains to try, the deepest first.

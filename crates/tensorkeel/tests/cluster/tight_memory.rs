@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use tensorkeel_client::{Error, Key, Session};
 use tensorkeel_cluster::ClusterOptions;
@@ -65,6 +66,32 @@ async fn a_turns_stream_whose_session_leaves_no_room_for_the_rest_ends_in_a_miss
 
     assert_eq!(Vec::from_iter(batches.iter().flat_map(numbers)), Vec::from_iter(0..14));
     assert_eq!(batches.last().map(|last| (last.missed(), last.arriving())), Some((4, 0)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stream_by_keys_that_has_waited_for_memory_still_has_the_chains_that_it_had_listed() -> Result<()> {
+    let cluster = hosts(3, 32).await?;
+    let (cache, all) = (&cluster.caches[1], keys(0..64));
+    cluster.caches[0].put(blocks(0..32, 10_000)).await?;
+    cluster.caches[2].put_after(Some(all[31].clone()), blocks(32..64, 10_000)).await?;
+    eventually("it is hinted", async || Ok(cache.prefix_len(&all[40..]).await? == 24)).await?;
+    let busy = cache.open("busy").await?;
+    busy.append(blocks(100..129, MIB)).await?;
+    let (view, began) = (busy.resolve().await?, Instant::now());
+
+    let streamed = async {
+        let (mut stream, mut found) = (cache.stream(&all, None)?, Vec::new());
+        while let Some(batch) = stream.next().await? {
+            found.extend(numbers(&batch));
+        }
+        Ok::<_, Error>(found)
+    };
+    // An empty copy is cleared away within two seconds.
+    let (found, ()) = tokio::join!(streamed, sleep(Duration::from_millis(2500)).map(|()| drop(view)));
+
+    // On a starved machine the view may outlast the five seconds that a call waits for memory.
+    assert!(found == Ok(Vec::from_iter(0..64)) || began.elapsed() >= Duration::from_secs(5), "{found:?}");
     Ok(())
 }
 
