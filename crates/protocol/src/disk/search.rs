@@ -3,6 +3,8 @@
 //! The members for which the fragments were meant are asked first. The others are asked only if that is not enough.
 //! Members beyond the horizon come last, for a chunk that would otherwise be missed.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tensorkeel_core::NodeId;
@@ -54,6 +56,8 @@ pub struct Holdings {
     pub may_grow: bool,
     /// A drive hangs that it has yet to read. Nobody waits for that, but it may have any fragment.
     pub has_unread_drive: bool,
+    /// It has no drives, so no chunk was cut with it in mind.
+    pub is_driveless: bool,
 }
 
 /// Who holds which fragments of one chunk.
@@ -68,6 +72,9 @@ struct Asked {
     pulse: u32,
     is_drained: bool,
     has_unread_drive: bool,
+    is_driveless: bool,
+    /// The same for all members on one host.
+    host: NodeId,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -100,6 +107,16 @@ impl Search {
         self
     }
 
+    /// A host takes one fragment of a chunk, however many nodes it has. It is for the members within the horizon.
+    pub fn with_hosts<H: PartialEq>(mut self, host_of: impl Fn(NodeId) -> H) -> Self {
+        let near = &mut self.members[..self.near];
+        let hosts = Vec::from_iter(near.iter().map(|member| host_of(member.node)));
+        for (at, host) in hosts.iter().enumerate() {
+            near[at].host = near[hosts.iter().position(|it| it == host).unwrap_or(at)].node;
+        }
+        self
+    }
+
     /// Somebody to ask about all of the chunks.
     pub fn poll_question(&mut self) -> Option<NodeId> {
         if (self.ticks >= LATE_TICKS || !self.is_waiting()) && !self.has_reached_goal() {
@@ -118,6 +135,7 @@ impl Search {
         let Some(member) = self.members.iter_mut().find(|member| member.node == node) else { return };
         member.silent_ticks = 0;
         member.has_unread_drive = holdings.has_unread_drive;
+        member.is_driveless = holdings.is_driveless;
         if !holdings.may_grow {
             member.state = State::Answered;
         }
@@ -164,7 +182,9 @@ impl Search {
         let is_any_unheard = self.members.iter().any(|it| it.may_have_more() && !it.is_drained);
         let counts = |it: &&Asked| it.may_have_more() || it.is_drained && is_any_unheard;
         let unheard = self.members.iter().filter(counts).count();
-        let usual = self.layout.on_hosts(self.near).fragments().next();
+        let with_drives = self.members[..self.near].iter().filter(|it| !it.is_driveless);
+        let hosts = BTreeSet::from_iter(with_drives.map(|it| it.host));
+        let usual = self.layout.on_hosts(hosts.len()).fragments().next();
         // A chunk that was written on two hosts has stayed on two.
         let near = self.members[..self.near].iter().filter(|it| it.may_have_more() && !it.is_drained);
         if near.count() >= 2 {
@@ -208,6 +228,8 @@ impl Asked {
             pulse: 0,
             is_drained: false,
             has_unread_drive: false,
+            is_driveless: false,
+            host: node,
         }
     }
 

@@ -569,6 +569,22 @@ mod searches {
     }
 
     #[test]
+    fn one_who_is_away_may_have_all_of_a_chunk_if_at_most_two_hosts_have_drives() {
+        for (hosts, is_lost) in [(1, false), (2, false), (3, true)] {
+            let mut on_few_hosts = search().with_hosts(|it| it.key.0 % hosts);
+            (1..6).for_each(|from| answer(&mut on_few_hosts, from, None));
+            assert_eq!(on_few_hosts.is_all_lost(), is_lost);
+
+            let mut with_few_drives = search();
+            for from in 1..6 {
+                with_few_drives
+                    .answered(node(from), Holdings { is_driveless: from >= hosts, ..Holdings::default() });
+            }
+            assert_eq!(with_few_drives.is_all_lost(), is_lost);
+        }
+    }
+
+    #[test]
     fn silence_ends_in_a_miss_and_sooner_if_the_cluster_has_noticed() {
         assert_eq!([false, true].map(|is_deposed| ticks_until_over(&mut search(), is_deposed)), [47, 13]);
     }

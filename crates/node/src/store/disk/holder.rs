@@ -208,7 +208,8 @@ impl Holder {
                 state.refer(self.clock.now(), stored, reference);
             }
         }
-        let mut holdings = Holdings { has_unread_drive, ..state.references.holdings(chunks) };
+        let is_driveless = self.drives().is_none();
+        let mut holdings = Holdings { has_unread_drive, is_driveless, ..state.references.holdings(chunks) };
         // What is on a hung drive is made again, but its chunk is not taken for lost.
         let hung = self.drives().filter(|drives| !references.is_empty() && drives.hung_drives() > 0);
         holdings.fragments.retain(|&(index, fragment)| {

@@ -203,7 +203,9 @@ impl Locator {
         }
         let is_drained =
             |node: NodeId| topology.member(node.key).is_some_and(|it| it.draining && !it.stopping);
-        let search = Search::new(goal, layout, nodes, chunks).with_drained(is_drained);
+        let search = Search::new(goal, layout, nodes, chunks)
+            .with_drained(is_drained)
+            .with_hosts(|node| topology.member(node.key).map(|it| &it.host));
         match scope {
             Scope::Everywhere | Scope::Reading => {
                 search.and_beyond(members_beyond(topology, stripe).map(|it| it.id))
