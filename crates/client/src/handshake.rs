@@ -8,7 +8,7 @@ use std::path::Path;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tensorkeel_core::engine::{Hello, Welcome, own_directory_name};
-use tensorkeel_core::{Error, PROTOCOL_VERSION, Protocols, Result, frame};
+use tensorkeel_core::{Error, Name, NodeId, PROTOCOL_VERSION, Protocol, Protocols, Result, frame};
 use tensorkeel_memory::{Filler, Mapping, Tenancy};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
@@ -37,11 +37,6 @@ pub(crate) async fn greet(
     let mut socket = UnixStream::connect(path).await.map_err(failed)?;
     let (welcome, descriptors) = exchange(&mut socket).await.map_err(failed)?;
     let welcome = welcome?;
-    let (ours, theirs) = (Protocols::OURS, welcome.protocol);
-    if !ours.contains(theirs) {
-        let versions = format!("the engine speaks {ours} and the node version {}", theirs.0);
-        return Err(Error::Invalid(format!("{versions}: install the same release")));
-    }
     let memory = tokio::task::spawn_blocking(move || map(descriptors, paging))
         .await
         .map_err(io::Error::from)
@@ -69,6 +64,17 @@ async fn exchange(socket: &mut UnixStream) -> io::Result<(Result<Welcome>, Vec<O
     let (mut received, mut descriptors) = (Vec::new(), Vec::new());
     loop {
         if let Some(body) = frame::peek(&received, MAX_WELCOME_BYTES).map_err(io::Error::other)? {
+            // Before version 9 a welcome ended with the version.
+            if let Ok(Result::Ok((_, _, theirs))) = frame::first::<Result<(NodeId, Name, Protocol)>>(body)
+                && !Protocols::OURS.contains(theirs)
+            {
+                let versions =
+                    format!("the engine speaks {} and the node version {}", Protocols::OURS, theirs.0);
+                return Ok((
+                    Err(Error::Invalid(format!("{versions}: install the same release"))),
+                    descriptors,
+                ));
+            }
             return Ok((frame::decode(body).map_err(io::Error::other)?, descriptors));
         }
         socket.async_io(Interest::READABLE, || receive(socket, &mut received, &mut descriptors)).await?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use node::{Host, NAMESPACE, session_of, view_of};
 use tensorkeel_client::{Bytes, Client, Error, Key, Namespace, Version};
 use tensorkeel_core::engine::{DraftId, KeyRequest, Payload, PinId, Request, Response, SessionRequest, View};
-use tensorkeel_core::{MAX_BLOCK_BYTES, frame};
+use tensorkeel_core::{Incarnation, MAX_BLOCK_BYTES, NodeId, NodeKey, Protocol, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::join;
 
@@ -277,4 +277,19 @@ async fn a_call_that_was_refused_as_undelivered_is_never_sent() {
     }
     assert!(delivered < 64);
     assert_eq!(calls, delivered);
+}
+
+#[tokio::test]
+async fn a_node_whose_welcome_names_no_cluster_yet_is_refused_with_both_versions() {
+    let host = Host::new();
+    let welcome = async {
+        let (mut node, mut bytes) = (host.accept().await, Vec::new());
+        let id = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
+        frame::encode(&Ok::<_, Error>((id, "host-0", Protocol(7))), &mut bytes);
+        node.socket.write_all(&bytes).await.unwrap();
+    };
+
+    let (client, ()) = join!(Client::connect(&host.path), welcome);
+
+    assert!(matches!(client, Err(Error::Invalid(why)) if why.contains("the node version 7")));
 }
