@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
-use rustix::fs::{Access, access, statfs};
+use rustix::fs::{Access, access, major, minor, statfs};
 use rustix::process::{Resource, getrlimit};
 use tensorkeel_node::{CacheDisk, Config};
 
@@ -34,7 +34,18 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
     ];
     findings.extend(config.cache_disk.iter().flat_map(|disk| drives(disk, is_running)));
     let ports = config.http.iter().map(|http| http.listen).chain([config.listen]);
-    findings.extend(ports.filter(|_| !is_running).filter_map(port));
+    // Each is kept until all have been tried, since the node needs them at once.
+    let listeners = Vec::from_iter(ports.filter(|_| !is_running).map(port));
+    findings.extend(listeners.into_iter().filter_map(Result::err));
+    if config.socket.is_dir() {
+        let problem = format!("{} is a directory", config.socket.display());
+        findings.push(Finding::new("files", problem).fail_if(true, "give --socket a file's name"));
+    }
+    if !is_running && is_locked(&config.data_dir.join("lock")) {
+        let problem = format!("a running node has locked {}", config.data_dir.display());
+        let fix = "stop that node, which may be waiting for etcd, or give another --data-dir";
+        findings.push(Finding::new("files", problem).fail_if(true, fix));
+    }
     if !is_running && let Err(error) = config.check_files() {
         findings.push(Finding::new("files", error).fail_if(true, "correct that file, or name another"));
     }
@@ -42,10 +53,18 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
 }
 
 /// Only a port that cannot be had is worth a line.
-fn port(address: SocketAddr) -> Option<Finding> {
-    let error = TcpListener::bind(address).err()?;
+fn port(address: SocketAddr) -> Result<TcpListener, Finding> {
     let fix = "stop what listens there, which may be a node that waits for etcd, or give another address";
-    Some(Finding::new("port", format!("cannot listen on {address}: {error}")).fail_if(true, fix))
+    TcpListener::bind(address).map_err(|error| {
+        Finding::new("port", format!("cannot listen on {address}: {error}")).fail_if(true, fix)
+    })
+}
+
+/// It does not try the lock, which would fail a node that is just starting.
+fn is_locked(path: &Path) -> bool {
+    let Ok(file) = path.metadata() else { return false };
+    let name = format!("{:02x}:{:02x}:{}", major(file.dev()), minor(file.dev()), file.ino());
+    read_to_string("/proc/locks").is_ok_and(|locks| locks.split_whitespace().any(|word| word == name))
 }
 
 fn security(config: &Config) -> Finding {

@@ -96,3 +96,23 @@ async fn the_doctor_fails_a_node_that_could_not_use_its_token_or_its_saved_weigh
     assert!(fails().await?, "the weights have a later format");
     Ok(())
 }
+
+#[tokio::test]
+async fn the_doctor_fails_a_node_whose_ports_clash_or_whose_socket_is_a_directory() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let fails = async |check: &str, more: &[&str]| {
+        let data = format!("--data-dir={}/data", dir.path().display());
+        let output =
+            tensorkeel(&["doctor", &data, "--etcd-endpoints=127.0.0.1:1"]).args(more).output().await?;
+        anyhow::Ok(
+            String::from_utf8(output.stdout)?.contains(&format!(r#""check":"{check}","verdict":"failure""#)),
+        )
+    };
+    let [socket, folder] = ["/node.sock", ""].map(|it| format!("--socket={}{it}", dir.path().display()));
+    // If another test takes the port meanwhile, the doctor fails it all the same.
+    let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+
+    assert!(fails("port", &[&socket, &format!("--listen={address}"), &format!("--http={address}")]).await?);
+    assert!(fails("files", &[&folder]).await? && !fails("files", &[&socket]).await?);
+    Ok(())
+}
