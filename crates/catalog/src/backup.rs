@@ -92,6 +92,14 @@ impl Backup {
         let sound = rest.split_first_chunk().filter(|(digest, body)| Digest::of(body).0 == **digest);
         sound.and_then(|(_, body)| postcard::from_bytes(body).ok()).ok_or_else(|| invalid("is damaged"))
     }
+
+    /// Whether a later release has written `file`, which this one then cannot judge.
+    pub fn is_of_later_format(file: &[u8]) -> bool {
+        let Some((&format, _)) = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk) else {
+            return false;
+        };
+        u16::from_le_bytes(format) > FORMAT
+    }
 }
 
 impl Catalog {

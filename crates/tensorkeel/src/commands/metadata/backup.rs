@@ -99,6 +99,11 @@ fn protect(file: &Path, backup: &Backup) -> anyhow::Result<Option<PathBuf>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
     };
+    ensure!(
+        !Backup::is_of_later_format(&bytes),
+        "a later release has written {}: name a new file",
+        file.display()
+    );
     let Ok(earlier) = Backup::decode(&bytes) else { return Ok(None) };
     let (old, new, shown) = (earlier.census.cluster, backup.census.cluster, file.display());
     // A new node founds a cluster in an etcd that was lost.

@@ -216,6 +216,21 @@ async fn a_backup_is_not_overwritten_by_that_of_a_cluster_founded_in_an_empty_et
 }
 
 #[tokio::test]
+async fn a_backup_of_a_later_format_is_not_overwritten() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let file = back_up(&cluster).await?;
+    let mut later = std::fs::read(&file)?;
+    let format = later.iter().position(|byte| *byte == b'\n').expect("its first line says what it is") + 1;
+    later[format] += 1;
+    std::fs::write(&file, &later)?;
+
+    assert!(refusal(&cluster, &["metadata", "backup", &file]).await?.contains("a later release"));
+
+    assert!(std::fs::read(&file)? == later);
+    Ok(())
+}
+
+#[tokio::test]
 async fn backups_to_one_file_take_turns() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     publish(&cluster, "1").await?;
