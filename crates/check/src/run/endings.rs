@@ -35,7 +35,7 @@ pub(super) async fn cancel_calls(stage: &Stage, host: Host, other: Host, rng: &m
         there.free(session).await
     };
     let limits = [(); CANCELLED].map(|()| Duration::from_micros(rng.random_range(0..2000)));
-    futures::future::join_all(limits.map(|limit| story(limit))).await;
+    futures::future::join_all(limits.map(story)).await;
 }
 
 /// A lifetime spares a session under a view and then ends it, and a drop ends a pinned one.
