@@ -289,6 +289,7 @@ impl Directory {
     /// Whether every slot has an owner, this node is not isolated, and nothing that this node takes part in should change.
     ///
     /// That includes its former lives' groups. They are a member short, so the next restart could lose their shards.
+    /// So could that of an owner which has gone on alone.
     pub fn is_settled(&self, now: Time) -> bool {
         let situation = situation!(self, now);
         let has_its_group = |config: &ShardConfig| {
@@ -300,6 +301,7 @@ impl Directory {
             && self.topology.shards().all(has_its_group)
             && !self.replicas.issued(&self.topology).any(|replica| replica.is_bare)
             && !situation.is_isolated()
+            && !situation.is_awaited_as_backup()
             && self.checkpoints.issued(&self.topology).next().is_none()
             && self.succession.is_idle(situation)
     }

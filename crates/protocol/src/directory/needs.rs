@@ -111,6 +111,17 @@ impl Situation<'_> {
                 && !asked().any(|owner| self.answers(owner))
     }
 
+    /// Whether an owner on another host has no backup, and could have this node. One that is silent cannot.
+    pub(super) fn is_awaited_as_backup(&self) -> bool {
+        let Some(me) = self.topology.member(self.settings.me.key).filter(|me| !me.draining) else {
+            return false;
+        };
+        let alone = self.topology.shards().filter(|config| config.backups.is_empty());
+        alone.map(|config| config.owner).any(|owner| {
+            self.topology.member(owner.key).is_some_and(|it| it.host != me.host) && self.may_answer(owner)
+        })
+    }
+
     /// Whether this node hears none of the other racks, and those are several. Its own is then the likelier to be cut off.
     pub(super) fn hears_only_its_rack(&self) -> bool {
         let rack = |node: &NodeId| self.topology.member(node.key).and_then(|member| member.rack.as_ref());

@@ -5,7 +5,8 @@ use std::time::Duration;
 use tensorkeel_protocol::directory::RECOVERY_TERMS;
 use tensorkeel_protocol::state::Verdict;
 use tensorkeel_sim::{
-    Barrier, Blow, Call, Clock, Crash, Interleaving, LEASE, Outcome, Sim, Step, Trap, Victim, session,
+    Barrier, Blow, Call, Clock, Crash, Interleaving, LEASE, Outcome, Sim, Step, Trap, Victim, Weather,
+    session,
 };
 
 use crate::story::{LONG, MOMENT, Story};
@@ -232,7 +233,7 @@ fn a_node_is_not_ready_while_a_group_names_its_former_life() {
     story.sim.crash(story.owner, Crash::PowerLoss);
     story.sim.restart(story.owner);
     // It hears of the cluster, and no handover gets through.
-    story.sim.set_weather(tensorkeel_sim::Weather { store_timeouts: 1.0, ..Default::default() });
+    story.sim.set_weather(Weather { store_timeouts: 1.0, ..Default::default() });
     story.sim.run_for(MOMENT);
     story.sim.stop_store(LONG);
     story.sim.set_weather(Default::default());
@@ -320,10 +321,7 @@ fn both_halves_of_a_split_are_found_without_the_store() {
     for number in 0..8 {
         let mut story = Story::about(number);
         story.sim.set_trap(Trap { step: Step::Announce, victim: Victim::Actor, blow: Blow::StopStore });
-        story.sim.set_weather(tensorkeel_sim::Weather {
-            watch_lag: Duration::from_secs(1000),
-            ..Default::default()
-        });
+        story.sim.set_weather(Weather { watch_lag: Duration::from_secs(1000), ..Default::default() });
 
         story.sim.split(story.backups[0], &story.session);
         story.sim.run_for(LEASE);
@@ -394,4 +392,31 @@ fn the_last_of_three_racks_goes_on_with_the_shards_that_it_owns() {
     sim.run_for(LONG);
 
     assert_eq!(sim.call(0, &session, Call::Open), Outcome::Done(Vec::new()));
+}
+
+#[test]
+fn one_of_two_hosts_may_die_as_soon_as_the_other_is_ready_after_a_restart() {
+    for seed in 0..20 {
+        let (mut sim, sessions) = (Sim::with_nodes(2, seed), Vec::from_iter((0..16).map(session)));
+        for session in &sessions {
+            assert_eq!(sim.call(0, session, Call::Open), Outcome::Done(Vec::new()));
+        }
+
+        for node in [0, 1, 0, 1] {
+            sim.crash(node, Crash::Kill);
+            sim.run_for(LEASE * (seed % 5) as u32);
+            sim.restart(node);
+            assert!(sim.run_until(LONG, |sim| sim.is_ready(node)));
+        }
+
+        sim.settle().unwrap();
+        assert!(sessions.iter().all(|session| sim.listed(session).is_some()), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_of_two_hosts_is_ready_alone_while_the_other_is_down() {
+    let mut sim = Sim::with_nodes(2, 0);
+    sim.crash(1, Crash::Kill);
+    assert!(sim.run_until(LONG, |sim| sim.is_ready(0) && sim.group_of(&session(0)) == [0]));
 }

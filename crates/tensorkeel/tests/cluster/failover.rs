@@ -310,3 +310,29 @@ async fn a_write_that_is_under_way_when_its_shard_is_lost_is_unconfirmed_and_doe
     }
     eventually("it is missed", async || Ok(matches!(cache.home(&other).await, Err(Error::Miss(_))))).await
 }
+
+#[tokio::test]
+async fn one_of_two_hosts_may_die_as_soon_as_the_other_is_ready_after_a_restart() -> Result<()> {
+    // With a shorter lease a busy machine could leave an owner alone again.
+    let lease = Some(Duration::from_secs(2));
+    let cluster = Fixture::with(ClusterOptions { lease, ..options(2) }).await?;
+    let generations = async |host: usize| -> Result<Vec<u32>> {
+        Ok(cluster.clients[host].map().await?.shards.iter().map(|it| it.token.generation).collect())
+    };
+    let first = generations(0).await?[0];
+
+    for host in [0, 1, 0, 1] {
+        cluster.kill(host).await?;
+        eventually("the other goes on alone", async || {
+            let shards = cluster.clients[1 - host].map().await?.shards;
+            Ok(shards.iter().all(|config| config.backups.is_empty()))
+        })
+        .await?;
+        cluster.restart(host, Disk::Same).await?;
+        let shards = cluster.clients[host].map().await?.shards;
+        assert!(shards.iter().all(|config| config.backups.len() == 1), "{shards:?}");
+    }
+
+    assert!(generations(1).await?.iter().all(|generation| *generation == first));
+    Ok(())
+}
