@@ -13,4 +13,4 @@
 
 **Cost.** A drain or a stop waits until its node knows the rest of a split. A stop waits 8 s for that at most.
 
-**Still suspected.** etcd confirms only a drained node's saved weights. An owner that has not heard of the drain might name the node as a new backup, with or without a split, just as it says that it is drained.
+**A sibling.** A node could also [be given a shard after it had said that it was drained](bug-drained-node-is-given-a-shard.md).

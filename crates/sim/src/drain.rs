@@ -34,6 +34,11 @@ impl Sim {
             || self.store.shards().flat_map(|config| config.members()).any(|member| index_of(member) == node)
     }
 
+    /// Whether `node` runs, and would tell an operator that the directory no longer needs it.
+    pub fn says_drained(&self, node: usize) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|process| process.host.directory.has_retired())
+    }
+
     pub(crate) fn set_draining(&mut self, node: usize, draining: bool) {
         self.store.set_draining(NodeKey(node as u64), draining);
         self.wake_watches();

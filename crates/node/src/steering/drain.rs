@@ -121,8 +121,8 @@ impl Drain {
         Remains {
             draining: self.is_draining(),
             sessions: self.owed().len() as u64,
-            shards: self.owned().len() as u64,
-            backup_seats: directory.topology().backup_seats(self.me) as u64,
+            shards: directory.claimed_shards() as u64,
+            backup_seats: directory.backup_seats() as u64,
             saved_shards: self.saves.tally().saved_shards,
             // In this order, since a chunk that is written and drives that open both add fragments.
             unwritten_chunks: self.store.disks().unwritten_chunks(),

@@ -19,6 +19,7 @@ mod tail;
 mod topology;
 mod transfers;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use checkpoint::Checkpoint;
@@ -322,6 +323,29 @@ impl Directory {
             && situation.group.backups.len() + 1 >= config.members().filter(stays).count()
     }
 
+    /// How many shards this node owns, or has set out to take.
+    pub fn claimed_shards(&self) -> usize {
+        let owned = self.topology.shards().filter(|config| config.owner == self.settings.me);
+        BTreeSet::from_iter(owned.map(|config| config.shard).chain(self.succession.sought())).len()
+    }
+
+    /// How many shards it may be a backup of. One that is only staged here may have been issued, or may yet be.
+    pub fn backup_seats(&self) -> usize {
+        let is_new = |config: &&ShardConfig| {
+            config.owner != self.settings.me
+                && self.topology.shard(config.shard).is_none_or(|it| !it.backups.contains(&self.settings.me))
+        };
+        let staged = self.replicas.iter().map(|replica| &replica.config).filter(is_new);
+        self.topology.backup_seats(self.settings.me) + staged.count()
+    }
+
+    /// Whether this node drains and has left every group. It may then be stopped at any moment, so it joins no other.
+    pub fn has_retired(&self) -> bool {
+        self.topology.member(self.settings.me.key).is_some_and(|member| member.draining)
+            && self.replicas.iter().next().is_none()
+            && self.claimed_shards() + self.backup_seats() == 0
+    }
+
     /// For how long the shard of `slot` has left a request of this node unanswered.
     pub fn stalled_for(&self, now: Time, slot: Slot) -> Duration {
         self.requester.stalled_for(now, &self.topology, slot)
@@ -396,6 +420,13 @@ impl Directory {
                 }
             }
             Message::Issued(config) => self.learn(now, &[config]),
+            // An owner that has not heard of the drain finds this node silent, and chooses another backup.
+            Message::Beat
+            | Message::Stage(..)
+            | Message::StageFrom(..)
+            | Message::StageBare(_)
+            | Message::Part(..)
+                if self.has_retired() => {}
             Message::Beat => {
                 self.leases.grant(now, from);
                 self.out.send(from, Message::Renewed);

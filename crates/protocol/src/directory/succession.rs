@@ -64,6 +64,11 @@ impl Succession {
         self.handovers.is_empty() && situation.needs(&self.vacancies).is_empty()
     }
 
+    /// The shards that this node has been asked to take, or is taking.
+    pub(super) fn sought(&self) -> impl Iterator<Item = ShardId> {
+        self.wishes.keys().chain(self.handovers.keys()).copied()
+    }
+
     pub(super) fn is_sealing(&self, replica: ReplicaId) -> bool {
         self.handovers.get(&replica.shard).is_some_and(|handover| handover.is_sealing(replica))
     }

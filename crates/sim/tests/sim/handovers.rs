@@ -420,3 +420,39 @@ fn one_of_two_hosts_is_ready_alone_while_the_other_is_down() {
     sim.crash(1, Crash::Kill);
     assert!(sim.run_until(LONG, |sim| sim.is_ready(0) && sim.group_of(&session(0)) == [0]));
 }
+
+#[test]
+fn no_shard_is_given_to_a_node_that_has_said_that_it_is_drained() {
+    let mut broken = Vec::new();
+    for seed in 0..300 {
+        let (mut sim, leaving) = (Sim::with_nodes(5, seed), 3);
+        sim.set_weather(Weather { watch_lag: LEASE * 10, jitter: MOMENT, ..Default::default() });
+        sim.drain(leaving, LONG * 2);
+        // Node 0 then looks for another backup, and may not have heard of the drain.
+        sim.run_for(MOMENT * (seed % 60) as u32);
+        sim.crash(1, Crash::Kill);
+
+        assert!(sim.run_until(LONG, |sim| sim.says_drained(leaving)), "seed {seed}");
+
+        if sim.run_until(LONG / 4, |sim| sim.is_needed(leaving)) {
+            broken.push(seed);
+        }
+        sim.wind_up(&[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+    assert_eq!(broken, []);
+}
+
+#[test]
+fn a_node_is_not_drained_while_it_may_yet_get_the_shard_that_it_has_set_out_to_take() {
+    let mut story = Story::begin();
+    let (leaving, session) = (story.bystander, story.session.clone());
+    story.sim.drain(leaving, LONG * 4);
+    assert!(story.sim.run_until(LONG, |sim| sim.says_drained(leaving)));
+
+    // As if the order had come just before the mark.
+    story.sim.adopt(leaving, &session);
+
+    assert!(story.sim.run_until(LONG, |sim| sim.says_drained(leaving)));
+    assert!(!story.sim.run_until(LONG, |sim| sim.is_needed(leaving)));
+    story.end();
+}
