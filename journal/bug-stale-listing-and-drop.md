@@ -10,7 +10,7 @@
 
 **Other answers that are read without confirmation.** `prefixes::stale` says that it is stale. A key's listing is only a lead: the chain is then read through the log, and a put claims through it.
 The sweeps of links and fragments compare stamps before they remove anything, and an orphan expires only in the epoch that was seen.
-The sweep of hints has no stamp to compare. By reading, a node that asks a deposed owner may forget hints of a young chain, which costs misses of keys from its middle and no wrong answer.
+The sweep of hints had no stamp to compare, and [now gets one](bug-sweep-believes-a-deposed-owner.md).
 
 **Test.** `retention::a_deposed_owner_does_not_list_from_its_old_state`. A drop frees what this listing gives.
 

@@ -8,8 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
+use futures::stream::{self, StreamExt};
 use tensorkeel_core::{KeyId, Namespace, SessionId, ShardId, Stamp};
-use tensorkeel_protocol::state::{Command, Link, LinkOp, ShardState};
+use tensorkeel_protocol::state::{Command, Link, LinkOp, SessionOp, ShardState};
 use tensorkeel_transport::Channel;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -26,6 +27,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(120);
 /// How many chains are asked about at once. An owner's hints name nearly every chain of the cluster.
 const MAX_QUESTIONS: usize = 2048;
 const MAX_REMOVALS: usize = 1024;
+const COMMITS_AT_ONCE: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A chain's incarnation, if it exists, and when that was so.
@@ -66,18 +68,48 @@ pub(super) fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>) -> impl Futur
                 let questions =
                     batch.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
                 let answers = peek.ask(questions.collect()).await;
+                let mut absent = Vec::new();
                 for ((namespace, chain), standing) in batch.into_iter().zip(answers) {
                     if let Some((None, _)) = standing {
-                        ended.entry(namespace.clone()).or_default().insert(chain);
+                        absent.push(SessionId::chain(namespace, chain));
                     }
                     let of_link = standing.filter(|_| linked.contains(&chain));
                     standings.extend(of_link.map(|standing| ((namespace.clone(), chain), standing)));
+                }
+                for chain in confirm_ends(&directory, &peek, absent).await {
+                    ended.entry(chain.namespace.clone()).or_default().extend(chain.as_chain());
                 }
             }
             remove_links(&directory, links, &standings).await;
             index.forget(&ended).await;
         }
     }
+}
+
+/// Those of `chains` that are absent from a state which is no older than this call. It takes a commit in each shard.
+///
+/// A hint has no stamp to compare, and an owner that has been deposed knows nothing of the chains that were made since.
+async fn confirm_ends(
+    directory: &Rc<Directory>,
+    peek: &Peek<(), Standing>,
+    mut chains: Vec<SessionId>,
+) -> Vec<SessionId> {
+    let shard_of = |chain: &SessionId| Some(directory.machine().topology().shard_at(chain.slot())?.shard);
+    let samples = BTreeMap::from_iter(chains.iter().map(|chain| (shard_of(chain), chain)));
+    let commits = stream::iter(samples.into_values().filter(|chain| !directory.is_down(chain.slot())));
+    let commits = commits.map(async |chain| {
+        let read = Command::Session(chain.clone(), SessionOp::Read { hold: false });
+        let now = directory.commit(chain.slot(), read, Instant::now() + TIMEOUT, |reply| reply.as_of).await;
+        // The shard may have been split meanwhile, and each half counts on by itself.
+        shard_of(chain).zip(now.ok())
+    });
+    let stamps: Vec<_> = commits.buffer_unordered(COMMITS_AT_ONCE).collect().await;
+    let stamps = BTreeMap::from_iter(stamps.into_iter().flatten());
+    let stamp_of = |chain: &SessionId| stamps.get(&shard_of(chain)?).copied();
+    chains.retain(|chain| stamp_of(chain).is_some());
+    let answers = peek.ask(chains.iter().map(|chain| (chain.clone(), ())).collect()).await;
+    let has_ended = |(chain, standing): &(SessionId, Option<Standing>)| matches!((standing, stamp_of(chain)), (Some((None, as_of)), Some(now)) if *as_of >= now);
+    chains.into_iter().zip(answers).filter(has_ended).map(|(chain, _)| chain).collect()
 }
 
 /// In this order, each batch of `chains` concerns few owners.

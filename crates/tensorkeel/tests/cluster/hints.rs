@@ -10,9 +10,10 @@ use futures::future::try_join_all;
 use tensorkeel_client::Name;
 use tensorkeel_client::policy::{Action, Proposal};
 use tensorkeel_cluster::{ClusterOptions, Disk};
+use tensorkeel_core::engine::Partition;
 use tensorkeel_core::{KeyId, NodeKey};
 
-use crate::fixture::{Fixture, blocks, eventually, numbers, options};
+use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, numbers, options};
 use crate::sharing::{each_is_found_alone, keys, total};
 
 /// Gives each shard to the next host, and then again, while `load` goes on.
@@ -198,4 +199,56 @@ async fn a_put_that_overlaps_the_one_that_it_follows_is_found_at_once() -> Resul
         assert_eq!(numbers(&found), Vec::from_iter(first..first + 5));
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_missed_a_takeover_keeps_the_hints_of_a_young_chain() -> Result<()> {
+    let cluster = without_takeovers(7).await?;
+    cluster.clients[0].switch_policy("shards", false).await?;
+    let map = cluster.clients[0].map().await?;
+    let nodes = Vec::from_iter(cluster.clients.iter().map(|client| NodeKey::of(&client.node())));
+    let mut ring = Vec::from_iter(0..7);
+    ring.sort_by_key(|host| nodes[*host]);
+    // The keeper is in no group with the deposed or its successor.
+    let (deposed, keeper, writer, asker) = (ring[0], ring[4], ring[1], ring[2]);
+    let owned_by = |host: usize| {
+        let (map, namespace, node) = (&map, cluster.caches[0].namespace(), nodes[host]);
+        (0u32..).filter(move |number| {
+            let slot = KeyId::of(namespace, &number.to_le_bytes()).slot();
+            map.shards.iter().any(|shard| shard.covers(slot) && shard.owner.key == node)
+        })
+    };
+    let (mut heads, mut tails) = (owned_by(writer), owned_by(keeper));
+    let pair = |head: u32, tail: u32| [blocks(head..head + 1, 64), blocks(tail..tail + 1, 64)].concat();
+    let cut_off = async |host: usize, peers: &[NodeKey]| {
+        let partition = Partition { mute_to: peers.to_vec(), deaf_to: peers.to_vec(), metadata: true };
+        cluster.clients[host].partition(partition).await
+    };
+    let name = cluster.name_owned_by(writer, "agent").await?;
+    let hints = async || anyhow::Ok(cluster.status(keeper).await?.indexed_keys);
+    cut_off(keeper, &[]).await?;
+    cut_off(deposed, &nodes).await?;
+    eventually("its shards are taken over", async || {
+        Ok(cluster.clients[writer].map().await?.shards.iter().all(|it| it.owner.key != nodes[deposed]))
+    })
+    .await?;
+    let (head, tail) = (owned_by(deposed).next().unwrap(), tails.next().unwrap());
+    cluster.caches[writer].put(pair(head, tail)).await?;
+    each_is_found_alone(&cluster.caches[asker], tail..tail + 1).await?;
+
+    // The keeper must not pass anything on between the deposed and the others.
+    let others = Vec::from_iter(nodes.iter().copied().filter(|node| *node != nodes[keeper]));
+    cut_off(deposed, &others).await?;
+    // The hints of chains that do end show that a whole sweep has run.
+    for _ in 0..2 {
+        let before = hints().await?;
+        cluster.caches[writer].open(&name).await?;
+        let passing = pair(heads.next().unwrap(), tails.next().unwrap());
+        cluster.caches[writer].put_for(NAMESPACE, &name, passing).await?;
+        eventually("its hint has arrived", async || Ok(hints().await? != before)).await?;
+        cluster.caches[writer].free(&name).await?;
+        eventually("its hint is swept", async || Ok(hints().await? <= before)).await?;
+    }
+
+    each_is_found_alone(&cluster.caches[asker], tail..tail + 1).await
 }
