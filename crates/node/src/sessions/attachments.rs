@@ -74,11 +74,13 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<bool> {
         let attached_to = self.holdings.with_copy(chain, SessionCopy::attached_to).flatten();
-        if attached_to.is_none() || attached_to == session {
+        if attached_to.is_none() {
             return Ok(true);
         }
+        // It may have been an earlier session of that name, whose free this node has yet to hear of.
+        let op = if attached_to == session { SessionOp::Read { hold: false } } else { SessionOp::Detach };
         let lock = self.lock(chain, deadline).await?;
-        self.commit(lock, SessionOp::Detach, Vec::new(), deadline).await?;
+        self.commit(lock, op, Vec::new(), deadline).await?;
         Ok(self.role(chain).is_some())
     }
 

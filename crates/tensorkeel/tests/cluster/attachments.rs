@@ -1,11 +1,12 @@
 //! Blocks that are put for a session go with it, and no others do.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use tensorkeel_client::{Cache, Key};
 
-use crate::fixture::{Fixture, NAMESPACE, blocks, eventually};
+use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, options};
 
 #[tokio::test]
 async fn a_free_removes_what_was_put_for_the_session_from_every_host_and_namespace() -> Result<()> {
@@ -106,6 +107,28 @@ async fn a_free_leaves_what_other_sessions_list_and_what_its_name_is_given_later
     here.free("agent").await?;
     assert_eq!(third.read("other").await?.len(), 3);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_put_for_a_name_that_is_used_again_does_not_rely_on_what_its_free_has_removed() -> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    let [here, there, ..] = &cluster.caches[..] else { unreachable!() };
+    let name = cluster.name_owned_by(1, "agent").await?;
+    here.open(&name).await?;
+    here.put_for(NAMESPACE, &name, blocks(0..2, 64)).await?;
+    cluster.isolate(0).await?;
+    eventually("it is freed", async || Ok(there.free(&name).await.is_ok())).await?;
+    eventually("it is opened again", async || Ok(there.open(&name).await.is_ok())).await?;
+
+    let hasty = cluster.clients[0].with_timeout(Duration::from_secs(1)).cache(NAMESPACE)?;
+    let outcome = hasty.put_for(NAMESPACE, &name, blocks(0..2, 64)).await;
+    cluster.heal().await?;
+    if outcome.is_err() {
+        let put = async || Ok(here.put_for(NAMESPACE, &name, blocks(0..2, 64)).await.is_ok());
+        eventually("it is put again", put).await?;
+    }
+
+    eventually("it is found", async || Ok(found(there, 0..2).await.is_ok_and(|len| len == 2))).await
 }
 
 fn keys(numbers: Range<u32>) -> Vec<Key> {
