@@ -12,6 +12,7 @@ mod stops;
 mod upkeep;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use tensorkeel_client::{Bytes, Error, Key};
@@ -217,6 +218,34 @@ async fn a_fork_is_written_if_its_parent_is_freed_before_its_turn() -> Result<()
     push_out(&cluster, 0).await?;
 
     assert_eq!(read(&cluster, 1, "child").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_fork_is_written_by_its_first_host_although_that_has_no_copy_of_it_any_more() -> Result<()> {
+    let cluster = Fixture::without_spares(with_disks(3)).await?;
+    let children = (0..8).map(|number| (format!("child-{number}"), 2 * number));
+
+    // Host 0 leaves an inherited block to the parent's host for 1.5 s. The next fork's own block evicts this one's, and
+    // the copy is then cleared away after 1 to 2 s. The forks are spread out, so that for some that comes first.
+    for (child, first) in children.clone() {
+        cluster.caches[1].open("parent").await?.append(blocks(first..first + 1, 4096)).await?;
+        let fork = cluster.caches[0].fork("parent", &child, None).await?;
+        cluster.caches[1].free("parent").await?;
+        fork.append(blocks(first + 1..first + 2, 7 * MIB)).await?;
+        written(&cluster, 0).await?;
+        cluster.caches[0].move_to(&child, "host-2").await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    let is_written = async || Ok(cluster.clients[0].remains("host-0").await?.unwritten_chunks == 0);
+    eventually("all is written", is_written).await?;
+    for host in 0..3 {
+        push_out(&cluster, host).await?;
+    }
+    for (child, first) in children {
+        assert_eq!(read(&cluster, 1, &child).await?, [first, first + 1]);
+    }
     Ok(())
 }
 
