@@ -52,7 +52,12 @@ So a table of over 65,536 chunks, or one of the 64 tables of keys with over 8,19
 **The heap now stands still.** The soak of 16 hosts ran again for 45 minutes, on a release build of 03bd0fee and a loaded machine. The heap was 19,781, 20,037 and 19,923 KiB by thirds. No turn of 864,153 failed and no block was wrong.
 
 **Still open.** That run **failed** on three other figures. Resident memory was 97,499, 88,638 and 91,338 KiB, which shows no trend. etcd's keys were 122, 134 and 149, and their bytes rose with them.
-By reading, those are [the signatures](bug-rollback-without-a-witness.md): one key of about 100 bytes for each process that has written, which nothing removes. The soak of 64 hosts has not run.
+Those are [the signatures](bug-rollback-without-a-witness.md): one key of about 100 bytes for each process that has written, which nothing removes. Twenty restarts added exactly twenty, and no other key. The soak of 64 hosts has not run.
+
+They are bounded, at 2^20 keys, and both ways to have fewer would let an etcd that has gone backwards pass:
+
+- A node that has been away for any length of time may demand any of them. If old ones were deleted, it could not tell that from a loss.
+- A new life could take its predecessor's key only if it knew all of that one's writes. After a crash, a wipe or an old disk it does not, and those are the soak's restarts.
 
 **Cost.** The first reads of a burst allocate their buffers anew. A small table is rehashed on the control thread each time it has worn, where it used to double once.
 On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.
