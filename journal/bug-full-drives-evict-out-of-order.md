@@ -16,7 +16,7 @@ Times count on across a holder's lives, so no wall clock is needed. Each label h
 
 **Cost.** A label is up to 10 bytes longer. Those without a time are still read, but an earlier build erases the new ones. A stop writes about 18 bytes for each session. A fragment that has been read takes about 60 bytes more of memory.
 
-**Limits.** A read that memory serves reaches no holder, and renews nothing unless it is of a chain. After a crash, reads are forgotten. A session that repair brings to a new holder counts as used there.
+**Limits.** After a crash, reads are forgotten. A session that repair brings to a new holder counts as used there.
 
-**Still open.** An independent tester of the fix showed two gaps, and no fix was tried for either. Reads that memory serves renew nothing: `known_issues/reads-from-memory-renew-nothing.py`.
+**Still open.** An independent tester of the fix showed two gaps. That of [reads which memory serves](bug-reads-from-memory-renew-nothing.md) is closed.
 A repair labels its fragments with the present age, which wins at the next start: `known_issues/repair-spoils-the-order-of-eviction.py`.

@@ -117,6 +117,7 @@ impl StaleReads {
         drop(timeout_at(deadline, search).await);
         let Reading { len, parts, references, is_shed: shed, .. } = reading;
         self.store.memory().touch(&session, references.iter());
+        self.store.memory().note_read(references.iter());
         self.keep(session, references);
         Ok(View { missed: query.keys.len() as u32 - len, shed, stale: true, ..engine.view(parts, ())? })
     }

@@ -9,7 +9,7 @@ use tensorkeel_protocol::copies::{Role, SessionCopy};
 use tokio::time::Instant;
 
 use super::Sessions;
-use super::holdings::{InUse, Tiers, is_resident, resident};
+use super::holdings::{InUse, is_resident, resident};
 use crate::store::{Cached, Purpose};
 
 /// A look at this node's copy of a session.
@@ -44,7 +44,7 @@ impl Sessions {
         let attempt = async || {
             let start = self.look_at(session, |copy| copy?.locate(blocks.start));
             let first_chunk = start.map_or(usize::MAX, |(chunk, _)| chunk);
-            let gathered = self.holdings.gather_from(session, first_chunk, blocks.end, purpose, Tiers::All);
+            let gathered = self.holdings.gather_from(session, first_chunk, blocks.end, purpose);
             Ok((gathered.wait_showing(session, u32::MAX, deadline, &mut arrived).await?, ()))
         };
         let (prefix, ()) = self.following_sources(session, deadline, attempt).await?;

@@ -143,7 +143,10 @@ impl Holdings {
     fn tell_disks(&self, session: &SessionId, op: &SessionOp, stamp: Stamp, brought: usize) {
         let disks = self.store.disks();
         match op {
-            SessionOp::Append { at, chunks: listed, .. } => disks.appended(session, stamp, *at, listed),
+            SessionOp::Append { at, chunks: listed, .. } => {
+                disks.appended(session, stamp, *at, listed);
+                self.extended(session);
+            }
             SessionOp::Create(listed) | SessionOp::CreateAttached(listed, _) => {
                 // A chain is created with its first put. All that a fork brings is inherited.
                 let own = if session.as_chain().is_some() { brought } else { 0 };
@@ -198,7 +201,20 @@ impl Holdings {
 
     /// Takes the first `blocks` blocks of the local copy, and starts to fetch those that are not here.
     pub(crate) fn gather(self: &Rc<Self>, session: &SessionId, blocks: u32, purpose: Purpose) -> Gathered {
-        self.gather_from(session, 0, blocks, purpose, Tiers::All)
+        self.gather_from(session, 0, blocks, purpose)
+    }
+
+    /// The same for a move, a prefetch or a spare, which is no read.
+    pub(super) fn bring(
+        self: &Rc<Self>,
+        session: &SessionId,
+        blocks: u32,
+        purpose: Purpose,
+        tiers: Tiers,
+    ) -> Gathered {
+        let gathered = self.fetch(session, blocks, |_, _| true, purpose, tiers);
+        self.touch(session, |index, _| index < gathered.parts.len());
+        gathered
     }
 
     /// As [`Self::gather`], leaving out the chunks before `first_chunk`.
@@ -208,12 +224,15 @@ impl Holdings {
         first_chunk: usize,
         blocks: u32,
         purpose: Purpose,
-        tiers: Tiers,
     ) -> Gathered {
         let (mut gathered, count) =
-            (self.fetch(session, blocks, |index, _| index >= first_chunk, purpose, tiers), first_chunk);
+            (self.fetch(session, blocks, |index, _| index >= first_chunk, purpose, Tiers::All), first_chunk);
         let count = count + gathered.parts.len();
         self.touch(session, |index, _| index < count);
+        self.with_copy(session, |copy| {
+            let striped = copy.chunks().iter().take(count).filter(|held| held.chunk.stripe.is_some());
+            self.store.memory().note_read(striped.flat_map(|held| &held.bytes));
+        });
         let left_out = |copy: &SessionCopy<Cached>| {
             copy.prefix(blocks).take(first_chunk).map(|chunk| chunk.blocks).sum()
         };
@@ -272,6 +291,14 @@ impl Holdings {
             copy.touch(self.clock.now());
             let chunks = copy.chunks().iter().enumerate().filter(|(index, held)| used(*index, &held.chunk));
             self.store.memory().touch(session, chunks.filter_map(|(_, held)| held.bytes.as_ref()));
+        });
+    }
+
+    /// Blocks have been appended to the copy.
+    fn extended(&self, session: &SessionId) {
+        self.with_copy(session, |copy| {
+            let striped = copy.chunks().iter().filter(|held| held.chunk.stripe.is_some());
+            self.store.memory().note_extended(striped.flat_map(|held| &held.bytes));
         });
     }
 

@@ -222,7 +222,7 @@ impl Moves {
         if !memory.could_spare(&id.namespace, lacking) {
             return Err(Error::Full(format!("the target has no room for {lacking} bytes of {id}")));
         }
-        let gather = || holdings.gather_from(id, 0, session.len, purpose, tiers);
+        let gather = || holdings.bring(id, session.len, purpose, tiers);
         if let Some(handoff) = handoff {
             holdings.copies.borrow_mut().edit(id, |copy| copy.prefer_source(handoff.from));
         }

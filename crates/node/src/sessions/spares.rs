@@ -195,7 +195,7 @@ impl Spares {
         let Ok(listing) = self.sessions.list(session, Instant::now() + LIST_TIMEOUT).await else { return 0 };
         let holdings = &self.sessions.holdings;
         let blocks = covering(listing.chunks.iter().copied(), *until_bytes).map(|chunk| chunk.blocks).sum();
-        let gathered = holdings.gather_from(session, 0, blocks, Purpose::Background, Tiers::Memory);
+        let gathered = holdings.bring(session, blocks, Purpose::Background, Tiers::Memory);
         let coming = gathered.parts.iter().filter(|(_, bytes)| matches!(bytes, Bytes::Coming(_)));
         let fetched_bytes = coming.map(|(chunk, _)| u64::from(chunk.bytes)).sum();
         gathered.unpinned().await;

@@ -162,11 +162,13 @@ impl References {
         self.sessions.iter().map(|(id, referrer)| (id, self.tail_age(referrer)))
     }
 
-    /// Somebody is reading `chunks` from the drives, though perhaps not the fragments that are here.
-    pub fn renew(&mut self, now: Time, chunks: &[ChunkId]) {
-        let now = self.age(now);
-        let here = chunks.iter().flat_map(|chunk| self.of_chunk(*chunk)).map(|(id, _)| (*id, now));
-        self.read.extend(Vec::from_iter(here));
+    /// Somebody has read `chunks` `at` that time, though perhaps not the fragments that are here. A later read stands.
+    pub fn renew(&mut self, at: Time, chunks: &[ChunkId]) {
+        let at = self.age(at);
+        let here = chunks.iter().flat_map(|chunk| self.of_chunk(*chunk)).map(|(id, _)| *id);
+        for id in Vec::from_iter(here) {
+            self.read.entry(id).and_modify(|read| *read = at.max(*read)).or_insert(at);
+        }
     }
 
     /// The fragments of `chunk` that are here, whether or not they count yet.

@@ -189,6 +189,11 @@ impl<P: Payload, T> Table<P, T> {
         &mut self.entries[id.0 as usize].as_mut().expect("an entry outlives its references").tag
     }
 
+    /// The same for the entry at `position`, if there is one; `None` past the last.
+    pub fn tag_at(&mut self, position: usize) -> Option<Option<&mut T>> {
+        Some(self.entries.get_mut(position)?.as_mut().map(|entry| &mut entry.tag))
+    }
+
     /// Adds a reference. `is_on_disk` says that the contents can be read back.
     pub fn refer(&mut self, id: EntryId, class: Class, is_on_disk: bool) {
         self.edit(id, |entry| {

@@ -116,6 +116,12 @@ impl Locator {
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
+            Message::Renew(reads) => holder.change(|references| {
+                let now = clock.now();
+                for (chunk, ago) in reads.into_iter().take(MAX_ITEMS) {
+                    references.renew(Time(now.0.saturating_sub(ago)), &[chunk]);
+                }
+            }),
         });
         let locator = this.clone();
         this.links.on_down(move |peer, down| {
@@ -165,6 +171,21 @@ impl Locator {
             indices.into_iter().zip(search.into_found()).for_each(|(index, it)| found.locations[index] = it);
         }
         found
+    }
+
+    /// Tells the members of each stripe how long ago chunks of it were read. Any of them may be standing in for another.
+    pub(super) fn renew(&self, reads: BTreeMap<Stripe, Vec<(ChunkId, Duration)>>) {
+        let mut by_member = BTreeMap::<_, Vec<_>>::new();
+        for (stripe, reads) in &reads {
+            for member in members(self.directory.machine().topology(), *stripe) {
+                by_member.entry(member.id).or_default().extend_from_slice(reads);
+            }
+        }
+        for (member, reads) in by_member {
+            for part in reads.chunks(MAX_ITEMS) {
+                self.links.send(member, Channel::Fragments, &Message::Renew(part.into()));
+            }
+        }
     }
 
     /// Whether a chunk has all the fragments that it can be expected to have.

@@ -5,7 +5,7 @@
 //! |---|---|---|
 //! | a writer | `writer`, `forks`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
 //! | a holder | `holder`, `quotas`, `sweep`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
-//! | a reader | `reader`, `manifests` | bring chunks back, or say what they hold. Neither needs drives of its own |
+//! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
 //! that moves them. Drives and streams are used only on blocking threads.
@@ -20,6 +20,7 @@ mod manifests;
 mod placer;
 mod quotas;
 mod reader;
+mod renewals;
 mod repair;
 mod rounds;
 mod sweep;
@@ -49,6 +50,7 @@ use self::holder::Holder;
 use self::locator::{Locator, Scope};
 use self::placer::Placer;
 use self::reader::Reader;
+use self::renewals::Renewals;
 use self::repair::{Handover, Repair};
 use self::rounds::Rounds;
 use self::sweep::Sweep;
@@ -84,6 +86,7 @@ pub(crate) struct Disks {
     writer: Rc<Writer>,
     forks: Rc<Forks>,
     reader: Rc<Reader>,
+    renewals: Rc<Renewals>,
     handover: Rc<Handover>,
     rounds: OnceCell<Rc<Rounds>>,
 }
@@ -117,6 +120,7 @@ impl Disks {
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
         let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());
         Audit::start(memory.clone(), locator.clone());
+        let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
         let forks = Forks::new(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
@@ -129,6 +133,7 @@ impl Disks {
             writer,
             forks,
             reader,
+            renewals,
             handover: Rc::default(),
             rounds: OnceCell::new(),
         });
@@ -335,6 +340,9 @@ impl Disks {
         let (holder, deadline) = (self.holder.clone(), Instant::now() + FLUSH_TIME);
         // Holders that stop at the same time are still there at first.
         self.writer.flush();
+        // That report is not waited for, and ends with the node.
+        let renewals = self.renewals.clone();
+        spawn_local(async move { renewals.report(true).await });
         leave.await;
         self.is_closing.set(true);
         drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.flushed()).await);

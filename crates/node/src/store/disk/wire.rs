@@ -1,5 +1,7 @@
 //! What the disk tiers of two nodes say to each other.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::ChunkId;
 use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, Stored};
@@ -32,6 +34,8 @@ pub(super) enum Message {
         /// Changes when fragments of the holder have become unreadable, or readable again.
         losses: u32,
     },
+    /// Memory has served reads of these chunks, each so long ago. It has no answer.
+    Renew(Vec<(ChunkId, Duration)>),
 }
 
 /// Begins an exchange on a stream.

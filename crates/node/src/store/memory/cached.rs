@@ -19,7 +19,7 @@ const MAX_RIVALS: usize = 8;
 /// A wish for something to stay in memory. It pins nothing. Dropping the last one frees the memory.
 pub struct Cached {
     memory: Rc<Memory>,
-    entry: EntryId,
+    pub(super) entry: EntryId,
     class: Cell<Class>,
     is_announced: Cell<bool>,
     /// A chain lists the chunk, so that it is found by its keys for as long as this lives.
@@ -153,7 +153,9 @@ impl Memory {
     pub(crate) fn touch_read(&self, chunks: impl DoubleEndedIterator<Item = ChunkId>) {
         let known = self.entries.borrow();
         let entries = chunks.rev().filter_map(|chunk| known.get(&chunk).copied());
-        self.residency.borrow_mut().table.touch(entries, Use::Read, None);
+        let entries = Vec::from_iter(entries);
+        self.residency.borrow_mut().table.touch(entries.iter().copied(), Use::Read, None);
+        self.mark_read(entries.into_iter());
     }
 
     /// A chain on another node has inherited these chunks.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tensorkeel_core::{ChunkId, KeyId, Namespace, Stripe};
 use tensorkeel_memory::{Chunk, WeakChunk};
+use tensorkeel_protocol::Time;
 use tensorkeel_protocol::residency::{EntryId, Payload};
 
 use crate::key_map::KeyMap;
@@ -20,6 +21,10 @@ pub(super) struct Tag {
     pub(super) chunk: Option<ChunkId>,
     /// The drives that it was meant for.
     pub(super) stripe: Option<Stripe>,
+    /// When an engine last read it, if those drives have yet to hear of that.
+    pub(super) read: Option<Time>,
+    /// A report has left that read out already.
+    pub(super) is_read_due: bool,
     /// A chain lists it, so its keys are in the index while it is resident.
     pub(super) keyed_in: Option<Namespace>,
     /// How many of its references are of chains that list it.
@@ -46,7 +51,7 @@ pub(super) struct Indexed {
 
 impl Tag {
     pub(super) fn of(chunk: Option<ChunkId>) -> Self {
-        Self { chunk, stripe: None, keyed_in: None, keyed: 0, announced: 0 }
+        Self { chunk, stripe: None, read: None, is_read_due: false, keyed_in: None, keyed: 0, announced: 0 }
     }
 
     pub(super) fn is_unannounced(&self) -> bool {

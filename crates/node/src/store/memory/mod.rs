@@ -5,6 +5,7 @@
 mod cached;
 mod content;
 mod quotas;
+mod reads;
 mod sealing;
 mod ticket;
 mod watch;
@@ -30,6 +31,7 @@ pub use self::cached::Cached;
 use self::content::{Content, KeyIndex, Tag};
 pub use self::quotas::Allowance;
 use self::quotas::Quota;
+pub(crate) use self::reads::Read;
 pub(crate) use self::ticket::Ticket;
 pub(crate) use self::watch::Watches;
 use crate::clock::Clock;
@@ -55,6 +57,8 @@ pub struct Memory {
     views_may_follow: Notify,
     verifying: tokio::sync::Mutex<()>,
     damaged_chunks: Cell<u64>,
+    /// Some entry may have a read of which the drives have yet to hear.
+    has_reads: Cell<bool>,
     /// What weights that are in use take.
     pub(crate) held_weight_bytes: Cell<u64>,
     audit: OnceCell<Audit>,
@@ -130,6 +134,7 @@ impl Memory {
             unannounced,
             verifying: tokio::sync::Mutex::default(),
             damaged_chunks: Cell::new(0),
+            has_reads: Cell::new(false),
             held_weight_bytes: Cell::new(0),
             admission_changed,
             views_may_follow: Notify::new(),

@@ -113,6 +113,53 @@ async fn a_full_disk_spares_a_session_that_has_been_read_from_it_even_before_a_s
 }
 
 #[tokio::test]
+async fn a_stop_keeps_the_order_of_the_reads_that_memory_has_served() -> Result<()> {
+    for (prompt, idle) in [("a", "b"), ("b", "a")] {
+        let cluster = start(ClusterOptions { disk_bytes: 10 << 20, ..with_disks(1) }).await?;
+        append(&cluster, 0, prompt, 0..2).await?;
+        append(&cluster, 0, idle, 2..6).await?;
+        swept(&cluster).await?;
+
+        read(&cluster, 0, idle).await?;
+        // Far longer than the reports of the two reads can differ in their delays.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(read(&cluster, 0, prompt).await?, [0, 1]);
+        cluster.stop().await?;
+        cluster.start_again().await?;
+        cluster.wait_ready().await?;
+        swept(&cluster).await?;
+        append(&cluster, 0, "new", 6..11).await?;
+
+        push_out(&cluster, 0).await?;
+        assert_eq!([read(&cluster, 0, prompt).await?, read(&cluster, 0, idle).await?], [[0, 1], [2, 3]]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_disk_that_turns_over_spares_what_is_read_from_memory_by_name_or_by_keys() -> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes: 24 << 20, ..with_disks(1) }).await?;
+    let cache = &cluster.caches[0];
+    append(&cluster, 0, "prompt", 0..1).await?;
+    cache.put(blocks(1..2, MIB)).await?;
+    let found = async || {
+        anyhow::Ok([read(&cluster, 0, "prompt").await?, numbers(&cache.resolve(&keys(1..2)).await?)])
+    };
+
+    for number in 2..32 {
+        append(&cluster, 0, &format!("idle-{number}"), number..number + 1).await?;
+        assert_eq!(found().await?, [[0], [1]]);
+        // Reads are reported once a second at most. A slower machine only has more reports for each write.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+
+    push_out(&cluster, 0).await?;
+    assert_eq!(found().await?, [[0], [1]]);
+    assert!(read(&cluster, 0, "idle-2").await.unwrap_or_default().is_empty());
+    Ok(())
+}
+
+#[tokio::test]
 async fn chains_that_are_only_on_disk_stay_listed_when_a_host_is_lost_with_its_drives() -> Result<()> {
     let cluster =
         start(ClusterOptions { node_args: vec!["--forget-lost-after=500ms".into()], ..with_disks(5) })
