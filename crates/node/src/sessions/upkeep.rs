@@ -13,7 +13,7 @@ use foldhash::{HashMap, HashSet};
 use tensorkeel_core::{Result, SessionId, ShardId, Slot};
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
-use tensorkeel_protocol::state::{Change, Command};
+use tensorkeel_protocol::state::{Change, Command, Notice};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout};
@@ -78,6 +78,11 @@ impl Sessions {
     pub(super) fn hear(self: &Rc<Self>, news: &News) {
         match news {
             News::Members => {}
+            News::Notice(Notice { session, change: Change::Expiring, .. }) => {
+                if self.holdings.with_copy(session, SessionCopy::has_been_home) == Some(true) {
+                    self.doubt([session]);
+                }
+            }
             News::Notice(notice) => {
                 self.holdings.copies.borrow_mut().notified(notice);
                 let left = if let Change::Away { blocks, .. } = notice.change { blocks } else { 0 };

@@ -237,6 +237,11 @@ impl<B> SessionCopy<B> {
         self.has_been_home && self.role != Role::Home && matches!(self.retention, Retention::WhileUsed(_))
     }
 
+    /// Whether the session is or has been at home on this host.
+    pub fn has_been_home(&self) -> bool {
+        self.has_been_home
+    }
+
     pub(crate) fn last_reply(&self) -> Stamp {
         self.last_reply
     }

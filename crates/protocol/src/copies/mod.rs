@@ -98,6 +98,8 @@ impl<B> Copies<B> {
         }
         match notice.change {
             Change::Freed => self.remove(&notice.session),
+            // Only a reply changes a copy's retention. It is for the node to ask.
+            Change::Expiring => {}
             Change::Away { blocks, needed } => {
                 _ = self.edit(&notice.session, |copy| copy.demote(notice.as_of, blocks, needed))
             }

@@ -218,4 +218,6 @@ pub enum Change {
         /// Its home may not have them yet.
         needed: bool,
     },
+    /// The session has been given a lifetime, so its home must hear of the views that former homes still hold.
+    Expiring,
 }

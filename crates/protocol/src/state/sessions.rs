@@ -4,6 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
 use super::shared_map::SharedMap;
@@ -149,7 +150,7 @@ impl Edit<'_> {
             SessionOp::Free(incarnation) if *incarnation == Some(session.incarnation) => self.announce_free(),
             SessionOp::Free(Some(_)) if !Safeguard::FreeNamesIncarnation.is_on() => self.announce_free(),
             SessionOp::Expire(epoch) if session.epoch == *epoch => self.announce_free(),
-            SessionOp::Retain(epoch, retention) if is_home_in(epoch) => session.retention = *retention,
+            SessionOp::Retain(epoch, retention) if is_home_in(epoch) => self.retain(*retention),
             SessionOp::Settle(epoch) if is_home_in(epoch) => self.settle(),
             SessionOp::BeginMove if session.moving.is_some() => return Verdict::Conflict,
             SessionOp::BeginMove => self.advance_move(self.now, false),
@@ -245,6 +246,13 @@ impl Edit<'_> {
     fn advance_move(&mut self, id: Stamp, frozen: bool) {
         self.session.moving = Some(Move { id, target: self.from, frozen });
         self.hold();
+    }
+
+    fn retain(&mut self, retention: Retention) {
+        let before = std::mem::replace(&mut self.session.retention, retention);
+        if matches!(retention, Retention::WhileUsed(_)) && !matches!(before, Retention::WhileUsed(_)) {
+            self.session.holders.iter().for_each(|holder| (self.notify)(holder.node, Change::Expiring));
+        }
     }
 
     fn settle(&mut self) {

@@ -293,6 +293,26 @@ async fn a_view_still_counts_as_use_once_its_session_has_been_moved() -> Result<
 }
 
 #[tokio::test]
+async fn a_view_on_a_former_home_counts_against_a_lifetime_that_is_set_after_the_move() -> Result<()> {
+    let cluster = small(3).await?;
+    let (cache, later) = (&cluster.caches[0], &cluster.caches[1]);
+    let is_freed = async |name| anyhow::Ok(matches!(later.home(name).await, Err(Error::Miss(_))));
+    let session = cache.open("agent").await?;
+    session.append(blocks(0..2, 4096)).await?;
+    let view = session.resolve().await?;
+    cache.move_to("agent", "host-1").await?;
+
+    later.retain("agent", Retention::WhileUsed(Duration::from_secs(8))).await?;
+
+    later.open("unused").await?;
+    later.retain("unused", Retention::WhileUsed(Duration::from_secs(10))).await?;
+    eventually("a longer lifetime has ended", async || is_freed("unused").await).await?;
+    assert!(!is_freed("agent").await?);
+    drop(view);
+    eventually("it is freed", async || is_freed("agent").await).await
+}
+
+#[tokio::test]
 async fn moves_and_drains_neither_lengthen_nor_shorten_a_lifetime() -> Result<()> {
     let cluster = small(3).await?;
     let (cache, observer) = (&cluster.caches[0], &cluster.caches[2]);
