@@ -16,7 +16,6 @@ A report that reaches a node which is no longer the home is now repeated to the 
 **Test.** `moves_and_drains_neither_lengthen_nor_shorten_a_lifetime`.
 
 **Cost.** A move of a session with a lifetime takes one more round trip, and up to 2 s more if its former home is silent. The answers about moves have a new format. Each copy has 4 more bytes.
-A view that begins on a former home in the last half second of the lifetime may be reported too late. A failed move or a prefetch counts as a use of its target's copy.
+A view that begins on a former home in the last half second of the lifetime may be reported too late.
 
-**Still open.** An independent tester of the fix found that a move to the present home, a move after a prefetch and a move back to a former home still begin the time again. A copy's arrival is taken for a use there.
-Sessions only end late. No fix was tried. `known_issues/some-moves-restart-a-lifetime.py` is expected to fail.
+[Some moves](bug-some-moves-restart-a-lifetime.md) still began the time again after this fix.

@@ -55,6 +55,8 @@ pub(crate) struct Holdings {
 #[derive(Default)]
 struct Users {
     count: usize,
+    /// How many of them only copy it here.
+    copying: usize,
     tickets: Vec<Rc<SharedTicket>>,
 }
 
@@ -78,6 +80,8 @@ pub(crate) struct InUse {
     pub(super) session: SessionId,
     /// An engine holds it, so the session has been idle only since its end.
     is_view: bool,
+    /// It is for a move, a prefetch or a spare.
+    only_copies: bool,
 }
 
 /// Some chunks of a copy as it stood at one moment. Those that are here are pinned.
@@ -204,7 +208,7 @@ impl Holdings {
         self.gather_from(session, 0, blocks, purpose)
     }
 
-    /// The same for a move, a prefetch or a spare, which is no read.
+    /// The same for a move, a prefetch or a spare, which is no use of the session.
     pub(super) fn bring(
         self: &Rc<Self>,
         session: &SessionId,
@@ -212,8 +216,14 @@ impl Holdings {
         purpose: Purpose,
         tiers: Tiers,
     ) -> Gathered {
-        let gathered = self.fetch(session, blocks, |_, _| true, purpose, tiers);
-        self.touch(session, |index, _| index < gathered.parts.len());
+        let mut gathered = self.fetch(session, blocks, |_, _| true, purpose, tiers);
+        gathered.in_use.only_copies = true;
+        self.users.borrow_mut().get_mut(session).expect("a use has its entry").copying += 1;
+        self.copies.borrow_mut().edit(session, |copy| {
+            copy.refresh(self.clock.now());
+            let chunks = copy.chunks().iter().take(gathered.parts.len());
+            self.store.memory().touch(session, chunks.filter_map(|held| held.bytes.as_ref()));
+        });
         gathered
     }
 
@@ -321,8 +331,10 @@ impl Holdings {
         self.users.borrow().contains_key(session) || self.locks.is_busy(session)
     }
 
+    /// The sessions that engines are using.
     pub(super) fn in_use(&self) -> Vec<SessionId> {
-        self.users.borrow().keys().cloned().collect()
+        let users = self.users.borrow();
+        users.iter().filter(|(_, users)| users.count > users.copying).map(|(id, _)| id.clone()).collect()
     }
 
     /// Whether a chunk is here or on its way.
@@ -357,7 +369,7 @@ impl Holdings {
 impl InUse {
     pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
         holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
-        Self { holdings: holdings.clone(), session: session.clone(), is_view: false }
+        Self { holdings: holdings.clone(), session: session.clone(), is_view: false, only_copies: false }
     }
 
     /// The same, to last as long as an engine's view.
@@ -397,7 +409,10 @@ impl Drop for InUse {
         }
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some(Users { count: count @ 2.., .. }) => *count -= 1,
+            Some(Users { count: count @ 2.., copying, .. }) => {
+                *count -= 1;
+                *copying -= usize::from(self.only_copies);
+            }
             _ => drop(users.remove(&self.session)),
         }
     }

@@ -303,7 +303,17 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.lock(session, deadline).await?;
-        Ok(self.commit(lock, SessionOp::Read { hold }, Vec::new(), deadline).await?.0)
+        let (reply, _lock) = self.commit(lock, SessionOp::Read { hold }, Vec::new(), deadline).await?;
+        if hold {
+            self.holdings.copies.borrow_mut().edit(session, |copy| copy.touch(self.now()));
+        }
+        Ok(reply)
+    }
+
+    /// As [`Self::list`], for a prefetch or a spare. That is no use of the session.
+    async fn list_to_copy(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
+        let lock = self.lock(session, deadline).await?;
+        record(session, self.commit(lock, SessionOp::Read { hold: true }, Vec::new(), deadline).await?.0)
     }
 
     /// The versions of the local copy's first blocks, as far as their bytes are here.

@@ -8,8 +8,6 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId};
-use tensorkeel_protocol::Time;
-use tensorkeel_protocol::copies::SessionCopy;
 use tensorkeel_protocol::sessions::{Handoff, MoveFailure, MoveStep, Moving};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp};
 use tensorkeel_transport::{Channel, Links};
@@ -117,7 +115,7 @@ impl Moves {
                 return Ok(Report::Idle(self.sessions.idle_on_leaving(&id, deadline).await));
             }
             Errand::Prefetch(id) => {
-                let session = self.sessions.list(&id, deadline).await?;
+                let session = self.sessions.list_to_copy(&id, deadline).await?;
                 let blocks = self.copy(&id, &session, Purpose::Background, None, deadline).await?.blocks;
                 if blocks < session.len {
                     return Err(explain(MoveFailure::Lacking { blocks, of: session.len }, &id));
@@ -146,8 +144,6 @@ impl Moves {
 
     async fn drive(&self, id: &SessionId, moving: &mut Moving, deadline: Instant) -> Result<()> {
         let (mut step, mut held) = (MoveStep::Ask(SessionOp::BeginMove), None);
-        // The move itself will count as a use of the copy.
-        let used_here = self.sessions.holdings.with_copy(id, SessionCopy::used);
         loop {
             step = match step {
                 MoveStep::Ask(op) => {
@@ -171,7 +167,7 @@ impl Moves {
                 MoveStep::Moved(from) => {
                     self.sessions.holdings.store.memory().arrived(id.clone());
                     // Once it is settled, the former home may forget the session.
-                    self.carry_idleness(id, from, used_here, deadline).await;
+                    self.carry_idleness(id, from, deadline).await;
                     self.sessions.settle_if_whole(id);
                     self.sessions.directory.history().note(Note::Received(id.clone(), from));
                     return Ok(());
@@ -183,17 +179,19 @@ impl Moves {
     }
 
     /// Lets the lifetime of a session that has just arrived go on where it was. If `from` is silent, it begins again.
-    async fn carry_idleness(&self, id: &SessionId, from: NodeId, used_here: Option<Time>, deadline: Instant) {
+    async fn carry_idleness(&self, id: &SessionId, from: NodeId, deadline: Instant) {
         let holdings = &self.sessions.holdings;
-        let standing = holdings.with_copy(id, |copy| (copy.retention(), copy.confirmed()));
-        let Some((Retention::WhileUsed(_), arrived)) = standing else { return };
+        let standing = holdings.with_copy(id, |copy| (copy.retention(), copy.handle().epoch));
+        let Some((Retention::WhileUsed(_), epoch)) = standing else { return };
         let now = Instant::now();
         let until = now + IDLENESS_TIMEOUT.min(deadline.saturating_duration_since(now) / 2);
         if let Some(Ok(Report::Idle(idle))) = self.calls.call(from, Errand::Idleness(id.clone()), until).await
         {
-            let now = self.sessions.now();
-            let idle = used_here.map_or(idle, |used| idle.min(now.since(used)));
-            holdings.copies.borrow_mut().edit(id, |copy| copy.carry_idleness(now, arrived, idle));
+            holdings.copies.borrow_mut().edit(id, |copy| {
+                if copy.handle().epoch == epoch {
+                    copy.carry_idleness(self.sessions.now(), idle);
+                }
+            });
         }
     }
 

@@ -192,7 +192,9 @@ impl Spares {
 
     /// Returns how much it asked peers for. It pins nothing, so a turn that needs the memory can take it at once.
     async fn fetch(&self, TopUp { session, until_bytes, .. }: &TopUp) -> u64 {
-        let Ok(listing) = self.sessions.list(session, Instant::now() + LIST_TIMEOUT).await else { return 0 };
+        let Ok(listing) = self.sessions.list_to_copy(session, Instant::now() + LIST_TIMEOUT).await else {
+            return 0;
+        };
         let holdings = &self.sessions.holdings;
         let blocks = covering(listing.chunks.iter().copied(), *until_bytes).map(|chunk| chunk.blocks).sum();
         let gathered = holdings.bring(session, blocks, Purpose::Background, Tiers::Memory);

@@ -33,8 +33,10 @@ pub struct SessionCopy<B> {
     sources: Vec<Holder>,
     pub(super) others_needed: bool,
     used: Time,
-    /// For how many milliseconds before `used` the session had been idle, if that was only its move to this node.
+    /// For how many milliseconds before `used` the session is known to have been idle, here and at its former homes.
     idle_before_ms: u32,
+    /// For how many no engine had used this copy. That says nothing about other nodes.
+    unused_before_ms: u32,
     confirmed: Time,
     /// The last reply that listed or extended it.
     pub(super) last_reply: Stamp,
@@ -81,6 +83,7 @@ impl<B> SessionCopy<B> {
             others_needed: false,
             used: Time::default(),
             idle_before_ms: 0,
+            unused_before_ms: u32::MAX,
             confirmed: Time::default(),
             last_reply: Stamp::default(),
         }
@@ -197,7 +200,7 @@ impl<B> SessionCopy<B> {
         self.role == Role::Home && self.others_needed
     }
 
-    /// When an engine last used it.
+    /// When an engine last used it, or it was last copied here.
     pub fn used(&self) -> Time {
         self.used
     }
@@ -207,12 +210,10 @@ impl<B> SessionCopy<B> {
         now.since(self.used) + Duration::from_millis(self.idle_before_ms.into())
     }
 
-    /// Its move was committed at `arrived`, and the session has been `idle` for so long. A later use counts instead.
-    pub fn carry_idleness(&mut self, now: Time, arrived: Time, idle: Duration) {
-        if self.used == arrived {
-            let before = idle.saturating_sub(now.since(arrived));
-            self.idle_before_ms = before.as_millis().try_into().unwrap_or(u32::MAX);
-        }
+    /// Its former home says that the session has been `idle` for so long. A later use of this copy counts instead.
+    pub fn carry_idleness(&mut self, now: Time, idle: Duration) {
+        self.refresh(now);
+        self.idle_before_ms = millis(idle).min(self.unused_before_ms);
     }
 
     /// When the directory last vouched for it.
@@ -248,7 +249,20 @@ impl<B> SessionCopy<B> {
 
     /// An engine is using it.
     pub fn touch(&mut self, now: Time) {
-        (self.used, self.idle_before_ms) = (now, 0);
+        (self.used, self.idle_before_ms, self.unused_before_ms) = (now, 0, 0);
+    }
+
+    /// It is being copied here. That keeps the copy as a use does, but does not lengthen the session's lifetime.
+    pub fn refresh(&mut self, now: Time) {
+        let passed = millis(now.since(std::mem::replace(&mut self.used, now)));
+        self.idle_before_ms = self.idle_before_ms.saturating_add(passed);
+        self.unused_before_ms = self.unused_before_ms.saturating_add(passed);
+    }
+
+    /// Another node may have used the session until now.
+    fn doubt_idleness(&mut self, now: Time) {
+        self.refresh(now);
+        self.idle_before_ms = 0;
     }
 
     /// Takes on the holders of `session`. They are only hints, so a record of any age is safe.
@@ -282,10 +296,12 @@ impl<B> SessionCopy<B> {
         self.len = session.len;
         self.inherited = session.inherited;
         self.incarnation = session.incarnation;
-        self.epoch = session.epoch;
+        if std::mem::replace(&mut self.epoch, session.epoch) != session.epoch {
+            self.doubt_idleness(now);
+        }
         let cut_len = if session.truncated_in == session.epoch { session.len } else { session.truncator_len };
         self.note_cut(session.truncated_in, cut_len);
-        self.touch(now);
+        self.refresh(now);
         self.learn_sources(me, session);
         self.learn_standing(now, me, as_of, session);
     }
@@ -347,6 +363,9 @@ impl<B> SessionCopy<B> {
 
     fn learn_standing(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
         let is_needed = session.holders.iter().any(|holder| holder.node == me && holder.needed);
+        if session.home == me && self.role != Role::Home {
+            self.doubt_idleness(now);
+        }
         self.role = match (session.home == me, is_needed) {
             (true, _) => Role::Home,
             (false, true) => Role::Needed,
@@ -384,12 +403,47 @@ impl<B> SessionCopy<B> {
     }
 }
 
+/// It rounds down, so a lifetime never ends sooner for it.
+fn millis(span: Duration) -> u32 {
+    span.as_millis().try_into().unwrap_or(u32::MAX)
+}
+
 #[cfg(test)]
 mod tests {
     use tensorkeel_core::{ChunkId, Digest, Incarnation, NodeKey};
 
     use super::*;
     use crate::sessions::{Handoff, Moving};
+
+    #[test]
+    fn a_new_home_counts_the_session_as_idle_only_for_as_long_as_both_it_and_the_former_have_seen() {
+        let node = |key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) };
+        let (stamp, seconds) = (|index| Stamp { generation: 1, index }, Duration::from_secs);
+        let at = |it| Time(seconds(it));
+        let before = Session::new(stamp(1), node(2), Vec::new());
+        let moved = Session { home: node(1), epoch: stamp(2), ..before.clone() };
+        let mut prefetched = SessionCopy::<()>::empty();
+        prefetched.adopt(at(10), node(1), stamp(1), &before);
+        assert_eq!(prefetched.idle_for(at(11)), seconds(1));
+
+        for (read, is_reply_lost, idle) in [(None, false, 100), (None, true, 100), (Some(15), false, 6)] {
+            let mut copy = prefetched.clone();
+            read.into_iter().for_each(|it| copy.touch(at(it)));
+            match is_reply_lost {
+                true => copy.reconcile(at(20), node(1), stamp(2), &moved),
+                false => copy.adopt(at(20), node(1), stamp(2), &moved),
+            }
+            assert_eq!(copy.idle_for(at(21)), seconds(1), "the former home has yet to answer");
+
+            copy.carry_idleness(at(21), seconds(100));
+            assert_eq!(copy.idle_for(at(21)), seconds(idle));
+            copy.refresh(at(25));
+            assert_eq!(copy.idle_for(at(31)), seconds(idle + 10));
+            copy.touch(at(32));
+            copy.carry_idleness(at(33), seconds(100));
+            assert_eq!(copy.idle_for(at(33)), seconds(1));
+        }
+    }
 
     #[test]
     fn a_handoff_does_not_cover_a_copy_that_has_been_opened_again() {

@@ -79,6 +79,9 @@ impl<B> Copies<B> {
                 self.copies.entry(id.clone()).or_insert_with(SessionCopy::empty);
                 self.edit(id, |copy| {
                     copy.adopt(now, me, reply.as_of, session);
+                    if !op.only_copies() {
+                        copy.touch(now);
+                    }
                     if op.creates() {
                         copy.attach(op.chunks(), bytes);
                     }

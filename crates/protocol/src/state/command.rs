@@ -133,6 +133,14 @@ impl SessionOp {
         matches!(self, Self::Create(_) | Self::CreateAttached(..))
     }
 
+    /// Whether it may serve only to copy the session to its sender, and so is no use of it by itself.
+    pub(crate) fn only_copies(&self) -> bool {
+        matches!(
+            self,
+            Self::Read { .. } | Self::BeginMove | Self::Freeze(_) | Self::CommitMove(_) | Self::StandIn
+        )
+    }
+
     /// Whether the session is gone once it has been applied.
     pub fn frees(&self) -> bool {
         matches!(self, Self::Free(_) | Self::Expire(_) | Self::FreeAttached(..))

@@ -351,6 +351,72 @@ async fn moves_and_drains_neither_lengthen_nor_shorten_a_lifetime() -> Result<()
 }
 
 #[tokio::test]
+async fn a_copy_that_a_move_or_a_prefetch_has_made_counts_as_used_only_once_it_is_read() -> Result<()> {
+    let cluster = small(3).await?;
+    let (cache, observer) = (&cluster.caches[0], &cluster.caches[2]);
+    let lifetime = Duration::from_secs(15);
+    let is_freed = async |name| anyhow::Ok(matches!(observer.home(name).await, Err(Error::Miss(_))));
+    let (idle, read) = (["same", "prefetched", "back"], ["read-on-target", "read-on-the-way"]);
+    let names = [&idle[..], &read].concat();
+    for name in &names {
+        cache.open(name).await?.append(blocks(0..2, 4096)).await?;
+        cache.retain(name, Retention::WhileUsed(lifetime)).await?;
+    }
+    observer.open("clock").await?;
+    observer.retain("clock", Retention::WhileUsed(Duration::from_secs(6))).await?;
+    eventually("a part of the lifetime has passed", async || is_freed("clock").await).await?;
+
+    let used = Instant::now();
+    cache.move_to("same", "host-0").await?;
+    drop(cluster.caches[1].read("read-on-target").await?);
+    for name in ["prefetched", "read-on-target"] {
+        cache.prefetch(name, "host-1").await?;
+        cache.move_to(name, "host-1").await?;
+    }
+    drop(observer.read("read-on-the-way").await?);
+    for host in ["host-1", "host-2", "host-1"] {
+        cache.move_to("back", host).await?;
+        cache.move_to("read-on-the-way", host).await?;
+    }
+
+    let mut ends = BTreeMap::new();
+    while ends.len() < names.len() {
+        anyhow::ensure!(used.elapsed() < lifetime * 6, "only {ends:?} have been freed");
+        for name in &names {
+            if is_freed(name).await? {
+                ends.entry(*name).or_insert(used.elapsed());
+            }
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(idle.iter().all(|name| ends[name] < lifetime), "{ends:?}");
+    assert!(read.iter().all(|name| ends[name] >= lifetime), "{ends:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_long_copy_to_a_former_home_is_not_taken_for_a_view() -> Result<()> {
+    let options = ClusterOptions { link_bytes_per_s: Some(2_000_000), memory_bytes: 8 << 20, ..options(3) };
+    let cluster = Fixture::without_spares(options).await?;
+    let (former, home) = (&cluster.caches[0], &cluster.caches[1]);
+    let lifetime = Duration::from_secs(15);
+    let is_freed = async |name| anyhow::Ok(matches!(home.home(name).await, Err(Error::Miss(_))));
+    former.open("agent").await?.append(blocks(0..1, 4096)).await?;
+    home.open("agent").await?.append(blocks(1..3, MIB)).await?;
+    home.retain("agent", Retention::WhileUsed(lifetime)).await?;
+    home.open("clock").await?;
+    home.retain("clock", Retention::WhileUsed(Duration::from_secs(6))).await?;
+    eventually("a part of the lifetime has passed", async || is_freed("clock").await).await?;
+
+    let began = Instant::now();
+    home.move_to("agent", "host-0").await?;
+
+    eventually("it is freed", async || is_freed("agent").await).await?;
+    assert!(began.elapsed() < lifetime, "{:?}", began.elapsed());
+    Ok(())
+}
+
+#[tokio::test]
 async fn lifetimes_end_while_another_shard_is_down() -> Result<()> {
     let cluster = small(5).await?;
     let (cache, map) = (&cluster.caches[0], cluster.clients[0].map().await?);
