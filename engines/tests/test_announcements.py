@@ -2,6 +2,7 @@
 
 import random
 from array import array
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 from harness.process import until
@@ -72,6 +73,22 @@ def test_another_host_finds_the_tokens_of_keys_that_came_before_their_turn_had_e
 
         until(lambda: found.update(there.find()) or len(found) == 3000)
     assert found[b"key 2999"] == (2999, b"key 2998", array("I", [5998, 5999]).tobytes(), None)
+
+
+def test_keys_that_can_wait_are_looked_up_after_the_others():
+    request, asked = request_of(10), []
+    layer = SimpleNamespace(attempt=lambda _, fetch: fetch(SimpleNamespace(resolve=resolve)))
+
+    def resolve(keys, timeout):
+        asked.append(keys[0])
+        return nullcontext([])
+
+    tokens = Tokens(layer, "model", 2)
+    tokens.want(request.block_hashes[1:], can_wait=True)
+    tokens.want(request.block_hashes[:1])
+
+    until(lambda: tokens.find() or set(asked) == set(request.block_hashes))
+    assert asked[0] == b"key 0"
 
 
 def test_a_free_removes_the_tokens_of_its_session():

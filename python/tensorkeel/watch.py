@@ -11,7 +11,8 @@ class Watch(WatchHandle):
         """The keys whose tier has changed since the last call; at first, all. `None` means no longer held.
 
         It does not wait for a change, and no pause between calls loses one. A node that is down, or does not
-        answer within ``timeout``, holds nothing until it does again.
+        answer within ``timeout``, holds nothing until it does again. Keys that have to be read from the
+        drives may take several calls.
         """
         call = self._native.changes(timeout)
         try:

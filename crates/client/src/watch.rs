@@ -1,23 +1,34 @@
 //! Follows which keys this machine's node holds, for those who tell routers.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tensorkeel_core::engine::{Changes, HeldChunk, Request, Response, Tier, WatchCursor, WatchRequest};
+use tensorkeel_core::engine::{
+    Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Request, Response, Tier, WatchCursor, WatchRequest,
+};
 use tensorkeel_core::{ChunkId, ClusterId, Key, Result};
 use tokio::sync::Mutex;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Cache;
 use crate::connection::{Effect, answered};
+use crate::deadline::Deadline;
+
+/// After this long, a call leaves the rest of the drives' keys to the next, so as not to hold up the other changes.
+const DISK_TIME: Duration = Duration::from_millis(100);
+/// It waits no longer for the drives.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Keys that the drives have not given are asked for again, ever more rarely.
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const RAREST_RETRY: Duration = Duration::from_secs(60);
 
 /// What the node holds of one namespace, as a series of differences. Clones share it.
 ///
 /// It is a hint for routing, and pins nothing. It lists whole chunks, even where a truncate has left part of one
-/// unused. A block is listed on disk only if this watch has seen it in memory, where alone the node has its key.
+/// unused. Keys that it has not seen in memory are read from the drives, which may take several calls.
 #[derive(Clone)]
 pub struct Watch {
     cache: Cache,
@@ -36,11 +47,22 @@ struct Mirror {
     /// Each is kept until the mirror is current and no entry has it, since it may return without its keys.
     chunks: HashMap<ChunkId, Mirrored>,
     unused: Vec<ChunkId>,
+    keyless: Keyless,
     /// In how many entries of each tier a key is.
     counts: HashMap<Key, [u32; 3]>,
     /// What was last reported of the keys that may have changed since, and the order in which they did.
     reported: HashMap<Key, Option<Tier>>,
     touched: Vec<Key>,
+}
+
+/// The entries that are on disk, and whose keys have yet to be read from there.
+#[derive(Default)]
+struct Keyless {
+    entries: BTreeMap<u32, ChunkId>,
+    /// Those to ask about next. Some may have gone since.
+    due: VecDeque<u32>,
+    last_asked: Option<Instant>,
+    retries: u32,
 }
 
 struct Mirrored {
@@ -93,6 +115,7 @@ impl Watch {
                 Ok(changes) => {
                     mirror.apply(changes);
                     mirror.forget_unused();
+                    self.read_disk_keys(&mut mirror, deadline).await;
                     return self.report(&mut mirror);
                 }
                 Err(_) => {
@@ -120,6 +143,34 @@ impl Watch {
         keys.map(|key| (key.clone(), mirror.counts.get(&key).and_then(best))).collect()
     }
 
+    /// It takes half of the time that is left at most. A failure says nothing about what the node holds.
+    async fn read_disk_keys(&self, mirror: &mut Mirror, deadline: Deadline) {
+        let began = Instant::now();
+        let until = Deadline::after(DISK_TIMEOUT.min(deadline.at.saturating_duration_since(began) / 2));
+        while Instant::now() < until.at.min(began + DISK_TIME) {
+            let asked = mirror.keyless.take_due(Instant::now());
+            if asked.is_empty() {
+                return;
+            }
+            let Ok(found) = self.disk_keys(asked.values().copied().collect(), until).await else {
+                return;
+            };
+            let mut found = HashMap::<_, _>::from_iter(found);
+            for (number, id) in asked {
+                if let Some(keys) = found.remove(&id).filter(|keys| !keys.is_empty()) {
+                    mirror.keyless.entries.remove(&number);
+                    mirror.insert(number, HeldChunk { id, tier: Tier::Disk, keys });
+                }
+            }
+        }
+    }
+
+    async fn disk_keys(&self, chunks: Vec<ChunkId>, deadline: Deadline) -> Result<Vec<(ChunkId, Vec<Key>)>> {
+        let connection = self.cache.client.connection(deadline).await?;
+        let request = Request::DiskKeys(self.cache.namespace().clone(), chunks);
+        answered!(connection.call(request, Effect::Reads, deadline).await?, Response::DiskKeys(it) => it)
+    }
+
     async fn ask(&self, mirror: &mut Mirror) -> Result<Changes> {
         let deadline = self.cache.client.deadline();
         let connection = self.cache.client.connection(deadline).await?;
@@ -138,6 +189,7 @@ impl Mirror {
             self.clear();
         }
         for (number, held) in changes.entries {
+            self.keyless.entries.remove(&number);
             if let Some(old) = self.entries.remove(&number) {
                 self.remove(old);
             }
@@ -149,13 +201,14 @@ impl Mirror {
     }
 
     fn clear(&mut self) {
-        self.cursor = None;
+        (self.cursor, self.keyless) = Default::default();
         std::mem::take(&mut self.entries).into_values().for_each(|old| self.remove(old));
     }
 
     fn insert(&mut self, number: u32, HeldChunk { id, tier, keys }: HeldChunk) {
         let chunk = match self.chunks.entry(id) {
             Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(_) if keys.is_empty() && tier == Tier::Disk => return self.keyless.add(number, id),
             Entry::Vacant(_) if keys.is_empty() => return,
             Entry::Vacant(new) => new.insert(Mirrored { keys: keys.into(), entries: 0 }),
         };
@@ -201,6 +254,53 @@ impl Mirror {
     }
 }
 
+impl Keyless {
+    fn add(&mut self, number: u32, chunk: ChunkId) {
+        if self.entries.is_empty() {
+            self.retries = 0;
+        }
+        self.entries.insert(number, chunk);
+        self.due.push_back(number);
+    }
+
+    /// The entries for one request.
+    fn take_due(&mut self, now: Instant) -> BTreeMap<u32, ChunkId> {
+        let pause = RAREST_RETRY.min(FIRST_RETRY.saturating_mul(2u32.saturating_pow(self.retries)));
+        if self.due.is_empty()
+            && !self.entries.is_empty()
+            && self.last_asked.is_none_or(|at| now >= at + pause)
+        {
+            self.due.extend(self.entries.keys());
+            self.retries += 1;
+        }
+        let due = std::iter::from_fn(|| self.due.pop_front());
+        let due = due.filter_map(|number| Some((number, *self.entries.get(&number)?)));
+        let due = BTreeMap::from_iter(due.take(MAX_DISK_KEYS_CHUNKS));
+        self.last_asked = if due.is_empty() { self.last_asked } else { Some(now) };
+        due
+    }
+}
+
 fn best(counts: &[u32; 3]) -> Option<Tier> {
     [Tier::Home, Tier::Spare, Tier::Disk].into_iter().find(|tier| counts[*tier as usize] > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::Digest;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_the_drives_have_not_given_are_asked_for_ever_more_rarely_and_hold_up_no_others() {
+        let (mut keyless, chunk, start) = (Keyless::default(), ChunkId(Digest::from(1u128)), Instant::now());
+        let at = |second| start + Duration::from_secs(second);
+        keyless.add(0, chunk);
+
+        let asked = Vec::from_iter((0..200).filter(|second| !keyless.take_due(at(*second)).is_empty()));
+        keyless.add(1, chunk);
+
+        assert_eq!(asked, [0, 1, 3, 7, 15, 31, 63, 123, 183]);
+        assert_eq!(keyless.take_due(at(200)), [(1, chunk)].into());
+    }
 }

@@ -79,6 +79,9 @@ impl Dispatcher {
                 self.steering.operator.serve(engine, request, deadline).await.map(Response::Operator)
             }
             Request::Watch(request) => Ok(Response::Changes(Box::new(self.watches.serve(request)))),
+            Request::DiskKeys(namespace, chunks) => {
+                Ok(Response::DiskKeys(Box::pin(self.store.disk_keys(&namespace, &chunks, deadline)).await))
+            }
             Request::Admin(request) => self.admin.serve(request),
             Request::Inspect(request) => {
                 Ok(Response::Inspect(Box::new(Box::pin(self.inspector.serve(request)).await)))

@@ -33,11 +33,13 @@ pub use operator::{
 pub use policy::{PolicyRequest, PolicyResponse};
 pub use session::{Append, Fork, Handle, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
-pub use watch::{Changes, HeldChunk, Tier, WatchCursor, WatchRequest};
+pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
 use crate::weights::{Located, Model, ModelName};
-use crate::{BlockInfo, ClusterId, Name, Namespace, NodeId, Protocol, Result, SessionId, Version};
+use crate::{
+    BlockInfo, ChunkId, ClusterId, Key, Name, Namespace, NodeId, Protocol, Result, SessionId, Version,
+};
 
 /// The longest frame on an engine's socket.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -130,6 +132,8 @@ pub enum Request {
     Watch(WatchRequest),
     /// Has the node hash the chunk of this view whose [`Span::manifest`] is given, and drop it if it has rotted.
     Verify(PinId, u64),
+    /// The keys of up to [`MAX_DISK_KEYS_CHUNKS`] chunks that a watch has on disk. Answered by [`Response::DiskKeys`].
+    DiskKeys(Namespace, Vec<ChunkId>),
 }
 
 impl Request {
@@ -146,6 +150,7 @@ impl Request {
                 | Self::Keys(_)
                 | Self::Inspect(_)
                 | Self::Watch(_)
+                | Self::DiskKeys(..)
                 | Self::Weights(WeightsRequest::Open(_) | WeightsRequest::Await(_))
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
                 | Self::Models(ModelsRequest::List | ModelsRequest::Locate { .. })
@@ -222,6 +227,8 @@ pub enum Response {
     ///
     /// A call that is refused before it has begun has none. Those that have landed are reported in that order.
     Landed(bool),
+    /// Those of the chunks whose keys could be read now.
+    DiskKeys(Vec<(ChunkId, Vec<Key>)>),
 }
 
 /// New blocks on their way from an engine.

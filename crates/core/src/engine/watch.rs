@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChunkId, Key, Namespace, NodeId};
 
+/// The most chunks whose keys are read from the drives for one request.
+pub const MAX_DISK_KEYS_CHUNKS: usize = 256;
+
 /// Asks for the entries that have changed. Answered by [`super::Response::Changes`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WatchRequest {
@@ -45,7 +48,7 @@ pub struct HeldChunk {
     pub id: ChunkId,
     /// How.
     pub tier: Tier,
-    /// Its keys, if it is in memory.
+    /// Its keys, if it is in memory. Otherwise [`super::Request::DiskKeys`] gives them.
     pub keys: Vec<Key>,
 }
 

@@ -23,10 +23,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tensorkeel_core::engine::FetchLimit;
-use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, ClusterId, Namespace, NodeId};
+use tensorkeel_core::engine::{FetchLimit, MAX_DISK_KEYS_CHUNKS};
+use tensorkeel_core::{BlockInfo, ChunkId, ChunkRef, ClusterId, Key, Namespace, NodeId};
 use tensorkeel_transport::{Transport, Urgency};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 pub use self::arrival::{Arrival, FetchError};
 pub(crate) use self::disk::Disks;
@@ -143,6 +143,20 @@ impl Store {
         let on_disk = self.disks.describe(&Vec::from_iter(absent.map(|(want, _)| want.chunk))).await;
         found.iter_mut().filter(|blocks| blocks.is_none()).zip(on_disk).for_each(|(blocks, it)| *blocks = it);
         found
+    }
+
+    /// The keys of those of `chunks` that this node refers to in `namespace`, as far as the drives give them by `deadline`.
+    pub(crate) async fn disk_keys(
+        &self,
+        namespace: &Namespace,
+        chunks: &[ChunkId],
+        deadline: Instant,
+    ) -> Vec<(ChunkId, Vec<Key>)> {
+        let known = chunks.iter().take(MAX_DISK_KEYS_CHUNKS);
+        let chunks = Vec::from_iter(known.filter_map(|chunk| self.memory.striped(namespace, *chunk)));
+        let found = timeout_at(deadline, self.disks.describe_near(&chunks)).await.unwrap_or_default();
+        let keys = |blocks: &[BlockInfo]| blocks.iter().map(|block| block.key.clone()).collect();
+        chunks.iter().zip(found).filter_map(|(chunk, blocks)| Some((chunk.id, keys(&blocks?)))).collect()
     }
 
     /// What `node` has of `chunks` in its memory.

@@ -100,7 +100,10 @@ class Announcer(EventPublisher):
             for key, _ in changes:
                 if key not in announcements.tiers:
                     tokens.give_up(key)
-            tokens.want(waiting)
+            tiers = announcements.tiers
+            tokens.want([key for key in waiting if tiers.get(key) != "disk"])
+            # After a restart these are very many, and must not hold up a session that has just moved here.
+            tokens.want([key for key in waiting if tiers.get(key) == "disk"], can_wait=True)
             return events
 
         try:

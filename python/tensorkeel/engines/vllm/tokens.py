@@ -26,6 +26,8 @@ _LOOKUP_TIME_S = 0.02
 # A key's tokens are stored when its turn ends, so they may come after it. These pauses add up to two minutes.
 _RETRY_PAUSES_S = (0.1, 0.4, 1.5, 6.0, 22.0, 90.0)
 
+_Lookup = tuple[float, int, int, bytes]
+
 
 class Record(NamedTuple):
     """What a key stands for."""
@@ -50,7 +52,8 @@ class Tokens:
         self._wanted: set[bytes] = set()
         self._found: dict[bytes, Record] = {}
         # When to look for a key, in which order among its like, and how often it has been looked for.
-        self._lookups: list[tuple[float, int, int, bytes]] = []
+        self._lookups: list[_Lookup] = []
+        self._unhurried: list[_Lookup] = []
 
     def begin(self, request: Any) -> None:
         """The request is about to run."""
@@ -61,15 +64,15 @@ class Tokens:
         if self._running.pop(request.request_id, None):
             self._unsaved.append(request)
 
-    def want(self, keys: Iterable[bytes]) -> None:
-        """Has `find` give these keys, once their records are known."""
-        now = time.monotonic()
+    def want(self, keys: Iterable[bytes], *, can_wait: bool = False) -> None:
+        """Has `find` give these keys, once their records are known. If they ``can_wait``, others go first."""
+        now, lookups = time.monotonic(), self._unhurried if can_wait else self._lookups
         for order, key in enumerate(keys):
             if record := self._records.get(key):
                 self._found[key] = record
             else:
                 self._wanted.add(key)
-                heapq.heappush(self._lookups, (now, order, 0, key))
+                heapq.heappush(lookups, (now, order, 0, key))
 
     def give_up(self, key: bytes) -> None:
         """The key is no longer wanted."""
@@ -84,7 +87,9 @@ class Tokens:
             self._learn(request, learned.get(request.request_id, 0))
         # One failure ends it, since each may take the whole timeout. Their next turns make up for the rest.
         all(map(self._save, ended))
-        self._look_up()
+        start = time.monotonic()
+        self._look_up(self._lookups, start)
+        self._look_up(self._unhurried, start)
         found, self._found = self._found, {}
         return found
 
@@ -132,21 +137,21 @@ class Tokens:
 
         return not keys or bool(self._layer.attempt(self._namespace, save))
 
-    def _look_up(self) -> None:
-        start, due = time.monotonic(), deque[tuple[float, int, int, bytes]]()
+    def _look_up(self, lookups: list[_Lookup], start: float) -> None:
+        due = deque[_Lookup]()
         while time.monotonic() < start + _LOOKUP_TIME_S:
-            while self._lookups and self._lookups[0][0] <= start and len(due) < _LOOKUP_KEYS:
-                if (lookup := heapq.heappop(self._lookups))[-1] in self._wanted:
+            while lookups and lookups[0][0] <= start and len(due) < _LOOKUP_KEYS:
+                if (lookup := heapq.heappop(lookups))[-1] in self._wanted:
                     due.append(lookup)
             if not due:
                 return
             self._fetch([key for *_, key in due])
             _, order, tries, key = due.popleft()
             if key in self._wanted and tries < len(_RETRY_PAUSES_S):
-                heapq.heappush(self._lookups, (start + _RETRY_PAUSES_S[tries], order, tries + 1, key))
+                heapq.heappush(lookups, (start + _RETRY_PAUSES_S[tries], order, tries + 1, key))
             due = deque(lookup for lookup in due if lookup[-1] in self._wanted)
         for lookup in due:
-            heapq.heappush(self._lookups, lookup)
+            heapq.heappush(lookups, lookup)
 
     def _fetch(self, keys: list[bytes]) -> None:
         def fetch(cache: tk.Cache) -> None:

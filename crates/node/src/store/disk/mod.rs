@@ -255,6 +255,12 @@ impl Disks {
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
+    /// The same for a hint, which is not worth asking more than their stripes' members.
+    pub(super) async fn describe_near(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
+        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Near).await;
+        manifests::read(&self.exchange, chunks, &found.locations).await
+    }
+
     /// Whether any of `chunks` could be read, now or once a member is back.
     pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
         !self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await.is_all_lost

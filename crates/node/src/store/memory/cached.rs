@@ -37,7 +37,10 @@ impl Memory {
             table.insert(Tag::of(Some(chunk.id)), Some(session.clone()), origin)
         });
         table.refer(entry, class, chunk.stripe.is_some());
-        table.tag_mut(entry).stripe = table.get(entry).tag.stripe.or(chunk.stripe);
+        let tag = table.tag_mut(entry);
+        if tag.stripe.is_none() {
+            (tag.stripe, tag.bytes) = (chunk.stripe, chunk.bytes);
+        }
         // A write may outlast the chain in whose name it is made.
         let is_keyed = keyed_in.is_some() && class != Class::Unwritten;
         table.tag_mut(entry).keyed += u32::from(is_keyed);
@@ -100,6 +103,14 @@ impl Memory {
             Some(ChunkRef { stripe: Some(tag.stripe?), ..ChunkRef::bare(tag.chunk?, 1, 0) })
         };
         victims.into_iter().filter_map(striped).collect()
+    }
+
+    /// What it takes to find a chunk of `namespace` on the drives, if anything here refers to it.
+    pub(crate) fn striped(&self, namespace: &Namespace, chunk: ChunkId) -> Option<ChunkRef> {
+        let table = &self.residency.borrow().table;
+        let entry = table.get(*self.entries.borrow().get(&chunk)?);
+        entry.session().filter(|session| session.namespace == *namespace)?;
+        Some(ChunkRef { stripe: Some(entry.tag.stripe?), ..ChunkRef::bare(chunk, 1, entry.tag.bytes) })
     }
 
     /// Returns once a chunk may have become [unannounced](Cached::is_unannounced).

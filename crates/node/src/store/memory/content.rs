@@ -21,6 +21,8 @@ pub(super) struct Tag {
     pub(super) chunk: Option<ChunkId>,
     /// The drives that it was meant for.
     pub(super) stripe: Option<Stripe>,
+    /// Its size, as it was listed with that stripe.
+    pub(super) bytes: u32,
     /// When an engine last read it, if those drives have yet to hear of that.
     pub(super) read: Option<Time>,
     /// A report has left that read out already.
@@ -51,7 +53,16 @@ pub(super) struct Indexed {
 
 impl Tag {
     pub(super) fn of(chunk: Option<ChunkId>) -> Self {
-        Self { chunk, stripe: None, read: None, is_read_due: false, keyed_in: None, keyed: 0, announced: 0 }
+        Self {
+            chunk,
+            stripe: None,
+            bytes: 0,
+            read: None,
+            is_read_due: false,
+            keyed_in: None,
+            keyed: 0,
+            announced: 0,
+        }
     }
 
     pub(super) fn is_unannounced(&self) -> bool {

@@ -11,13 +11,14 @@ mod restarts;
 mod stops;
 mod upkeep;
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use tensorkeel_client::{Bytes, Error, Key};
 use tensorkeel_cluster::ClusterOptions;
-use tensorkeel_core::engine::DiskStatus;
+use tensorkeel_core::engine::{DiskStatus, Tier};
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 use crate::sharing::each_is_found_alone;
@@ -113,6 +114,36 @@ async fn an_evicted_session_comes_back_on_any_host_and_is_written_only_once() ->
         Ok(fragments(&cluster, 0..5).await?.iter().sum::<u64>() == 4 * 8)
     })
     .await
+}
+
+#[tokio::test]
+async fn a_new_watch_lists_what_is_only_on_disk_and_brings_nothing_into_memory() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let session = cluster.caches[0].open("agent").await?;
+    // They are more than a watch asks about at once.
+    for number in 0..300 {
+        session.append(blocks(number..number + 1, 64)).await?;
+    }
+    cluster.caches[0].put(blocks(300..370, 64)).await?;
+    cluster.clients[0].cache("other")?.put(blocks(370..380, 64)).await?;
+    written(&cluster, 0).await?;
+    push_out(&cluster, 0).await?;
+
+    let (watch, mut tiers) = (cluster.caches[0].watch(), HashMap::new());
+    let mut comes_to = async |numbers| {
+        let wanted = HashMap::from_iter(keys(numbers).into_iter().map(|key| (key, Some(Tier::Disk))));
+        let is_listed = async || {
+            tiers.extend(watch.changes().await);
+            tiers.retain(|_, tier| tier.is_some());
+            Ok(tiers == wanted)
+        };
+        eventually("just those are listed", is_listed).await
+    };
+
+    comes_to(0..370).await?;
+    assert_eq!(cluster.status(0).await?.used_bytes, 0);
+    cluster.caches[0].free("agent").await?;
+    comes_to(300..370).await
 }
 
 #[tokio::test]
