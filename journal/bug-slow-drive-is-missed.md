@@ -8,11 +8,25 @@
 **Cause.** `ReadPlan::tick` gives a holder up once a turn's pull has taken 2 s, and the time that its bytes need at 10 MB/s at most. It then leaves that holder alone for 3 s.
 It does so on purpose, since recomputing is quicker, and whether or not another holder could stand in.
 
-**Not tried.** That limit is also what ends a read from a hung drive, or from drives that are overrun. A fix has to tell those from a slow one, and pulls report no progress.
-Two fixes were weighed and not built:
+**Tried.** That limit is also what ends a read from a hung drive, or from drives that are overrun. One fix was built, and not kept.
+A late holder was waited for only while all of this held: it said that none of its drives hung, no other holder could stand in, and every caller had half of its timeout left.
+
+A lone reader then got its blocks, by name and by keys, and a hung drive or a paused holder was still a miss. Several readers fared worse.
+These are single runs on one host with a drive of 1 MB/s, blocks of 1 MiB and the default timeout of 30 s:
+
+| readers | without the fix | with it |
+|---|---|---|
+| one of 6 blocks, by keys | a miss after 2.5 s | all blocks after 11 s |
+| the same by name, beside three with short timeouts | a miss after 2.5 s | a miss after 15 s |
+| ten of 4 blocks at once | ten misses after 3 s | ten misses after 15 to 17 s |
+| the same, half a second apart, with 16 MiB of memory | ten misses within 3 s | three got their blocks, three missed after about 20 s, and four failed with `Full` |
+
+Reads share the drive, so none ends in time, and those that wait keep others from being admitted to memory.
+A long timeout does not show a wish to wait, since 30 s is the default. So every caller without a fetch limit would have paid for it.
+
+**Not tried.** A fix has to know beforehand which reads can end in time, and to serve those one after another. That takes each drive's rate and its queue from all nodes, and neither is reported. Two smaller fixes were weighed:
 
 - Each fragment that arrives could restart its holder's time. That would pass the script and not fix the bug: the pulls of a longer session share the drive, so that none ends a fragment within 2 s.
-- The holder could say whether its drive is making progress. An overrun drive is, so its misses would become calls that fail with `Unavailable` at their timeout.
-  A read would have to end in a miss just before its caller's deadline, and only one with a fetch limit knows that deadline.
+- A node could wait only while it has no other read. A second caller would then bring the miss back, and readers on several nodes would still wait in vain.
 
 **Test.** `known_issues/slow-drive-is-missed.py`.
