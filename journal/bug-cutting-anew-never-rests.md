@@ -1,13 +1,13 @@
-# Cutting anew never rests once the drives are full
+# Cutting anew never rested once the drives were full
 
 **How it showed.** One of four hosts was forgotten while the drives were 68% full. Each holder then logged "has moved fragments" every second, and nothing changed.
 
 **Found by.** An independent tester of [a fix that was undone](bug-stripes-stay-wide.md).
 
-**Cause.** By reading: a chunk that is cut only in part is cut again, and its first fragment is given to a holder that has it. That counts as an arrival, which makes the stripe due at once.
+**Cause.** A chunk that was cut only in part was cut again, and its first fragment given to a holder that had it. That counted as an arrival, which makes the stripe due at once.
 
-**Fix.** None was tried yet. A fragment that was present should be no arrival.
+**Fix.** What a repair gives is an arrival only if it was not there. So the pause between such rounds doubles, up to twenty times `repair_after`.
 
-**Test.** `known_issues/cutting-anew-never-rests.py`, which is expected to fail.
+**Test.** `a_repair_that_gives_what_is_there_already_makes_no_stripe_due`.
 
-**Cost.** None.
+**Cost.** Room that is freed later is used for cutting anew only after that pause.

@@ -319,6 +319,8 @@ impl Holder {
         state.quotas.begin_write(&growth);
         puts.iter().for_each(|put| state.begin_write(put.stored.id));
         let were_present: Vec<_> = puts.iter().map(is_present).collect();
+        // A repair that is stuck gives the same again, which must not call for the next round.
+        let is_arrival = reason.is_handover() || reason == Reason::Upkeep && were_present.contains(&false);
         for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
             state.refer(self.clock.now(), put.stored, &put.reference);
         }
@@ -344,7 +346,7 @@ impl Holder {
                 state.references.pin(&reference.session);
             }
         }
-        if (reason.is_handover() || reason == Reason::Upkeep) && written.is_ok() {
+        if is_arrival && written.is_ok() {
             state.arrivals.extend(puts.iter().map(|put| put.stored.stripe));
         }
         if state.is_closed {
@@ -778,6 +780,20 @@ mod tests {
 
         assert!(takes_over(&holder, &old) && takes_over(&holder, &other));
         assert_eq!(write(Reason::ForcedHandover), Ok(()));
+    }
+
+    #[test]
+    fn a_repair_that_gives_what_is_there_already_makes_no_stripe_due() {
+        let (_dir, holder) = holder_of(&put("agent", 0));
+        holder.take_arrivals();
+
+        let due = [0, 1, 1].map(|position| {
+            let puts = [put("agent", position)];
+            holder.write(&puts, &[vec![&BYTES[..]]], Urgency::Background, Reason::Upkeep).unwrap();
+            holder.take_arrivals().len()
+        });
+
+        assert_eq!(due, [0, 1, 0]);
     }
 
     #[test]
