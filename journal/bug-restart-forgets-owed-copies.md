@@ -12,4 +12,6 @@
 
 **Cost.** On two hosts or racks, a stop soon after a start takes a round of repair, for up to 20 s.
 
-**Still open.** An independent tester of the fix showed that a stop which comes while the drives are being opened does not yet know what it owes: `known_issues/stop-while-drives-open-forgets-copies.py`. It should wait for them. That was not tried.
+**Nor did a stop while the drives were being opened.** An independent tester of the fix showed that such a node did not yet know what it owed. It now first waits for its drives, within the same 20 s.
+`one_of_two_hosts_also_waits_for_the_other_s_copies_if_it_is_stopped_while_it_opens_its_drives` shows it. So on any cluster with parity, a stop right after a start takes as long as the drives need to open.
+A drive that hangs is not waited for beyond its 5 s.

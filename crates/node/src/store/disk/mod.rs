@@ -363,6 +363,10 @@ impl Disks {
             // That member may yet refuse what is being flushed.
             drop(timeout_at(deadline, self.writer.settled()).await);
         }
+        // What an earlier life owes shows only on its drives.
+        while self.has_parity && !self.holder.is_open() && Instant::now() < deadline {
+            sleep(FLUSH_POLL).await;
+        }
         if !(self.writer.has_left_out_parity() || self.has_parity && self.holder.may_owe_copies()) {
             return;
         }

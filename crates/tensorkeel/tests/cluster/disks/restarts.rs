@@ -72,6 +72,21 @@ async fn one_of_two_hosts_still_waits_for_the_other_s_copies_after_its_own_resta
     Ok(())
 }
 
+#[tokio::test]
+async fn one_of_two_hosts_also_waits_for_the_other_s_copies_if_it_is_stopped_while_it_opens_its_drives()
+-> Result<()> {
+    let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(2) }).await?;
+    cluster.terminate(1).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    cluster.stop().await?;
+    cluster.start_again().await?;
+
+    cluster.terminate(0).await?;
+
+    assert_eq!(fragments(&cluster, [1]).await?, [3]);
+    Ok(())
+}
+
 /// Host 1 was paused while host 0 wrote one chunk. Three more have been written since it went on.
 async fn after_a_failed_write() -> Result<Fixture> {
     let cluster = start(with_disks(2)).await?;
