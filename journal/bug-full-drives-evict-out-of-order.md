@@ -18,5 +18,4 @@ Times count on across a holder's lives, so no wall clock is needed. Each label h
 
 **Limits.** After a crash, reads are forgotten. A session that repair brings to a new holder counts as used there.
 
-**Still open.** An independent tester of the fix showed two gaps. That of [reads which memory serves](bug-reads-from-memory-renew-nothing.md) is closed.
-A repair labels its fragments with the present age, which wins at the next start: `known_issues/repair-spoils-the-order-of-eviction.py`.
+**Two gaps** that an independent tester of the fix showed are closed: [reads which memory serves](bug-reads-from-memory-renew-nothing.md), and [the labels of repairs](bug-repair-spoils-the-order-of-eviction.md).

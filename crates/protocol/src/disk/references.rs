@@ -130,6 +130,9 @@ impl References {
         let (held, is_new) = self.insert(stored, reference);
         held.is_confirmed |= is_new;
         if is_repair {
+            // It may replace the fragments that have been read.
+            let read = self.of_chunk(stored.id.chunk).filter_map(|(id, _)| self.read.get(id)).max().copied();
+            self.read.extend(read.map(|read| (stored.id, read)));
             return is_new;
         }
         if held.uses > 1 {
@@ -155,6 +158,17 @@ impl References {
     /// The holder's age at `now`.
     pub fn age(&self, now: Time) -> Age {
         Age(self.inherited_age.0.saturating_add(now.0))
+    }
+
+    /// When `session` was last used, if it refers to anything.
+    pub fn last_use(&self, session: &SessionId) -> Option<Age> {
+        self.sessions.get(session).map(|referrer| referrer.used)
+    }
+
+    /// What [`Self::last_use`] will be once a fragment of `chunk` has been [added](Self::add) for `reference`.
+    pub fn use_after_adding(&self, now: Time, chunk: ChunkId, reference: &Reference) -> Age {
+        let unchanged = self.last_use(&reference.session).filter(|_| self.refers_to(chunk, reference));
+        unchanged.unwrap_or(self.age(now))
     }
 
     /// When each session was last used, or its tail read.

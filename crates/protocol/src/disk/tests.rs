@@ -473,6 +473,20 @@ mod holders {
     }
 
     #[test]
+    fn a_chunk_that_is_cut_anew_still_counts_as_read() {
+        let mut references = References::default();
+        references.add(at(0.0), stored(0), &reference("read", 1, 0));
+        references.add(at(1.0), stored(1), &reference("idle", 1, 0));
+        references.renew(at(2.0), &[stored(0).id.chunk]);
+
+        let id = FragmentId { fragment: Fragment::FIRST, ..stored(0).id };
+        references.add(at(3.0), Stored { id, ..stored(0) }, &reference("read", 1, 0));
+        references.handed_over(&session("read"), &[stored(0).id].into());
+
+        assert_eq!((references.evict(1, None), shown(&references)), (10, vec![0]));
+    }
+
+    #[test]
     fn the_least_recently_used_session_goes_from_its_tail_and_a_pinned_one_stays() {
         let mut references = References::default();
         for (name, first) in [("pinned", 0), ("used elsewhere", 2), ("idle", 4), ("new", 6)] {

@@ -4,7 +4,7 @@
 //!
 //! A fragment's label names the session for which it was written. Those that refer to it later are written down in
 //! *notes*, which are records with nothing but a label, so that a fork outlives its parent across a restart too.
-//! Each label has the holder's [`Age`], and a stop writes down when each session was last used, so the order of eviction outlasts it.
+//! Each label has the [`Age`] of its session's last use so far, and a stop writes down when each session was last used, so the order of eviction outlasts it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
@@ -297,8 +297,10 @@ impl Holder {
         if drives.hung_drives() > 0 && puts.iter().any(|put| drives.is_stuck(record_id(put.stored.id))) {
             return Err(Refusal::Unable);
         }
-        let age = self.age();
-        let label = |put: &Put| Label::Fragment(put.stored.stripe, put.reference.clone()).encode(age);
+        let label = |Put { stored, reference, .. }: &Put| {
+            let age = self.look(|it| it.use_after_adding(self.clock.now(), stored.id.chunk, reference));
+            Label::Fragment(stored.stripe, reference.clone()).encode(age)
+        };
         let (labels, ids) =
             (Vec::from_iter(puts.iter().map(label)), puts.iter().map(|it| record_id(it.stored.id)));
         let records = ids.zip(&labels).zip(parts).map(|((id, label), parts)| Record { id, label, parts });
@@ -367,8 +369,9 @@ impl Holder {
     pub(super) fn write_notes(&self) {
         let Some(drives) = self.drives() else { return };
         let (unnoted, mut notes) = (std::mem::take(&mut self.state.lock().unnoted), Vec::new());
-        let age = self.age();
         for (session, uses) in &unnoted {
+            // Repairs add references too, and are no use.
+            let Some(age) = self.look(|references| references.last_use(session)) else { continue };
             for uses in uses.chunks(MAX_NOTE_USES) {
                 let label = Label::Note(session.clone(), uses.into()).encode(age);
                 notes.push((session, note_id(&label), label));
@@ -831,6 +834,34 @@ mod tests {
             assert!(
                 holder.change(|it| it.has(put.stored.id) && it.evict(1, None) > 0 && !it.has(put.stored.id))
             );
+        }
+    }
+
+    #[test]
+    fn a_holder_that_has_restarted_does_not_take_a_repair_for_a_use() {
+        for is_noted in [false, true] {
+            let (old, recent) = (put("old", 0), put("recent", 1));
+            let (dir, holder) = holder_of(&old);
+            let mut narrow = old.clone();
+            narrow.stored.id.fragment = Layout::default().on_hosts(3).fragments().next().unwrap();
+            let mut for_a_fork = narrow.clone();
+            for_a_fork.reference = put("fork", 0).reference;
+            assert!(!is_noted || takes_over(&holder, &for_a_fork));
+            assert!(takes_over(&holder, &recent));
+
+            assert!(takes_over(&holder, &narrow));
+            holder.close();
+            while !holder.has_found_all() || Arc::strong_count(&holder) > 1 {
+                thread::yield_now();
+            }
+            drop(holder);
+
+            let dirs = vec![dir.path().into()];
+            let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _] };
+            let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+            holder.opened_drives().unwrap();
+            let last_use = |put: &Put| holder.look(|it| it.last_use(&put.reference.session)).unwrap();
+            assert!(last_use(&old) < last_use(&recent), "noted: {is_noted}");
         }
     }
 
