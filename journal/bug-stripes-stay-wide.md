@@ -1,4 +1,4 @@
-# Stripes stay wide while one of four hosts was out
+# Stripes stayed wide while one of four hosts was out
 
 **How it showed.** One of four hosts was drained, killed or restarted without drives. However much later one more host stopped, 3 to 24 of 24 sessions were missed. So it was with a drained rack of three.
 
@@ -6,17 +6,34 @@
 
 **Cause.** Holders took the layout that a chunk should have from all members, until one was forgotten. So it stayed 3+1, for which three hosts have no place.
 
-**A fix was tried and undone.** It counted a member as out once it had been stopped, silent, draining or without a working drive for `repair_after`, and cut chunks anew for the others. The script then missed nothing.
-But it did nothing on full drives, since cutting anew evicts nothing. And an independent tester of it found that it made plain use worse, where this bug takes the absence of two hosts:
+**A first fix was undone.** It counted a member as out once it had been stopped, silent, draining or without a working drive for `repair_after`, and cut chunks anew until the drives were full.
+An independent tester of it found that it made plain use worse, where this bug takes the absence of two hosts:
 
-| with that fix | without |
+| with that fix | without it, and now |
 |---|---|
-| A drain of drives that were 64% full stalled in 8 of 9 runs, since the narrower chunks took its room. With the default `repair_after` it took 186 s | it ended, in 57 s |
-| After one SIGTERM the drives filled up, and the next appends evicted 5 to 8 of 22 to 37 sessions | none was evicted |
-| A host that returned meanwhile left chunks in both layouts: over 210 fragments | 160 |
+| A drain of drives that were 64% full stalled in 8 of 9 runs, since the narrower chunks took its room | it ends |
+| After one SIGTERM drives that were 55% full filled up, and the next appends evicted 5 or 6 of 22 sessions | none is evicted |
+| A host that returned meanwhile left chunks in both layouts: over 210 fragments | 160 at most |
 
-**Left to try.** Count a draining host as out only once it is empty, cut anew only up to a lower mark, and drop a wide fragment whenever narrower ones replace it. The undone commit is "Cut stripes anew once a host has long been drained, away or without drives".
+**Fix.** A member is *out* once it has been stopped, silent, without drives, or drained to its last fragment for `repair_after` on end (`Outages`). Answers to pings say how full the drives are.
+Silent and draining members are pinged even if they are passed over. Cutting anew for the others is a precaution, and gives way to all else:
 
-**Test.** `known_issues/stripes-stay-wide.py`, which is expected to fail. Until then, forget a host that is out for long.
+- It is a fragment's step only if there is no other, so repairs and moves go on as if nobody were out.
+- It waits while any member is still handing fragments over, or one of the new holders is half full.
+- The first new fragment is refused if it would fill over half of the drives or of a quota. The others then are not sent, so no chunk is left half cut for that.
+- A wide fragment goes once a whole narrower set has been read back from one holder in each rack, also if the member is back by then.
 
-**Cost.** None.
+A chunk that a fork shared could keep a wide fragment until the next periodic round, since each survey gave one session its reference back. A holder now lists such a session again, and comes back to what stayed.
+
+**Test.** The three in `disks::placement` whose names begin with `stripes_`, those in `disk::tests::narrowings`, and `a_precaution_leaves_half_of_the_drives_and_of_a_quota_free`.
+What forks kept showed only in runs by hand, with a drain and a restart.
+
+**Cost.** After such an absence chunks are written again in the background, and stay narrow. That takes an eighth more space on four hosts, and a third more on three.
+It lies on fewer drives, which come to evict sooner: by up to a sixth of their size on four hosts, and a quarter on three. Chunks that are under way at the mark may exceed it a little.
+Clusters with a host or rack to spare rewrite nothing. The answer to a ping has a new field.
+
+**Limits.** A second loss within `repair_after`, or before a chunk has been cut anew, still costs misses. By reading, a host whose drives were opened and fail later does not count as out.
+
+**Still open.** Nothing is cut anew on drives that are over half full, as a cache's are in the steady state: `known_issues/full-drives-keep-stripes-wide.py`, which is expected to fail.
+Three hosts need half of a chunk each to outlast one of them, where they have a third. So full drives would have to evict a third of their sessions for certain, against a second loss that may not come.
+The first fix showed that even the free space is missed. What is appended meanwhile is written narrow. If a host stays out, replace it, or forget it so that all free space is used.

@@ -263,7 +263,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_HTTP_TOKEN_FILE", value_name = "FILE")]
     pub http_token_file: Option<PathBuf>,
 
-    /// How long a holder of weights may be silent before its copies are made anew [default: 30s]
+    /// How long a holder of weights may be silent before its copies are made anew, and a host be out before its fragments are [default: 30s]
     #[arg(help_heading = "Saved weights")]
     #[arg(long, env = "TENSORKEEL_REPAIR_AFTER", value_name = "DURATION")]
     pub repair_after: Option<String>,

@@ -13,11 +13,13 @@
 //! | a holder | who takes its fragments when it leaves | [`adds_a_holder`] |
 //! | a holder | when it looks after a stripe | [`Siblings`] |
 //! | a holder | which fragments it moves, drops or makes again | [`Placement`], [`to_rebuild`] |
+//! | a holder | whether it cuts chunks anew while a member is out | [`Outages`] |
 //! | a reader | whom to ask, and which fragments to read from whom | [`Search`], [`ReadPlan`] |
 //! | a reader | whom to wait for while the cluster starts | [`Latecomers`] |
 
 mod budget;
 mod latecomers;
+mod narrowing;
 mod pace;
 mod placement;
 mod queue;
@@ -33,6 +35,7 @@ use std::time::Duration;
 
 pub use budget::WriteBudget;
 pub use latecomers::Latecomers;
+pub use narrowing::{Fill, Narrowing, Outages};
 pub use pace::SweepPace;
 pub use placement::{Placement, Step};
 pub use queue::{Queued, WriteQueue};

@@ -50,13 +50,15 @@ pub enum Step {
     },
     /// It joins these, and cuts the chunk anew in [`Placement::layout`] for the first of [`Placement::ranked`].
     Recut(Vec<(NodeId, Fragment)>),
+    /// The same for a [`super::Narrowing`], if that leaves half of the drives free.
+    Narrow(Vec<(NodeId, Fragment)>),
 }
 
 impl Placement<'_> {
     /// The next step for `own`.
     pub fn step(&self, own: Fragment) -> Step {
         let siblings = self.family(own);
-        if let Some(step) = self.narrow(own, &siblings) {
+        if let Some(step) = self.narrow(own) {
             return step;
         }
         let (placed, planned) = self.homes(own);
@@ -81,7 +83,7 @@ impl Placement<'_> {
     }
 
     /// The step for a chunk whose fragments are too many for the cluster's hosts or racks.
-    fn narrow(&self, own: Fragment, siblings: &Locations) -> Option<Step> {
+    fn narrow(&self, own: Fragment) -> Option<Step> {
         let needed = self.layout.fragments().next()?.needed();
         if own.needed() <= needed || !self.layout.has_parity() {
             return None;
@@ -93,11 +95,17 @@ impl Placement<'_> {
         if narrower.any(|it| self.family(it).is_readable()) {
             return Some(Step::Wait);
         }
-        let mut from = Vec::from_iter(siblings.usable().filter(|_| self.may_recut));
+        let from = Some(self.sources(own)).filter(|_| self.may_recut)?;
+        Some(if *from.first()? == (self.me, own) { Step::Recut(from) } else { Step::Wait })
+    }
+
+    /// As many of the family of `own` as restore the chunk, or none. The holder of the first cuts it anew.
+    pub(super) fn sources(&self, own: Fragment) -> Vec<(NodeId, Fragment)> {
+        let mut from = Vec::from_iter(self.family(own).usable());
         from.sort_by_key(|&(holder, fragment)| (fragment, holder));
         from.dedup_by_key(|(_, fragment)| *fragment);
         from.truncate(own.needed());
-        Some(if *from.first()? == (self.me, own) { Step::Recut(from) } else { Step::Wait })
+        from
     }
 
     /// Of the family of `one`: the fragments that are where they belong, and where the others should go.
@@ -114,7 +122,7 @@ impl Placement<'_> {
         (placed, planned)
     }
 
-    fn family(&self, one: Fragment) -> Locations {
+    pub(super) fn family(&self, one: Fragment) -> Locations {
         Locations(self.locations.0.iter().copied().filter(|(_, it)| it.needed() == one.needed()).collect())
     }
 }

@@ -98,10 +98,12 @@ impl Layout {
         self.on_hosts(if self.parity && racks > 1 { racks } else { holders.len() })
     }
 
-    /// The same for all the [`members`] of `stripe`, whether or not they could take a fragment now.
-    pub fn for_members(self, topology: &Topology, stripe: Stripe) -> Self {
+    /// The same for the [`members`] of `stripe` that count, whether or not they could take a fragment now.
+    pub fn for_members(self, topology: &Topology, stripe: Stripe, counts: impl Fn(NodeId) -> bool) -> Self {
         let mut hosts = BTreeSet::new();
-        let one_a_host = members(topology, stripe).into_iter().filter(|member| hosts.insert(&member.host));
+        let one_a_host = members(topology, stripe)
+            .into_iter()
+            .filter(|member| counts(member.id) && hosts.insert(&member.host));
         self.among(topology, &Vec::from_iter(one_a_host.map(|member| member.id)))
     }
 

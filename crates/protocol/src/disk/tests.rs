@@ -236,6 +236,113 @@ mod placements {
     }
 }
 
+mod narrowings {
+    use super::*;
+
+    const FOUR: [(&str, Option<&str>); 4] = [("a", None), ("b", None), ("c", None), ("d", None)];
+
+    /// When chunks are first due to be cut anew, and how. `state` says how each member is at each second.
+    fn first_due(
+        places: &[(&str, Option<&str>)],
+        state: impl Fn(u64, u32) -> &'static str,
+    ) -> Option<(u32, Layout)> {
+        let mut outages = Outages::default();
+        (0..100).find_map(|second| {
+            let mut topology = Topology::default();
+            for (number, &(host, rack)) in (0..).zip(places) {
+                let (draining, fill) = match state(number, second) {
+                    "draining" => (true, Fill::Low),
+                    "drained" => (true, Fill::Empty),
+                    "driveless" => (false, Fill::NoDrives),
+                    "half full" => (false, Fill::High),
+                    _ => (false, Fill::Low),
+                };
+                topology.learn_member(Member { draining, ..member(node(number), host, rack) });
+                outages.heard(node(number), fill);
+            }
+            let is_away = |it| (0..9).any(|number| node(number) == it && state(number, second) == "away");
+            outages.review(at(second.into()), &topology, Duration::from_secs(30), is_away);
+            let narrowing = outages.narrowing(&topology, stripe_of(node(0).key), Layout::default())?;
+            narrowing.is_due.then_some((second, narrowing.layout))
+        })
+    }
+
+    fn at_second(second: u32, layout: &str) -> Option<(u32, Layout)> {
+        Some((second, layout.parse().unwrap()))
+    }
+
+    #[test]
+    fn chunks_are_cut_anew_once_a_member_that_they_need_has_been_of_no_use_for_the_whole_grace() {
+        for why in ["away", "drained", "driveless"] {
+            let always = |number, _| if number == 1 { why } else { "" };
+            let with_breaks = |number, second| if number == 1 && second % 30 != 0 { why } else { "" };
+            assert_eq!(first_due(&FOUR, always), at_second(30, "2+1"));
+            assert_eq!(first_due(&FOUR[..3], always), at_second(30, "1+1"));
+            assert_eq!(first_due(&FOUR, with_breaks), None);
+            assert_eq!(first_due(&FOUR[..2], always), None);
+            assert_eq!(first_due(&[&FOUR[..], &[("e", None)]].concat(), always), None);
+        }
+    }
+
+    #[test]
+    fn cutting_anew_waits_for_drains_and_for_drives_that_are_half_empty() {
+        let drain = |number, second| {
+            if number != 1 {
+                ""
+            } else if second < 50 {
+                "draining"
+            } else {
+                "drained"
+            }
+        };
+        assert_eq!(first_due(&FOUR, drain), at_second(80, "2+1"));
+
+        let racks = [("a", Some("x")), ("b", Some("y")), ("c", Some("z")), ("d", Some("x"))];
+        for (other, obstacle) in [(0, "half full"), (3, "draining"), (0, "away")] {
+            let state = |number, second| match number {
+                1 => "away",
+                _ if number == other && (25..50).contains(&second) => obstacle,
+                _ => "",
+            };
+            assert_eq!(first_due(&racks, state), at_second(50, "1+1"), "{obstacle}");
+        }
+    }
+
+    /// The steps for the thirds on `wide`, while the first `halves` of the members from 1 on have halves.
+    fn steps(wide: &[u64], halves: usize, ranked: &[u64], narrowing: Option<&Narrowing>) -> Vec<Step> {
+        let (layout, ranked) = (Layout::default(), &Vec::from_iter(ranked.iter().copied().map(node)));
+        let mut locations = on(wide);
+        locations.0.extend((1..).map(node).zip(layout.on_hosts(3).fragments().take(halves)));
+        let step = |&at: &u64| {
+            Placement { me: node(at), locations: &locations, ranked, unheard: &[], layout, may_recut: false }
+                .step_with(fragment(at as usize), narrowing)
+        };
+        wide.iter().map(step).collect()
+    }
+
+    #[test]
+    fn one_holder_cuts_a_chunk_anew_and_the_wide_fragments_go_once_it_is_whole() {
+        let holders = Vec::from_iter((1..4).map(node));
+        let due = Narrowing { layout: Layout::default().on_hosts(3), holders, is_due: true };
+        let not_due = Narrowing { is_due: false, ..due.clone() };
+        let steps = |halves, narrowing| steps(&[1, 2, 3], halves, &[1, 2, 3], Some(narrowing));
+
+        assert_eq!(steps(0, &due), [Step::Narrow(on(&[1, 2, 3]).0.to_vec()), Step::Wait, Step::Wait]);
+        assert_eq!([steps(2, &due), steps(0, &not_due)], [vec![Step::Wait; 3], vec![Step::Stay; 3]]);
+        assert_eq!([steps(3, &due), steps(3, &not_due)], [vec![Step::Drop; 3], vec![Step::Drop; 3]]);
+    }
+
+    #[test]
+    fn a_member_that_returns_meanwhile_leaves_no_chunk_in_two_layouts() {
+        let all = [0, 1, 2, 3];
+        let whole = Narrowing { layout: Layout::default(), holders: all.map(node).into(), is_due: false };
+
+        assert_eq!(steps(&all, 3, &all, Some(&whole)), vec![Step::Drop; 4]);
+        assert_eq!(steps(&all[1..], 3, &all, None), vec![Step::Wait; 3], "nothing is made again");
+        assert_eq!(steps(&all, 2, &all, Some(&whole)), vec![Step::Stay; 4]);
+    }
+}
+
 mod writers {
     use super::*;
 

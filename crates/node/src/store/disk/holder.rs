@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Stamp, Stripe, frame};
 use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::disk::{Age, FragmentId, Holdings, Reference, References, Stored};
+use tensorkeel_protocol::disk::{Age, Fill, FragmentId, Holdings, Reference, References, Stored};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::{error, info, warn};
@@ -174,6 +174,16 @@ impl Holder {
         }
     }
 
+    /// It is `None` until the drives have been opened.
+    pub(super) fn fill(&self) -> Option<Fill> {
+        Some(match self.drives.get()?.as_ref().map(Drives::usage) {
+            None => Fill::NoDrives,
+            Some(usage) if 2 * usage.used_bytes >= usage.capacity_bytes => Fill::High,
+            Some(_) if self.look(References::fragment_count) == 0 => Fill::Empty,
+            Some(_) => Fill::Low,
+        })
+    }
+
     pub(super) fn look<T>(&self, look: impl FnOnce(&References) -> T) -> T {
         look(&self.state.lock().references)
     }
@@ -315,14 +325,18 @@ impl Holder {
         let growth = state.quotas.growth(puts, &state.references);
         // An offer is not refused, or a namespace at its quota would send each of its fragments to every stand-in.
         let evicts_nothing = matches!(reason, Reason::Overflow | Reason::Handover | Reason::Upkeep);
-        if evicts_nothing && !state.quotas.allow(&growth, &state.references) {
+        if evicts_nothing && !state.quotas.allow(&growth, &state.references, 1) {
             return Err(Refusal::OverQuota);
+        }
+        if reason == Reason::Precaution && !state.quotas.allow(&growth, &state.references, 2) {
+            return Err(Refusal::NoSpareRoom);
         }
         state.quotas.begin_write(&growth);
         puts.iter().for_each(|put| state.begin_write(put.stored.id));
         let were_present: Vec<_> = puts.iter().map(is_present).collect();
         // A repair that is stuck gives the same again, which must not call for the next round.
-        let is_arrival = reason.is_handover() || reason == Reason::Upkeep && were_present.contains(&false);
+        let is_arrival = reason.is_handover()
+            || matches!(reason, Reason::Upkeep | Reason::Precaution) && were_present.contains(&false);
         for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
             state.refer(self.clock.now(), put.stored, &put.reference);
         }
@@ -467,6 +481,10 @@ impl Holder {
             Reason::Offer => self.write_if_room(drives, records, 1),
             // What an eviction has just freed is no room: it is for the writes that follow.
             Reason::Overflow | Reason::Handover | Reason::Upkeep => self.write_if_room(drives, records, 2),
+            Reason::Precaution => match self.write_if_room(drives, records, HEADROOM / 2) {
+                Err(Refusal::NoRoom) => Err(Refusal::NoSpareRoom),
+                written => written,
+            },
         };
         self.writes.fetch_sub(1, Ordering::Relaxed);
         self.has_written.notify_one();
@@ -797,6 +815,26 @@ mod tests {
         });
 
         assert_eq!(due, [0, 1, 0]);
+    }
+
+    #[test]
+    fn a_precaution_leaves_half_of_the_drives_and_of_a_quota_free() {
+        for quota in [None, Some(2 << 20)] {
+            let first = put("agent", 0);
+            let (_dir, holder) = holder_of(&first);
+            holder.set_quotas(Sizes::from_iter(quota.map(|it| (first.reference.session.namespace, it))));
+            let write =
+                |at, reason| holder.write(&[put("agent", at)], &[vec![&BYTES[..]]], Urgency::Turn, reason);
+            assert_eq!(holder.fill(), Some(Fill::Low));
+
+            let refusal = (1..).find_map(|at| write(at, Reason::Precaution).err());
+
+            let half = quota.unwrap_or(holder.usage().capacity_bytes) / 2 / BYTES.len() as u64;
+            assert!((half - 2..=half).contains(&(holder.look(References::fragment_count) as u64)));
+            assert_eq!(refusal, Some(Refusal::NoSpareRoom));
+            assert_eq!([100, 101].map(|at| write(at, Reason::Upkeep)), [Ok(()); 2]);
+            assert_eq!(holder.fill() == Some(Fill::High), quota.is_none());
+        }
     }
 
     #[test]

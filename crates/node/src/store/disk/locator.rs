@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
+    Fill, Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
@@ -41,7 +41,7 @@ pub(super) struct Locator {
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
-    heard: RefCell<BTreeMap<NodeId, u32>>,
+    heard: RefCell<BTreeMap<NodeId, (u32, Fill)>>,
 }
 
 /// Whom a search asks, and why.
@@ -99,20 +99,21 @@ impl Locator {
                 if let Some(pinned) = references.first().filter(|_| is_pinned) {
                     holder.change(|it| it.pin(&pinned.session));
                 }
+                let fill = (search == PING).then(|| holder.fill()).flatten();
                 locator.links.send(
                     from,
                     Channel::Fragments,
-                    &Message::Located { search, holdings, losses: holder.losses() },
+                    &Message::Located { search, holdings, losses: holder.losses(), fill },
                 );
             }
-            Message::Located { search, holdings, losses } => {
+            Message::Located { search, holdings, losses, fill } => {
                 if let Some(latecomers) =
                     locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
                 {
                     latecomers.heard(clock.now(), from.key);
                 }
-                if search == PING && !holdings.may_grow {
-                    locator.heard.borrow_mut().insert(from, losses);
+                if let Some(fill) = fill.filter(|_| !holdings.may_grow) {
+                    locator.heard.borrow_mut().insert(from, (losses, fill));
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
@@ -209,8 +210,8 @@ impl Locator {
         self.links.pulse(node)
     }
 
-    /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`].
-    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, u32> {
+    /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`] and its fill.
+    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, (u32, Fill)> {
         self.heard.take()
     }
 

@@ -161,7 +161,7 @@ impl Placer {
         };
         let receipt = receipt.unwrap_or(Err(Refusal::Unable));
         let until = match receipt {
-            Ok(()) | Err(Refusal::InDoubt | Refusal::OverQuota) => return receipt,
+            Ok(()) | Err(Refusal::InDoubt | Refusal::OverQuota | Refusal::NoSpareRoom) => return receipt,
             Err(Refusal::NoRoom) => {
                 let mut full = self.full.borrow_mut();
                 full.retain(|_, (at, _)| at.elapsed() < FULL_FOR);

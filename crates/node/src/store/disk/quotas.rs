@@ -37,11 +37,11 @@ impl Quotas {
         growth
     }
 
-    /// Whether nothing would have to be evicted for `growth`.
-    pub(super) fn allow(&self, growth: &Sizes, references: &References) -> bool {
+    /// Whether nothing would have to be evicted for `growth`, if there were only one in so many `parts` of each quota.
+    pub(super) fn allow(&self, growth: &Sizes, references: &References, parts: u64) -> bool {
         growth.iter().all(|(namespace, bytes)| {
             let taken = references.bytes_in(namespace) + self.arriving.get(namespace).unwrap_or(&0);
-            self.bytes.get(namespace).is_none_or(|quota| taken + bytes <= *quota)
+            self.bytes.get(namespace).is_none_or(|quota| taken + bytes <= quota / parts)
         })
     }
 

@@ -15,7 +15,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stripe};
 use tensorkeel_protocol::disk::{
-    Fragment, FragmentId, Goal, Layout, Locations, Placement, Step, Stored, adds_a_holder, writable,
+    Fragment, FragmentId, Goal, Layout, Locations, Narrowing, Placement, Step, Stored, adds_a_holder,
+    writable,
 };
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
@@ -84,6 +85,8 @@ struct Round {
     full: RefCell<BTreeSet<NodeId>>,
     /// Those that do so for one namespace.
     over_quota: RefCell<BTreeMap<Namespace, BTreeSet<NodeId>>>,
+    /// The members that have refused a [`Reason::Precaution`] for a namespace.
+    half_full: RefCell<BTreeSet<(NodeId, Namespace)>>,
     written: Cell<u64>,
 }
 
@@ -231,9 +234,17 @@ impl Repair {
     }
 
     async fn mend(&self, session: &SessionId, round: &Round) {
-        let puts = self.listed(session, |stripe| round.due.contains_key(&stripe)).await;
+        let is_due = |stripe| round.due.contains_key(&stripe);
         // Nearly always the first few members have it all, and no other needs to be asked.
-        let surveyed = self.survey(puts, Goal::Whole, false).await.into_iter();
+        let survey = async || self.survey(self.listed(session, is_due).await, Goal::Whole, false).await;
+        let mut surveyed = survey().await;
+        // As in a handover, two sessions would otherwise trade the fragments that each has just come to refer to.
+        if self.holder.look(|all| all.of_session(session).filter(|(it, _)| is_due(it.stripe)).count())
+            > surveyed.len()
+        {
+            surveyed = survey().await;
+        }
+        let surveyed = surveyed.into_iter();
         let is_alone =
             |it: &&Surveyed| it.put.stored.id.fragment.needed() == 1 && it.locations.surplus() < Some(1);
         round
@@ -257,16 +268,33 @@ impl Repair {
         round.unfinished.borrow_mut().extend(puts.iter().map(|put| put.stored.stripe));
     }
 
-    /// The step for a fragment, with the layout and the holders for a [`Step::Recut`].
+    /// The step for a fragment, with the layout and the holders for a [`Step::Recut`] or a [`Step::Narrow`].
     fn step(&self, surveyed: &Surveyed, round: &Round) -> (Step, Layout, Vec<NodeId>) {
         let Stored { id, stripe, .. } = surveyed.put.stored;
+        let (narrowing, namespace) =
+            (self.rounds.narrowing(stripe), &surveyed.put.reference.session.namespace);
         let decide = |full: &BTreeSet<_>| {
-            self.placement(surveyed, full, |it| (it.step(id.fragment), it.layout, it.ranked.to_vec()))
+            let would_refuse = |node: &NodeId| {
+                full.contains(node)
+                    || !self.placer.is_usable(*node)
+                    || surveyed.unheard.contains(node)
+                    || round.half_full.borrow().contains(&(*node, namespace.clone()))
+            };
+            self.placement(surveyed, full, |it| {
+                match (it.step_with(id.fragment, narrowing.as_ref()), &narrowing) {
+                    (step @ Step::Narrow(_), Some(Narrowing { layout, holders, .. })) => (
+                        if holders.iter().any(would_refuse) { Step::Wait } else { step },
+                        *layout,
+                        holders.clone(),
+                    ),
+                    (step, _) => (step, it.layout, it.ranked.to_vec()),
+                }
+            })
         };
         // A member without room is passed over, unless a lost fragment may make room there.
         match round.due[&stripe].is_hit.then(|| decide(&BTreeSet::new())) {
             Some(step @ (Step::Rebuild { .. }, ..)) => step,
-            _ => match round.over_quota.borrow().get(&surveyed.put.reference.session.namespace) {
+            _ => match round.over_quota.borrow().get(namespace) {
                 Some(over_quota) => decide(&(over_quota | &round.full.borrow())),
                 None => decide(&round.full.borrow()),
             },
@@ -282,7 +310,7 @@ impl Repair {
             locations.0.iter().any(|(holder, _)| *holder == node)
                 || has_room(node) && !siblings.is_given_up(node)
         });
-        let layout = self.layout.for_members(topology, stripe);
+        let layout = self.layout.for_members(topology, stripe, |_| true);
         let may_recut = layout.among(topology, ranked) == layout
             && ranked.iter().take(layout.fragments().len()).all(|it| has_room(*it) && !unheard.contains(it));
         look(Placement { me: self.me, locations, ranked, unheard, layout, may_recut })
@@ -292,6 +320,9 @@ impl Repair {
     async fn take_step(&self, surveyed: &Surveyed, round: &Round) -> bool {
         let (put, (step, layout, ranked)) = (&surveyed.put, self.step(surveyed, round));
         let is_loss = matches!(step, Step::Rebuild { .. }) && round.due[&put.stored.stripe].is_hit;
+        let usual = if is_loss { Reason::New } else { Reason::Upkeep };
+        // Only the first fragment is held to the lower mark, so that no chunk is left half cut.
+        let mut first = matches!(step, Step::Narrow(_)).then_some(Reason::Precaution);
         let made = match step {
             Step::Stay => return false,
             Step::Drop => return true,
@@ -301,7 +332,7 @@ impl Repair {
                 bytes.map(|bytes| vec![(to, put.stored.id.fragment, slice(&bytes).into())])
             }
             Step::Rebuild { lost, from, to } => self.rebuild(put, from).await.map(|it| vec![(to, lost, it)]),
-            Step::Recut(from) => self.recut(put, from, layout).await.map(|parts| {
+            Step::Recut(from) | Step::Narrow(from) => self.recut(put, from, layout).await.map(|parts| {
                 let homes = ranked.into_iter().zip(layout.fragments());
                 homes.zip(parts).map(|((to, fragment), bytes)| (to, fragment, bytes)).collect()
             }),
@@ -314,15 +345,21 @@ impl Repair {
         for (to, fragment, bytes) in made {
             let id = FragmentId { fragment, ..put.stored.id };
             let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored }, ..put.clone() };
-            let (stripe, reason) = (put.stored.stripe, if is_loss { Reason::New } else { Reason::Upkeep });
-            match self.placer.give(Arc::new(OneFragment(put, bytes, reason)), to, Urgency::Background).await {
+            let (stripe, reason) = (put.stored.stripe, first.take().unwrap_or(usual));
+            let receipt =
+                self.placer.give(Arc::new(OneFragment(put, bytes, reason)), to, Urgency::Background).await;
+            match receipt {
                 Ok(()) => round.written.update(|count| count + 1),
                 Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
                 Err(Refusal::OverQuota) => {
                     round.over_quota.borrow_mut().entry(namespace.clone()).or_default().insert(to);
                 }
+                Err(Refusal::NoSpareRoom) => _ = round.half_full.borrow_mut().insert((to, namespace.clone())),
                 Err(Refusal::NoDisk) => {}
                 Err(Refusal::Unable | Refusal::InDoubt) => _ = round.unfinished.borrow_mut().insert(stripe),
+            }
+            if receipt.is_err() && reason == Reason::Precaution {
+                break;
             }
         }
         true
@@ -336,10 +373,14 @@ impl Repair {
         let (surplus, rest): (Vec<_>, Vec<_>) =
             checked.into_iter().partition(|it| self.step(it, round).0 == Step::Drop);
         round.unfinished.borrow_mut().extend(rest.iter().map(|it| it.put.stored.stripe));
-        let surplus = BTreeSet::from_iter(surplus.iter().map(|it| it.put.stored.id));
-        if !surplus.is_empty() {
-            self.holder.change(|references| references.handed_over(session, &surplus));
+        let ids = BTreeSet::from_iter(surplus.iter().map(|it| it.put.stored.id));
+        if !ids.is_empty() {
+            self.holder.change(|references| references.handed_over(session, &ids));
         }
+        // Other sessions refer to these. Before those are done, another holder's survey may bring this one's reference back.
+        let shared =
+            surplus.iter().map(|it| it.put.stored).filter(|it| self.holder.look(|all| all.has(it.id)));
+        round.unfinished.borrow_mut().extend(shared.map(|it| it.stripe));
     }
 
     async fn rebuild(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<u8>> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::directory::Topology;
-use tensorkeel_protocol::disk::{Layout, Siblings};
+use tensorkeel_protocol::disk::{Layout, Narrowing, Outages, Siblings};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
@@ -34,6 +34,7 @@ const GRACES_A_ROUND: u32 = 20;
 pub(super) struct Rounds {
     longest_pause: Duration,
     siblings: RefCell<Siblings>,
+    narrowings: RefCell<BTreeMap<Stripe, Narrowing>>,
     due: RefCell<BTreeMap<Stripe, Due>>,
     /// A round is under way that a stop waits for.
     is_awaited: Cell<bool>,
@@ -86,11 +87,12 @@ impl Rounds {
         locator: Rc<Locator>,
         placer: Rc<Placer>,
     ) -> Rc<Self> {
-        let (siblings, due, is_awaited, expects_drives, unanswered_at) = Default::default();
+        let (siblings, narrowings, due, is_awaited, expects_drives, unanswered_at) = Default::default();
         let longest_pause = grace.saturating_mul(GRACES_A_ROUND).max(INTERVAL);
         let this = Rc::new(Self {
             longest_pause,
             siblings,
+            narrowings,
             due,
             is_awaited,
             expects_drives,
@@ -105,10 +107,11 @@ impl Rounds {
             }
         });
         spawn_local(async move {
-            let (mut pings, mut last_round) = (Pings::new(), Instant::now());
+            let (mut pings, mut outages, mut last_round) = (Pings::new(), Outages::default(), Instant::now());
             loop {
                 let stripes = holder.look(|references| Vec::from_iter(references.stripes()));
-                let (all, troubled) = (stripes.iter().copied(), pings.collect(&locator, &placer));
+                let (all, troubled) =
+                    (stripes.iter().copied(), pings.collect(&locator, &placer, &mut outages));
                 {
                     let (directory, mut siblings) = (directory.machine(), rounds.siblings.borrow_mut());
                     pings.note_starts(directory.topology());
@@ -116,6 +119,9 @@ impl Rounds {
                     let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
                     let hit = siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
                     rounds.add(hit, true);
+                    outages.review(clock.now(), topology, grace, |node| siblings.is_away(node));
+                    let narrowing = |stripe| Some((stripe, outages.narrowing(topology, stripe, layout)?));
+                    rounds.set_narrowings(all.clone().filter_map(narrowing).collect());
                     if let Some(troubled) = troubled {
                         rounds
                             .unanswered_at
@@ -124,7 +130,13 @@ impl Rounds {
                         let is_hit =
                             |it: &Stripe| nearest(*it).iter().any(|node| troubled.contains(&node.key));
                         rounds.add(all.clone().filter(is_hit), true);
-                        pings.send(&locator, all.flat_map(nearest).collect());
+                        // These may not be among the nearest. A silent one would seem to be back if it were not asked.
+                        let passed_over = topology
+                            .members()
+                            .filter(|it| it.draining && !it.stopping || pings.is_silent(it.id));
+                        let passed_over = passed_over.map(|it| it.id).filter(|_| !stripes.is_empty());
+                        let nodes = all.flat_map(nearest).chain(passed_over).collect();
+                        pings.send(&locator, nodes);
                     }
                 }
                 // Nothing says what an earlier life has left undone.
@@ -143,6 +155,18 @@ impl Rounds {
 
     pub(super) fn siblings(&self) -> Ref<'_, Siblings> {
         self.siblings.borrow()
+    }
+
+    /// See [`Outages::narrowing`].
+    pub(super) fn narrowing(&self, stripe: Stripe) -> Option<Narrowing> {
+        self.narrowings.borrow().get(&stripe).cloned()
+    }
+
+    fn set_narrowings(&self, new: BTreeMap<Stripe, Narrowing>) {
+        let old = self.narrowings.take();
+        let begun = new.iter().filter(|(stripe, it)| it.is_due && old.get(stripe) != Some(it));
+        self.add(begun.map(|(stripe, _)| *stripe), false);
+        self.narrowings.replace(new);
     }
 
     /// Those that are due now. What is not finished must be [given back](Self::again), and the round [ended](Self::end).
@@ -222,7 +246,12 @@ impl Pings {
     }
 
     /// If it is time for the next pings, it counts the answers, and returns those whose losses have changed.
-    fn collect(&mut self, locator: &Locator, placer: &Placer) -> Option<BTreeSet<NodeKey>> {
+    fn collect(
+        &mut self,
+        locator: &Locator,
+        placer: &Placer,
+        outages: &mut Outages,
+    ) -> Option<BTreeSet<NodeKey>> {
         let heard = (Instant::now() >= self.next).then(|| locator.take_heard())?;
         // Writes that came while it was opening its drives may have failed.
         self.starting
@@ -234,7 +263,8 @@ impl Pings {
             .keys()
             .filter(|node| self.unanswered.contains_key(&node.key))
             .for_each(|node| placer.readmit(*node));
-        let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, losses)| (node.key, losses)));
+        heard.iter().for_each(|(node, (_, fill))| outages.heard(*node, *fill));
+        let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, (losses, _))| (node.key, losses)));
         let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
         self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();
         let has_changed =

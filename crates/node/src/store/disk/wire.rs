@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::ChunkId;
-use tensorkeel_protocol::disk::{FragmentId, Holdings, Reference, Stored};
+use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Reference, Stored};
 use tensorkeel_transport::Urgency;
 
 /// The most chunks or fragments that one message names.
@@ -33,6 +33,8 @@ pub(super) enum Message {
         holdings: Holdings,
         /// Changes when fragments of the holder have become unreadable, or readable again.
         losses: u32,
+        /// Only for a ping, and once the drives have been opened.
+        fill: Option<Fill>,
     },
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),
@@ -66,6 +68,8 @@ pub(super) enum Reason {
     ForcedHandover,
     /// They only improve on what there is.
     Upkeep,
+    /// The same, and they begin a narrower form of a chunk for which half of the drives, and of a quota, must stay free.
+    Precaution,
 }
 
 impl Reason {
@@ -100,4 +104,6 @@ pub(super) enum Refusal {
     OverQuota,
     /// It is handed one that it has, and is about to erase or cannot read.
     InDoubt,
+    /// It has too little room for a [`Reason::Precaution`], which says nothing about other writes.
+    NoSpareRoom,
 }

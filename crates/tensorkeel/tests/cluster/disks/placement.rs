@@ -124,3 +124,66 @@ async fn what_was_written_before_a_second_rack_joined_comes_to_outlast_the_first
     assert_eq!(read(&cluster, 1, "agent").await?, [0, 1, 2]);
     Ok(())
 }
+
+/// Three chunks that are only on disk, with a fragment on each of four hosts.
+async fn striped_over_all() -> Result<Fixture> {
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--repair-after=2s".into()], ..with_disks(4) }).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+    come_to(&cluster, 0..4, &[3; 4]).await?;
+    Ok(cluster)
+}
+
+/// Waits until hosts 0 to 2 have been written halves of those chunks, and have nothing else.
+async fn are_cut_for_three(cluster: &Fixture) -> Result<()> {
+    for host in 0..3 {
+        eventually("it has a half of each", async || {
+            let disk = disk(cluster, host).await?;
+            Ok(disk.fragments == 3 && disk.used_bytes >= 3 << 19 && disk.used_bytes < 2 << 20)
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn stripes_come_to_outlast_another_host_while_one_of_four_stays_drained() -> Result<()> {
+    let cluster = striped_over_all().await?;
+
+    assert_eq!(cluster.command(0, &["drain", "host-3"]).await?["drained"], true);
+
+    are_cut_for_three(&cluster).await?;
+    cluster.terminate(1).await?;
+    assert_eq!(read(&cluster, 2, "agent").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn stripes_are_cut_anew_while_one_of_four_hosts_stays_dead_and_its_fragments_go_later() -> Result<()> {
+    let cluster = striped_over_all().await?;
+
+    cluster.kill(3).await?;
+
+    are_cut_for_three(&cluster).await?;
+    cluster.restart(3, false).await?;
+    cluster.wait_ready().await?;
+    eventually("three halves of each are left", async || {
+        Ok(fragments(&cluster, 0..4).await?.iter().sum::<u64>() == 9)
+    })
+    .await?;
+    assert_eq!(read(&cluster, 2, "agent").await?, [0, 1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn stripes_are_cut_anew_when_one_of_four_hosts_is_back_without_drives() -> Result<()> {
+    let cluster = striped_over_all().await?;
+
+    cluster.terminate(3).await?;
+    let cache = cluster.data_dir(3)?.join("cache");
+    std::fs::remove_dir_all(&cache).and_then(|()| std::fs::write(&cache, "not a folder"))?;
+    cluster.restart(3, false).await?;
+
+    are_cut_for_three(&cluster).await
+}
