@@ -166,7 +166,8 @@ fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (S
         asked.retain(|chunk| listed.binary_search(chunk).is_err());
         // A chain is read without being opened. That shows only in its latest holder.
         let reader = id.as_chain().and(session.holders.last()).map_or(0, |holder| holder.node.key.0);
-        let activity = (session.epoch.index << u32::BITS | u64::from(last)) ^ reader;
+        let opened = session.incarnation.index.wrapping_add(session.opens.into());
+        let activity = (opened << u32::BITS | u64::from(last)) ^ reader;
         SessionStatus { unlisted: asked, activity, is_pinned: session.retention == Retention::Pinned }
     });
     (state.stamp(), status)
@@ -174,4 +175,33 @@ fn answer(state: &ShardState, id: &SessionId, mut asked: Vec<Fingerprint>) -> (S
 
 fn fingerprint(ChunkId(digest): ChunkId) -> Fingerprint {
     std::array::from_fn(|index| digest.0[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{Incarnation, Name, NodeId, NodeKey};
+    use tensorkeel_protocol::state::{Command, Entry, RequestId, SessionOp, Verdict};
+
+    use super::*;
+
+    #[test]
+    fn an_open_counts_as_a_use_on_the_drives_and_a_move_does_not() {
+        let id = SessionId { name: Name::new("agent").unwrap(), namespace: Namespace::new("model").unwrap() };
+        let (mut state, mut request) = (ShardState::empty(1), 0);
+        let mut ask = |from, op| {
+            request += 1;
+            let from = NodeId { key: NodeKey(from), incarnation: Incarnation(1) };
+            let command = Command::Session(id.clone(), op);
+            let entry = Entry { from, id: RequestId(request), oldest_open: RequestId(request), command };
+            assert_eq!(state.apply(&entry, &mut |_, _| {}).verdict, Verdict::Applied);
+            (state.stamp(), answer(&state, &id, Vec::new()).1.unwrap().activity)
+        };
+        let (_, created) = ask(1, SessionOp::Open);
+
+        let (moving, _) = ask(2, SessionOp::BeginMove);
+        ask(2, SessionOp::Freeze(moving));
+
+        assert_eq!(ask(2, SessionOp::CommitMove(moving)).1, created);
+        assert_ne!(ask(2, SessionOp::Open).1, created);
+    }
 }
