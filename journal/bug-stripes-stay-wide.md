@@ -15,7 +15,7 @@ An independent tester of it found that it made plain use worse, where this bug t
 | After one SIGTERM drives that were 55% full filled up, and the next appends evicted 5 or 6 of 22 sessions | none is evicted |
 | A host that returned meanwhile left chunks in both layouts: over 210 fragments | 160 at most |
 
-**Fix.** A member is *out* once it has been stopped, silent, without drives, or drained to its last fragment for `repair_after` on end (`Outages`). Answers to pings say how full the drives are.
+**Fix.** A member is *out* once it has been stopped, silent, without a working drive, or drained to its last fragment for `repair_after` on end (`Outages`). Answers to pings say how full the drives are.
 Silent and draining members are pinged even if they are passed over. Cutting anew for the others is a precaution, and gives way to all else:
 
 - It is a fragment's step only if there is no other, so repairs and moves go on as if nobody were out.
@@ -25,14 +25,14 @@ Silent and draining members are pinged even if they are passed over. Cutting ane
 
 A chunk that a fork shared could keep a wide fragment until the next periodic round, since each survey gave one session its reference back. A holder now lists such a session again, and comes back to what stayed.
 
-**Test.** The three in `disks::placement` whose names begin with `stripes_`, those in `disk::tests::narrowings`, and `a_precaution_leaves_half_of_the_drives_and_of_a_quota_free`.
+**Test.** The four in `disks` whose names begin with `stripes_`, those in `disk::tests::narrowings`, and `a_precaution_leaves_half_of_the_drives_and_of_a_quota_free`.
 What forks kept showed only in runs by hand, with a drain and a restart.
 
 **Cost.** After such an absence chunks are written again in the background, and stay narrow. That takes an eighth more space on four hosts, and a third more on three.
 It lies on fewer drives, which come to evict sooner: by up to a sixth of their size on four hosts, and a quarter on three. Chunks that are under way at the mark may exceed it a little.
 Clusters with a host or rack to spare rewrite nothing. The answer to a ping has a new field.
 
-**Limits.** A second loss within `repair_after`, or before a chunk has been cut anew, still costs misses. By reading, a host whose drives were opened and fail later does not count as out.
+**Limits.** A second loss within `repair_after`, or before a chunk has been cut anew, still costs misses.
 
 **Still open.** Nothing is cut anew on drives that are over half full, as a cache's are in the steady state: `known_issues/full-drives-keep-stripes-wide.py`, which is expected to fail.
 Three hosts need half of a chunk each to outlast one of them, where they have a third. So full drives would have to evict a third of their sessions for certain, against a second loss that may not come.

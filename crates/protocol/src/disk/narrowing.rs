@@ -25,7 +25,7 @@ pub struct Outages {
 /// What a member says of its drives.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fill {
-    /// It has none, or could open none.
+    /// It has none, could open none, or all of them hang or give only errors.
     NoDrives,
     /// They have no fragment.
     Empty,

@@ -176,7 +176,8 @@ impl Holder {
 
     /// It is `None` until the drives have been opened.
     pub(super) fn fill(&self) -> Option<Fill> {
-        Some(match self.drives.get()?.as_ref().map(Drives::usage) {
+        let working = self.drives.get()?.as_ref().filter(|drives| drives.hung_drives() < self.drive_count);
+        Some(match working.map(Drives::usage) {
             None => Fill::NoDrives,
             Some(usage) if 2 * usage.used_bytes >= usage.capacity_bytes => Fill::High,
             Some(_) if self.look(References::fragment_count) == 0 => Fill::Empty,

@@ -106,6 +106,29 @@ async fn a_drive_that_gives_only_errors_is_made_up_for_and_taken_back_once_it_wo
 }
 
 #[tokio::test]
+async fn stripes_are_cut_anew_when_the_drive_of_one_of_four_hosts_gives_only_errors() -> Result<()> {
+    let mut options = with_disks(4);
+    let dir = prepare_fault(&mut options, "UNREADABLE", "/host-0/")?;
+    options.node_args.push("--repair-after=2s".into());
+    let cluster = start(options).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    push_out(&cluster, 0).await?;
+    eventually("only the agent is left", async || Ok(fragments(&cluster, 0..4).await? == [3; 4])).await?;
+
+    fs::write(dir.path().join("fault"), "")?;
+
+    assert_eq!(read(&cluster, 0, "agent").await?, [0, 1, 2]);
+    for host in 1..4 {
+        eventually("it has a half of each", async || {
+            let disk = disk(&cluster, host).await?;
+            Ok(disk.fragments == 3 && (3 << 19..2 << 20).contains(&disk.used_bytes))
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_session_that_no_other_host_s_drives_take_gets_a_standby() -> Result<()> {
     for failing in ["/", "/host-1/"] {
         let mut options = with_disks(2);
