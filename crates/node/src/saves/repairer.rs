@@ -11,7 +11,7 @@ use futures::future::LocalBoxFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tensorkeel_catalog::{Shipment, Touched};
 use tensorkeel_core::weights::{PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
-use tensorkeel_core::{NodeId, Result};
+use tensorkeel_core::{Member, NodeId, Result};
 use tensorkeel_protocol::saving::{COPIES, Edit, Hosts, Safeguard};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -64,6 +64,8 @@ pub(super) struct Repairer {
     incomplete: BTreeSet<PlacementGroupId>,
     /// Placement groups that are left alone until the next tick, because work on them has failed.
     resting: BTreeSet<PlacementGroupId>,
+    /// Placement groups for which that process has vouched and this one then could not, until it has verified them.
+    backed_by: BTreeMap<PlacementGroupId, NodeId>,
     /// The placement group that was scrubbed last, and when the next is due.
     scrub: (Option<PlacementGroupId>, Instant),
     /// Placement groups that become suspect once no work on them is under way, since that may be past the damage.
@@ -113,6 +115,7 @@ impl Repairer {
             unmended,
             incomplete,
             resting,
+            backed_by: BTreeMap::new(),
             scrub: (None, Instant::now()),
             doubted,
             jobs,
@@ -214,6 +217,7 @@ impl Repairer {
         self.doubted.retain(|placement_group| held.contains(placement_group));
         self.suspect.retain(|placement_group| held.contains(placement_group));
         self.incomplete.retain(|placement_group| held.contains(placement_group));
+        self.backed_by.retain(|placement_group, _| held.contains(placement_group));
         self.unmended.retain(|placement_group| self.suspect.contains(placement_group));
         for &id in &ids {
             self.uploads.entry(id).or_insert_with(Followed::unread);
@@ -426,6 +430,15 @@ impl Repairer {
         match done {
             Done::Saved { listed, settled, receipts, outcome } => {
                 receipts.iter().for_each(|holder| self.partners.note_receipt(id, holder.key));
+                match (&outcome, &receipts[..]) {
+                    (Ok(()), _) => drop(self.backed_by.remove(&id)),
+                    (Err(Setback::Refused(blamed, _)), &[other])
+                        if *blamed == self.saves.replica_writer.me =>
+                    {
+                        self.backed_by.insert(id, other);
+                    }
+                    _ => {}
+                }
                 self.learn(id, &listed, settled, outcome);
             }
             Done::Unsaved { is_whole } => {
@@ -509,6 +522,9 @@ impl Repairer {
                 .flatten(),
             self.suspect.contains(&id),
         );
+        // A last resort that fails here would only have the other host verify its copy at every tick.
+        let is_futile = |holders: &[Member]| matches!(holders, [other, own] if own.id == me && self.backed_by.get(&id) == Some(&other.id));
+        let holders = holders.filter(|holders| !(hosts.passes_over(me.key) && is_futile(holders)));
         if holders.is_none() && !suspect {
             return None;
         }

@@ -19,6 +19,8 @@ const SHUNNED_PER_RACK: usize = 2;
 #[derive(Debug, Clone)]
 pub struct Hosts {
     usable: BTreeMap<NodeKey, Member>,
+    /// Those that are draining or shunned.
+    passed_over: BTreeMap<NodeKey, Member>,
     racks_down: BTreeSet<Name>,
     /// Those that are known to be up, whatever their racks are.
     heard: BTreeSet<NodeId>,
@@ -29,14 +31,16 @@ impl Hosts {
     pub fn new(members: impl IntoIterator<Item = Member>, shunned: &BTreeSet<NodeId>) -> Self {
         // One that only stops will be back with its disk.
         let stays = |member: &Member| !member.draining || member.stopping;
+        let (staying, draining): (Vec<_>, Vec<_>) = members.into_iter().partition(stays);
         let (unusable, usable): (Vec<_>, Vec<_>) =
-            members.into_iter().filter(stays).partition(|member| shunned.contains(&member.id));
+            staying.into_iter().partition(|member| shunned.contains(&member.id));
         let is_down = |member: &&Member| {
             unusable.iter().filter(|other| other.shares_rack_with(member)).count() >= SHUNNED_PER_RACK
         };
         Self {
             racks_down: unusable.iter().filter(is_down).filter_map(|member| member.rack.clone()).collect(),
             usable: usable.into_iter().map(|member| (member.id.key, member)).collect(),
+            passed_over: unusable.into_iter().chain(draining).map(|member| (member.id.key, member)).collect(),
             heard: BTreeSet::new(),
         }
     }
@@ -127,7 +131,26 @@ impl Hosts {
             Vec::from_iter(failed.iter().copied().filter(|&key| counted.iter().all(|it| it.id.key != key)));
         let seed =
             placement_group.holders.iter().fold(placement_group.id.upload.0, |seed, id| seed ^ id.key.0);
-        self.choose_despite(self.preferred(placement_group, me), seed, &failed, counted.len() < COPIES)
+        let preferred = self.preferred(placement_group, me);
+        self.choose_despite(preferred.iter().copied(), seed, &failed, counted.len() < COPIES)
+            .or_else(|| self.last_resort(&preferred, me, &failed).filter(|_| counted.is_empty()))
+    }
+
+    /// A node of the only usable host, and `me`, which is passed over and keeps its copy until there is a second.
+    ///
+    /// A node names only itself so, and has files then. So none is listed after it has said that it is drained.
+    fn last_resort(&self, preferred: &[NodeKey], me: NodeKey, failed: &[NodeKey]) -> Option<Vec<Member>> {
+        let me = self.passed_over.get(&me)?;
+        let nodes = preferred.iter().filter_map(|key| self.usable.get(key)).chain(self.usable.values());
+        let other = nodes
+            .filter(|member| member.host != me.host)
+            .min_by_key(|member| failed.iter().position(|&key| key == member.id.key))?;
+        Some(vec![other.clone(), me.clone()])
+    }
+
+    /// Whether `node` is draining or shunned, and so is chosen only by itself and as a last resort.
+    pub fn passes_over(&self, node: NodeKey) -> bool {
+        self.passed_over.contains_key(&node)
     }
 
     /// Who has the bytes of `placement_group`, likeliest first: holders that count, restarted ones, and then `me`.
@@ -287,6 +310,21 @@ mod tests {
 
         assert!(chosen[0] == 1 && chosen[1] > 1);
         assert_eq!(repair(&all, &[], &placement_group, 1), Some(chosen));
+    }
+
+    #[test]
+    fn a_holder_that_is_passed_over_gives_the_only_usable_host_a_copy_once() {
+        let mut all = members("abca");
+        let (before, after) =
+            (placement_group_on(&all[..2]), placement_group_on(&[all[2].clone(), all[0].clone()]));
+        assert_eq!(repair(&all, &[0, 1, 3], &before, 0), Some(vec![2, 0]));
+
+        all[0].draining = true;
+
+        assert_eq!(repair(&all, &[1, 3], &before, 0), Some(vec![2, 0]));
+        assert_eq!([0, 2].map(|me| repair(&all, &[1, 3], &after, me)), [None, None]);
+        assert_eq!(repair(&all, &[1, 2], &before, 0), None, "its own host is no second one");
+        assert_eq!(repair(&all, &[3], &after, 0), Some(vec![2, 1]));
     }
 
     #[test]

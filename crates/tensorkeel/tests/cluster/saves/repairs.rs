@@ -133,3 +133,21 @@ async fn rot_in_different_places_of_both_copies_of_one_shard_is_mended() -> Resu
     };
     until("both are whole", async || Ok((0..6).all(|shard| is_whole(0, shard) && is_whole(1, shard)))).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_copy_on_a_draining_host_is_copied_to_the_only_other_host() -> Result<()> {
+    let (cluster, files, _) = saved_on(2, &["--repair-after=1s"]).await?;
+    let (client, name) = (cluster.connect(0).await?, cluster.name(0));
+    client.set_draining(&name, true).await?;
+    until("it knows", async || Ok(client.status().await?.unsettled_shards == 6)).await?;
+    cluster.kill(1).await?;
+
+    let third = cluster.add_host().await?;
+
+    assert_eq!(files.settled(&cluster, "1", &[1]).await?, [0, third]);
+    assert_eq!(client.remains(&name).await?.saved_shards, 6);
+    cluster.kill(0).await?;
+    let loaded = cluster.connect(third).await?.with_timeout(TIMEOUT).weights(MODEL, "1").await?;
+    assert!(*loaded.shard(&files.0[1].0).await? == files.0[1].1);
+    Ok(())
+}
