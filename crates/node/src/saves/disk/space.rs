@@ -57,12 +57,12 @@ pub(in crate::saves) enum Shortage {
 }
 
 impl Disk {
-    /// Claims space for those of `blobs` of which there is no file. Blocks.
+    /// Claims space for those of `blobs` of which there is no file. The first is the manifest. Blocks.
     pub(in crate::saves) fn claim(&self, blobs: &[Blob]) -> Result<Claim, Shortage> {
         // An order that waits for the disk is not to blame, and the disk has a limit of its own.
         let patience = if self.is_stalled() { Duration::MAX } else { ORDER_STALL };
-        self.claims
-            .claim(blobs.iter().copied().filter(|blob| !self.has(blob)), patience, || self.free_bytes())
+        let missing = blobs.iter().copied().filter(|blob| !self.has(blob));
+        self.claims.claim(missing, blobs.first(), patience, || self.free_bytes())
     }
 
     /// `None` if the file system does not tell.
@@ -77,6 +77,7 @@ impl Claims {
     fn claim(
         self: &Arc<Self>,
         missing: impl IntoIterator<Item = Blob>,
+        manifest: Option<&Blob>,
         patience: Duration,
         free_bytes: impl FnOnce() -> Option<u64>,
     ) -> Result<Claim, Shortage> {
@@ -88,7 +89,13 @@ impl Claims {
         };
         let needed_bytes = sum(left.values());
         let mut ledger = self.0.lock();
-        if needed_bytes <= free_bytes.saturating_sub(ledger.claimed.wrapping_sub(released)) {
+        // A file can be linked only once it is whole, and two files of one blob are never merged. To wait for the
+        // manifest too would have the placement groups of an upload go one by one.
+        let shards = || left.keys().filter(|&blob| Some(blob) != manifest);
+        let brings_one = |order: &Order| shards().any(|blob| order.left.contains_key(blob));
+        let must_wait =
+            ledger.orders.values().any(|it| it.advanced_at.elapsed() < patience && brings_one(it));
+        if !must_wait && needed_bytes <= free_bytes.saturating_sub(ledger.claimed.wrapping_sub(released)) {
             ledger.claimed = ledger.claimed.wrapping_add(needed_bytes);
             ledger.changes += 1;
             let number = ledger.changes;
@@ -183,21 +190,24 @@ mod tests {
     #[test]
     fn two_orders_never_count_on_the_same_space() {
         let claims = Arc::<Claims>::default();
-        let first = claims.claim(blobs(0..10), PATIENT, room(14)).unwrap();
-        assert_eq!(claims.claim(blobs(10..20), PATIENT, room(14)).err(), Some(Shortage::Contended));
-        assert!(claims.claim(blobs(10..14), PATIENT, room(14)).is_ok());
-        assert!(claims.claim([], PATIENT, room(0)).is_ok(), "a full disk still vouches for what it has");
+        let first = claims.claim(blobs(0..10), None, PATIENT, room(14)).unwrap();
+        assert_eq!(claims.claim(blobs(10..20), None, PATIENT, room(14)).err(), Some(Shortage::Contended));
+        assert!(claims.claim(blobs(10..14), None, PATIENT, room(14)).is_ok());
+        assert!(
+            claims.claim([], None, PATIENT, room(0)).is_ok(),
+            "a full disk still vouches for what it has"
+        );
 
         let ends_after_the_measurement = || {
             drop(first);
             Some(14 * FILE)
         };
-        let second = claims.claim(blobs(10..20), PATIENT, ends_after_the_measurement);
+        let second = claims.claim(blobs(10..20), None, PATIENT, ends_after_the_measurement);
         assert_eq!(second.err(), Some(Shortage::Contended));
 
-        assert_eq!(claims.claim(blobs(10..20), PATIENT, room(4)).err(), certain(10, 4));
-        assert!(claims.claim(blobs(10..14), PATIENT, room(4)).is_ok());
-        assert!(claims.claim(blobs(10..20), PATIENT, || None).is_ok());
+        assert_eq!(claims.claim(blobs(10..20), None, PATIENT, room(4)).err(), certain(10, 4));
+        assert!(claims.claim(blobs(10..14), None, PATIENT, room(4)).is_ok());
+        assert!(claims.claim(blobs(10..20), None, PATIENT, || None).is_ok());
     }
 
     #[test]
@@ -206,10 +216,10 @@ mod tests {
         let disk = Disk::load(dir.path()).unwrap();
         let mut lock = disk.try_lock(PlacementGroupId { upload: UploadId(1), index: 0 }).unwrap();
         let (bytes, fits) = ([7; 3 * FILE as usize], |files, free| {
-            disk.claims.claim(blobs(0..files), PATIENT, room(free)).is_ok()
+            disk.claims.claim(blobs(0..files), None, PATIENT, room(free)).is_ok()
         });
         let blob = Blob::of(&bytes);
-        lock.spend(disk.claims.claim([blob], PATIENT, room(4)).unwrap());
+        lock.spend(disk.claims.claim([blob], None, PATIENT, room(4)).unwrap());
         lock.prepare().unwrap();
         assert!(!fits(1, 4));
 
@@ -229,25 +239,40 @@ mod tests {
     #[test]
     fn nobody_waits_for_an_order_that_has_stalled_or_takes_its_space() {
         let claims = Arc::<Claims>::default();
-        let _first = claims.claim(blobs(0..10), PATIENT, room(14)).unwrap();
-        assert_eq!(claims.claim(blobs(10..15), Duration::ZERO, room(14)).err(), certain(5, 4));
-        assert_eq!(claims.claim(blobs(0..10), Duration::ZERO, room(14)).err(), certain(10, 4));
-        assert!(claims.claim(blobs(10..14), Duration::ZERO, room(14)).is_ok());
+        let _first = claims.claim(blobs(0..10), None, PATIENT, room(14)).unwrap();
+        assert_eq!(claims.claim(blobs(10..15), None, Duration::ZERO, room(14)).err(), certain(5, 4));
+        assert_eq!(claims.claim(blobs(0..10), None, Duration::ZERO, room(14)).err(), certain(10, 4));
+        assert!(claims.claim(blobs(10..14), None, Duration::ZERO, room(14)).is_ok());
+    }
+
+    #[test]
+    fn a_shard_is_brought_by_one_order_at_a_time_however_much_room_there_is() {
+        let (claims, manifest) = (Arc::<Claims>::default(), Blob::of(&[0]));
+        let claim = |numbers, patience| claims.claim(blobs(numbers), Some(&manifest), patience, room(1000));
+        let first = claim(0..3, PATIENT).unwrap();
+        first.note_whole(Blob::of(&[2]));
+
+        assert_eq!(claim(2..5, PATIENT).err(), Some(Shortage::Contended));
+        assert!(claim(0..1, PATIENT).is_ok() && claim(3..5, PATIENT).is_ok());
+        assert!(claim(2..5, Duration::ZERO).is_ok());
+
+        drop(first);
+        assert!(claim(2..5, PATIENT).is_ok());
     }
 
     #[test]
     fn an_order_waits_for_blobs_that_another_is_writing() {
         let claims = Arc::<Claims>::default();
-        let first = claims.claim(blobs(0..10), PATIENT, room(14)).unwrap();
+        let first = claims.claim(blobs(0..10), None, PATIENT, room(14)).unwrap();
         blobs(0..5).into_iter().for_each(|blob| first.note_whole(blob));
-        assert_eq!(claims.claim(blobs(0..11), PATIENT, room(9)).err(), Some(Shortage::Contended));
-        assert_eq!(claims.claim(blobs(0..20), PATIENT, room(9)).err(), certain(20, 9));
+        assert_eq!(claims.claim(blobs(0..11), None, PATIENT, room(9)).err(), Some(Shortage::Contended));
+        assert_eq!(claims.claim(blobs(0..20), None, PATIENT, room(9)).err(), certain(20, 9));
 
         let ends_before_the_measurement = || {
             drop(first);
             Some(4 * FILE)
         };
-        let second = claims.claim(blobs(0..11), PATIENT, ends_before_the_measurement);
+        let second = claims.claim(blobs(0..11), None, PATIENT, ends_before_the_measurement);
         assert_eq!(second.err(), Some(Shortage::Contended));
     }
 }
