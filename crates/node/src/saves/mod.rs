@@ -29,7 +29,9 @@ use futures::{Stream, StreamExt};
 use tensorkeel_catalog::{Catalog, Touched};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
-use tensorkeel_core::weights::{Located, ModelName, PlacementGroup, Upload, UploadState, VersionName};
+use tensorkeel_core::weights::{
+    Located, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
+};
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::{COPIES, Hosts};
 use tensorkeel_transport::{Service, Streams};
@@ -38,7 +40,7 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 pub(crate) use self::disk::{BlobFile, Disk};
-use self::models::{Models, within};
+use self::models::{Models, failed, within};
 use self::order::{Asker, Keep, Refusal};
 use self::repairer::Repairer;
 pub(crate) use self::repairer::Tally;
@@ -139,19 +141,54 @@ impl Saves {
     }
 
     /// Of how many saved shards this node has a copy that may matter, as etcd says now. The tally may lag behind that.
-    pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<u64> {
+    ///
+    /// If it has files that only an operator can release, that is said too.
+    pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<(u64, Option<String>)> {
         let (held, hosts) =
             (BTreeSet::from_iter(self.disk().placement_groups()), self.hosts(&BTreeSet::new()));
-        let mut shards = 0;
+        let (mut shards, mut unrecorded) = (0, Vec::new());
         for id in held.iter().map(|placement_group| placement_group.upload).collect::<BTreeSet<_>>() {
             let shipment = within(deadline, self.models.shipment(id)).await??;
+            if shipment.is_none() {
+                unrecorded.extend(held.iter().filter(|placement_group| placement_group.upload == id));
+            }
             let saved = shipment.filter(|it| it.upload.state == UploadState::Saved);
             let placement_groups = saved.iter().flat_map(|shipment| &shipment.placement_groups);
             let needed =
                 placement_groups.filter(|it| held.contains(&it.id) && self.may_be_needed(it, &hosts));
             shards += needed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
         }
-        Ok(shards)
+        let lost = self.lost_by_a_restore(unrecorded, deadline).await?;
+        let advice = |(id, _): &(PlacementGroupId, u64)| {
+            format!(
+                "etcd has no record of the upload {}, which may be a version's only copy: restore a backup that \
+                 lists it, publish it again, or remove its files as the runbook says",
+                id.upload
+            )
+        };
+        Ok((shards + lost.iter().map(|(_, shards)| shards).sum::<u64>(), lost.first().map(advice)))
+    }
+
+    /// Those of the `unrecorded` placement groups whose contents no saved version has, each with its number of shards.
+    async fn lost_by_a_restore(
+        &self,
+        unrecorded: Vec<PlacementGroupId>,
+        deadline: Instant,
+    ) -> Result<Vec<(PlacementGroupId, u64)>> {
+        if unrecorded.is_empty() {
+            return Ok(Vec::new());
+        }
+        let catalog = within(deadline, self.models.catalog.models()).await?.map_err(failed)?;
+        let versions = catalog.values().flat_map(|model| model.versions.values());
+        let manifests =
+            BTreeSet::from_iter(versions.filter(|it| it.state == UploadState::Saved).map(|it| it.manifest));
+        let lost = |id| {
+            // One of them is its manifest.
+            let blobs = self.disk().blobs_of(id);
+            (blobs.len() > 1 && !blobs.iter().any(|blob| manifests.contains(blob)))
+                .then(|| (id, blobs.len() as u64 - 1))
+        };
+        Ok(unrecorded.into_iter().filter_map(lost).collect())
     }
 
     /// Whether this node's files of a saved `placement_group` may matter. Those that its record does not list may be

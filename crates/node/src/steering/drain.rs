@@ -107,7 +107,10 @@ impl Drain {
             return remains;
         }
         match self.saves.confirm_saved_shards(deadline).await {
-            Ok(saved_shards) => Remains { saved_shards, ..self.remains() },
+            Ok((saved_shards, advice)) => {
+                let remains = self.remains();
+                Remains { saved_shards, obstacle: advice.or(remains.obstacle), ..remains }
+            }
             Err(error) => Remains {
                 saved_shards: self.saves.disk().blobs() as u64,
                 obstacle: Some(error.to_string()),

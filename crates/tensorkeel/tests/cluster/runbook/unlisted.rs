@@ -56,3 +56,28 @@ async fn a_listed_version_is_repaired_from_the_files_of_an_upload_that_is_not() 
     start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
     until_whole_on_two_disks(&cluster, "1").await
 }
+
+#[tokio::test]
+async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_it_is_published_again() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let file = back_up(&cluster).await?;
+    publish(&cluster, "1").await?;
+    let upload = cluster.clients[0].locate(MODEL, "1").await?.upload.id.to_string();
+    let _ports = stop_nodes(&cluster, 0..2).await?;
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    succeed(&cluster, &["metadata", "restore", &file]).await?;
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+    cluster.add_host().await?;
+    let (client, name) = (cluster.connect(1).await?, cluster.name(0));
+
+    client.set_draining(&name, true).await?;
+
+    eventually("it names the upload", async || {
+        let remains = client.remains(&name).await?;
+        assert!(!remains.is_drained(), "it has the files of a version that another backup may list");
+        Ok(remains.obstacle.is_some_and(|it| it.contains(&upload)))
+    })
+    .await?;
+    client.publish(MODEL, "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
+    eventually("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await
+}
