@@ -477,7 +477,9 @@ impl Repairer {
             } else if unsettled || hosts.shared_rack(placement_group).is_some() {
                 others.insert(id);
             }
-            if (unsettled || could_spread) && !self.suspect.contains(&id) {
+            // Each try to delete it has both holders verify their copies, so that is left to the scrubber's pace.
+            let can_wait = self.saves.disk().is_left_over(id) && !short.contains(&id);
+            if (unsettled || could_spread) && !can_wait && !self.suspect.contains(&id) {
                 let is_first = placement_group.holders.iter().all(|id| me.key <= id.key);
                 if is_first { &mut forwards } else { &mut backwards }.push(id);
             }

@@ -164,7 +164,11 @@ impl PlacementGroupLock {
             self.disk.index.lock().remove(self.placement_group, blob);
         }
         match self.disk.calls.make(|| fs::remove_dir_all(self.disk.dir(self.placement_group))) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                let mut index = self.disk.index.lock();
+                index.placement_groups.entry(self.placement_group).or_default().is_left_over = true;
+                return Err(error);
+            }
             _ => self.removed = true,
         }
         Ok(())

@@ -70,6 +70,8 @@ struct Entry {
     taken: bool,
     blobs: BTreeSet<Blob>,
     last_used: Option<Instant>,
+    /// Its files were given up and could not be deleted, and none has been taken on since.
+    is_left_over: bool,
 }
 
 /// A blob on this disk, open for reading. It stays readable even if its version is deleted.
@@ -220,6 +222,11 @@ impl Disk {
             .is_some_and(|entry| !entry.taken && entry.last_used.is_none_or(|used| used.elapsed() >= period))
     }
 
+    /// Whether `placement_group` is here only because it could not be deleted.
+    pub(super) fn is_left_over(&self, placement_group: PlacementGroupId) -> bool {
+        self.index.lock().placement_groups.get(&placement_group).is_some_and(|entry| entry.is_left_over)
+    }
+
     /// The placement groups in which a read has met damage since this was last asked.
     pub(super) fn take_damaged(&self) -> BTreeSet<PlacementGroupId> {
         std::mem::take(&mut self.index.lock().damaged)
@@ -269,7 +276,9 @@ impl Disk {
 
 impl Index {
     fn add(&mut self, placement_group: PlacementGroupId, blob: Blob) {
-        if self.placement_groups.entry(placement_group).or_default().blobs.insert(blob) {
+        let entry = self.placement_groups.entry(placement_group).or_default();
+        entry.is_left_over = false;
+        if entry.blobs.insert(blob) {
             self.blobs.entry(blob).or_default().push(placement_group);
         }
     }

@@ -151,3 +151,20 @@ async fn the_last_copy_on_a_draining_host_is_copied_to_the_only_other_host() -> 
     assert!(*loaded.shard(&files.0[1].0).await? == files.0[1].1);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_cannot_be_deleted_is_not_handed_over_again_and_again() -> Result<()> {
+    let (cluster, files, _) = saved_on(3, &["--repair-after=4s", "--scrub-interval=1day"]).await?;
+    let dir = files_on(&cluster, 0).first().and_then(|path| path.parent()).context("no files")?.to_owned();
+    // Not even root can delete a file as a directory.
+    fs::remove_dir_all(&dir).and_then(|()| fs::write(&dir, ""))?;
+    let tries = || anyhow::Ok(cluster.log(0)?.matches("cannot delete weights").count());
+
+    cluster.connect(0).await?.set_draining(&cluster.name(0), true).await?;
+
+    until("it has tried", async || Ok(tries()? > 0)).await?;
+    // Ten ticks. The damage that it has met meanwhile is worth another try.
+    sleep(Duration::from_secs(10)).await;
+    assert!(tries()? <= 3, "it has tried {} times", tries()?);
+    files.settled(&cluster, "1", &[0]).await.map(drop)
+}
