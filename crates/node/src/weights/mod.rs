@@ -27,6 +27,7 @@ use tensorkeel_core::weights::{Blob, Located, Manifest, Shard, ShardName, Versio
 use tensorkeel_core::{Digest, Error, Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use self::cache::WeightCache;
@@ -55,6 +56,8 @@ pub(crate) struct Weights {
     cache: Arc<WeightCache>,
     tracker: RefCell<Tracker>,
     spreads: RefCell<HashMap<Topic, Weak<Spread>>>,
+    /// Told whenever a load that has stalled finds its version deleted.
+    stalled_for_good: Notify,
     declared: Declared,
     orders: Rc<Calls<(Order, Selection), LoadProgress>>,
 }
@@ -100,6 +103,7 @@ impl Weights {
             members: RefCell::default(),
             cache,
             spreads: RefCell::default(),
+            stalled_for_good: Notify::new(),
             declared: Declared::new(&config.data_dir),
             orders: Calls::new(links.clone(), Channel::Rollouts),
         });
@@ -185,14 +189,36 @@ impl Weights {
             let resident = self.cache.get(blob).filter(|resident| resident.is_held());
             let resident =
                 resident.ok_or_else(|| Error::Invalid("a shard is awaited but not open".into()))?;
-            *place = timeout_at(deadline, resident.completion()).await.map_err(|_| {
+            let outcome = async {
+                tokio::select! {
+                    biased;
+                    pieces = resident.completion() => Ok(pieces),
+                    () = self.loss_of(blob) => Err(Error::Miss("the version was deleted while it was loading".into())),
+                }
+            };
+            *place = timeout_at(deadline, outcome).await.map_err(|_| {
                 let loaded: u64 =
                     blobs.iter().filter_map(|blob| Some(self.cache.get(blob)?.loaded_bytes())).sum();
                 let total: u64 = blobs.iter().map(|blob| blob.len).sum();
                 Error::Unavailable(format!("only {loaded} of {total} bytes of weights arrived in time"))
-            })?;
+            })??;
         }
         Ok(places)
+    }
+
+    /// Waits until every load that wants `blob` has stalled, and has found its version deleted.
+    async fn loss_of(&self, blob: &Blob) {
+        loop {
+            self.stalled_for_good.notified().await;
+            if self
+                .spreads()
+                .iter()
+                .flat_map(|spread| spread.wants_in_vain(blob))
+                .all(|is_in_vain| is_in_vain)
+            {
+                return;
+            }
+        }
     }
 
     fn spread(

@@ -2,7 +2,7 @@
 //!
 //! A topic is named by contents, so versions with the same files are one topic, each with holders of its own.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use tensorkeel_core::engine::LoadProgress;
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Located, ModelName, VersionName};
-use tensorkeel_core::{NodeId, Result};
+use tensorkeel_core::{Error, NodeId, Result};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
@@ -41,6 +41,8 @@ pub(super) struct Load {
 struct Want {
     name: (ModelName, VersionName),
     shards: ShardSet,
+    /// Nothing arrives any more, and the version was not saved when it was last looked up.
+    is_in_vain: Cell<bool>,
 }
 
 /// One topic on this node. It lives as long as its loads.
@@ -106,8 +108,8 @@ impl Spread {
     ) -> Result<Load> {
         let blobs: Vec<Blob> = shards.iter().map(|shard| self.blobs[shard as usize]).collect();
         let hold = self.weights.holds.hold(self.topic, &blobs, deadline).await?;
-        let want =
-            Rc::new(Want { name: (located.upload.model.clone(), located.upload.version.clone()), shards });
+        let name = (located.upload.model.clone(), located.upload.version.clone());
+        let want = Rc::new(Want { name, shards, is_in_vain: Cell::new(false) });
         self.wants.borrow_mut().push(want.clone());
         self.relocate(located.clone());
         self.follow_wants();
@@ -139,6 +141,12 @@ impl Spread {
             total_bytes: cells.iter().flatten().map(|cell| cell.1).sum(),
             cells: cells.iter().map(sign).collect(),
         }
+    }
+
+    /// For each load that wants `blob`, whether it has stalled because its version is deleted.
+    pub(super) fn wants_in_vain(&self, blob: &Blob) -> Vec<bool> {
+        let has_it = |want: &&Rc<Want>| want.shards.iter().any(|shard| self.blobs[shard as usize] == *blob);
+        self.wants.borrow().iter().filter(has_it).map(|want| want.is_in_vain.get()).collect()
     }
 
     pub(super) fn handle_place(self: &Rc<Self>, from: NodeId, place: Place) {
@@ -288,10 +296,20 @@ impl Spread {
             if std::mem::replace(&mut before, loaded_bytes) == loaded_bytes {
                 // The versions take turns, since any of them may have been deleted or have lost its holders.
                 let versions = Vec::from_iter(this.wanted_by_version().into_keys());
-                let (model, version) = &versions[turn % versions.len()];
-                if let Ok(located) = this.weights.saves.locate(model, version, Instant::now() + STALL).await {
+                let name @ (model, version) = &versions[turn % versions.len()];
+                // A load that begins during the lookup may be of the version published anew.
+                let mut wants = this.wants.borrow().clone();
+                wants.retain(|want| want.name == *name);
+                let outcome = this.weights.saves.locate(model, version, Instant::now() + STALL).await;
+                let is_gone = matches!(outcome, Err(Error::Miss(_)));
+                wants.iter().for_each(|want| want.is_in_vain.set(is_gone));
+                if is_gone {
+                    this.weights.stalled_for_good.notify_waiters();
+                } else if let Ok(located) = outcome {
                     this.relocate(located);
                 }
+            } else {
+                this.wants.borrow().iter().for_each(|want| want.is_in_vain.set(false));
             }
         }
     }

@@ -314,3 +314,19 @@ async fn copies_lie_in_two_racks_after_a_publish_a_drain_and_the_loss_and_return
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_whose_version_is_deleted_under_it_misses_and_keeps_what_it_has() -> Result<()> {
+    let (cluster, files, _) = saved_on(2, &["--scrub-interval=1day"]).await?;
+    let client = cluster.connect(0).await?.with_timeout(TIMEOUT);
+    // So that it cannot arrive before the deletion.
+    (0..2).flat_map(|host| paths_of(&cluster, host, &files.0[1].1)).try_for_each(fs::remove_file)?;
+    let loading = client.open_weights(MODEL, "1", None).await?;
+    loading.shard(&files.0[0].0).await?;
+
+    client.delete_version(MODEL, "1").await?;
+
+    assert!(matches!(loading.shard(&files.0[1].0).await, Err(Error::Miss(_))));
+    assert!(*loading.shard(&files.0[0].0).await? == files.0[0].1);
+    Ok(())
+}
