@@ -87,12 +87,13 @@ struct Followed {
     shipment: Option<Shipment>,
     /// The record may have changed since.
     outdated: bool,
-    read_at: Instant,
+    /// When it was first read, or last seen to be written.
+    changed_at: Instant,
 }
 
 impl Followed {
     fn unread() -> Self {
-        Self { shipment: None, outdated: true, read_at: Instant::now() }
+        Self { shipment: None, outdated: true, changed_at: Instant::now() }
     }
 }
 
@@ -226,7 +227,7 @@ impl Repairer {
         for (&id, followed) in &mut self.uploads {
             let upload = followed.shipment.as_ref().map(|shipment| &shipment.upload);
             if let Some(upload) = upload.filter(|upload| upload.state == UploadState::Open)
-                && followed.read_at.elapsed() >= self.upkeep.abandon_after
+                && followed.changed_at.elapsed() >= self.upkeep.abandon_after
             {
                 info!(%upload.model, %upload.version, "giving up an abandoned upload");
                 self.saves.models.edit(&upload.model, || Ok(Edit::Abandon(upload.clone())), &[]).await?;
@@ -303,7 +304,10 @@ impl Repairer {
                 if shipment.is_none() {
                     warn!(upload = %id, "keeping weights of which etcd has no record");
                 }
-                self.uploads.insert(id, Followed { shipment, outdated: false, read_at: Instant::now() });
+                // Every new watch has all records read again. Any step of a publish draws a new stamp.
+                let unchanged = self.uploads.get(&id).filter(|it| it.shipment == shipment);
+                let changed_at = unchanged.map_or_else(Instant::now, |it| it.changed_at);
+                self.uploads.insert(id, Followed { shipment, outdated: false, changed_at });
             }
         }
         Ok(())
