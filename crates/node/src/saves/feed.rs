@@ -60,9 +60,7 @@ impl Feed {
 
     /// Whether the publisher has hung up by now. It does not block, before any order has been given this feed.
     pub(super) fn has_left(&self) -> bool {
-        let line = self.0.line.lock();
-        let mut hang_up = [PollFd::new(&line.socket, PollFlags::RDHUP)];
-        retry_on_intr(|| poll(&mut hang_up, Some(&Timespec::default()))) != Ok(0)
+        self.0.line.lock().is_hung_up()
     }
 
     /// Waits for the publisher's word that the version may become visible.
@@ -94,6 +92,12 @@ impl Asker for Feed {
         }))
     }
 
+    /// The publisher is told nothing, since any word renews its timeout.
+    fn waiting(&mut self) -> io::Result<()> {
+        let has_left = self.0.line.try_lock().is_some_and(|line| line.is_hung_up());
+        self.checked(if has_left { Err(io::ErrorKind::BrokenPipe.into()) } else { Ok(()) })
+    }
+
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
         let mut line = self.0.line.lock();
         self.checked(Ok(()))?;
@@ -113,6 +117,11 @@ impl Asker for Feed {
 }
 
 impl Line {
+    fn is_hung_up(&self) -> bool {
+        let mut hang_up = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut hang_up, Some(&Timespec::default()))) != Ok(0)
+    }
+
     fn send(&mut self, step: &Step) -> io::Result<()> {
         let mut wire = Vec::new();
         self.protocol.encode(step, &mut wire);

@@ -23,6 +23,11 @@ pub(super) trait Asker {
     /// The replica writer is still at work, and has dealt with `bytes` more that were not supplied.
     fn advanced(&mut self, bytes: u64) -> io::Result<()>;
 
+    /// The replica writer is alive, but waits for an order that gets no bytes from its own asker.
+    fn waiting(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Passes the bytes of `blob` to `sink`.
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>;
 }

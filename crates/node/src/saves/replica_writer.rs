@@ -59,7 +59,7 @@ impl ReplicaWriter {
     }
 
     pub(super) fn keep(&self, order: &Keep, asker: &mut dyn Asker) -> Result<(), Refusal> {
-        let mut lock = self.wait_for(asker, || self.disk.try_lock(order.placement_group))?;
+        let mut lock = self.wait_for(order, asker, || self.disk.try_lock(order.placement_group))?;
         let claim = self.claim(order, asker).map(|claim| lock.spend(claim));
         // Without room, what is here is still linked and mended. The manifest alone is not worth a directory.
         if let Err(refusal) = &claim
@@ -83,7 +83,7 @@ impl ReplicaWriter {
 
     /// Whoever has a claim waits for no lock and no other claim, and is waited for only while it advances.
     fn claim(&self, order: &Keep, asker: &mut dyn Asker) -> Result<Claim, Refusal> {
-        self.wait_for(asker, || match self.disk.claim(&order.blobs) {
+        self.wait_for(order, asker, || match self.disk.claim(&order.blobs) {
             Ok(claim) => Some(Ok(claim)),
             Err(Shortage::Contended) => None,
             Err(Shortage::Certain { needed_bytes, free_bytes }) => {
@@ -93,7 +93,12 @@ impl ReplicaWriter {
     }
 
     /// Waits for something that other orders have.
-    fn wait_for<T>(&self, asker: &mut dyn Asker, take: impl Fn() -> Option<T>) -> Result<T, Refusal> {
+    fn wait_for<T>(
+        &self,
+        order: &Keep,
+        asker: &mut dyn Asker,
+        take: impl Fn() -> Option<T>,
+    ) -> Result<T, Refusal> {
         loop {
             if self.disk.is_hung() {
                 return Err(Refusal::Disk("it hangs".into()));
@@ -102,6 +107,8 @@ impl ReplicaWriter {
                 Some(taken) => return Ok(taken),
                 // Whoever has it may be waiting for the disk, and the asker must not take that for progress.
                 None if self.disk.is_stalled() => {}
+                // Or for a publisher that is frozen.
+                None if self.disk.is_starved(order.placement_group) => asker.waiting().map_err(silent)?,
                 None => asker.advanced(0).map_err(silent)?,
             }
             thread::sleep(LOCK_WAIT);
@@ -187,9 +194,13 @@ fn take_supply(lock: &mut PlacementGroupLock, blob: Blob, asker: &mut dyn Asker)
     let mut writer = lock.writer(blob);
     let mut sink = |bytes: &[u8]| {
         writer.write(bytes);
+        lock.note_awaiting_supply(true);
         Ok(())
     };
-    asker.supply(blob, &mut sink).map_err(silent)?;
+    lock.note_awaiting_supply(true);
+    let supplied = asker.supply(blob, &mut sink);
+    lock.note_awaiting_supply(false);
+    supplied.map_err(silent)?;
     lock.put(writer).map_err(from_disk)
 }
 

@@ -47,6 +47,8 @@ enum Report {
     /// Answered by the blob's bytes.
     Want(Blob),
     Done(Result<(), Refusal>),
+    /// A sign of life that is no progress.
+    Waiting,
 }
 
 /// Whether the process `peer` answers, and its disk does not hang.
@@ -112,6 +114,7 @@ pub(super) fn keep(
             stream.set_timeout(REPLICA_WRITER_STALL)?;
             match report {
                 Report::Advanced(bytes) => asker.advanced(bytes)?,
+                Report::Waiting => asker.waiting()?,
                 Report::Want(blob) if order.blobs.contains(&blob) => {
                     asker.supply(blob, &mut |bytes| stream.write_all(bytes, PAYLOAD))?;
                 }
@@ -180,6 +183,14 @@ impl Asker for Remote<'_> {
     fn advanced(&mut self, bytes: u64) -> io::Result<()> {
         self.unreported_bytes += bytes;
         if self.reported.elapsed() >= REPORT_INTERVAL { self.report() } else { Ok(()) }
+    }
+
+    fn waiting(&mut self) -> io::Result<()> {
+        if self.reported.elapsed() < REPORT_INTERVAL {
+            return Ok(());
+        }
+        self.reported = Instant::now();
+        self.stream.send(&Report::Waiting, FRAMES)
     }
 
     fn supply(&mut self, blob: Blob, sink: &mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {

@@ -60,6 +60,13 @@ impl PlacementGroupLock {
         self.claim = Some(Arc::new(claim));
     }
 
+    /// Takes in whether the order waits, from now on, for its asker's next bytes.
+    pub(in crate::saves) fn note_awaiting_supply(&self, awaits: bool) {
+        let mut index = self.disk.index.lock();
+        index.placement_groups.entry(self.placement_group).or_default().awaiting_since =
+            awaits.then(Instant::now);
+    }
+
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
         if !self.disk.calls.make(|| self.disk.root.exists()) {

@@ -72,6 +72,8 @@ struct Entry {
     last_used: Option<Instant>,
     /// Its files were given up and could not be deleted, and none has been taken on since.
     is_left_over: bool,
+    /// Since when whoever has the lock has waited for bytes to be supplied.
+    awaiting_since: Option<Instant>,
 }
 
 /// A blob on this disk, open for reading. It stays readable even if its version is deleted.
@@ -171,6 +173,12 @@ impl Disk {
     /// Whether a call has lasted for long, though it may well end yet.
     pub(super) fn is_stalled(&self) -> bool {
         self.calls.older_than(STALL) > 0
+    }
+
+    /// Whether whoever has the lock of `placement_group` has long waited for bytes to be supplied.
+    pub(super) fn is_starved(&self, placement_group: PlacementGroupId) -> bool {
+        let since = self.index.lock().placement_groups.get(&placement_group).and_then(|it| it.awaiting_since);
+        since.is_some_and(|since| since.elapsed() >= STALL)
     }
 
     /// Reads a byte from the device, so that a disk which nobody else reads is seen to hang. Blocks.
