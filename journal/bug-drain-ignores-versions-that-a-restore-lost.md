@@ -12,4 +12,5 @@
 
 **Cost.** After a restore, such a node cannot be drained until the version is published again or its files are removed. That includes the files of a publish that had not ended by the time of the backup. While `tensorkeel drain` waits for that, the node reads the catalog for each of its questions.
 
-**What is left.** `saved_shards` in a node's status counts only shards of versions that the catalog has. The drain's own count is the one to go by after a restore.
+**What is left.** `saved_shards` in a node's status counts only shards of versions that the catalog has. The drain's own count is the one to go by after a restore: `known_issues/status-omits-what-a-restore-lost.py`.
+No fix was tried. The status rests on the uploads that the node follows, and would have to follow every model to notice that the version is published again.

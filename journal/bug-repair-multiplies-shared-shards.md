@@ -12,4 +12,5 @@
 
 **Cost.** Orders that share a shard which the disk lacks go one after the other until it is there, even if it is small.
 
-**What is left.** Nobody waits for an order that has not advanced for 5 s, so that a stuck one holds up no repair. If it then goes on, its shards are stored twice. Files that are there twice are not merged.
+**What is left.** Nobody waits for an order that has not advanced for 5 s, so that a stuck one holds up no repair. If it then goes on, its shards are stored twice. Files that are there twice are not merged: `known_issues/stalled-order-doubles-a-shard.py`.
+Merging was not tried. It would replace intact files, and would be a third way to delete one.
