@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::NonZeroU64;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub struct Drives {
     /// In the order of the folders. Those that could not be opened are `None`, and those that are late are not set.
     drives: Vec<OnceLock<Option<Arc<Drive>>>>,
     opening: Mutex<Opening>,
+    /// How many writes of labels alone are waiting for a drive.
+    waiting_labels: AtomicUsize,
 }
 
 impl Drives {
@@ -58,7 +61,11 @@ impl Drives {
         let mut opened = Vec::from_iter(std::iter::from_fn(|| opening.next_working()));
         opened.sort_by_key(|(folder, _)| *folder);
 
-        let this = Self { drives: vec![OnceLock::new(); folders], opening: Mutex::new(opening) };
+        let this = Self {
+            drives: vec![OnceLock::new(); folders],
+            opening: Mutex::new(opening),
+            waiting_labels: AtomicUsize::new(0),
+        };
         let (mut all_found, mut failure) = (Vec::new(), None);
         for opened in opened {
             match this.adopt(opened) {
@@ -96,7 +103,7 @@ impl Drives {
 
     /// Writes the records that are not there yet. Small ones share pages, so give many at once.
     ///
-    /// Under the rate cap it yields to turns, unless it has [`Self::precedence`].
+    /// Under the rate cap it yields to turns, unless it has [`Self::precedence`]. Records without contents go before the writes that wait.
     pub fn write(&self, records: &[Record]) -> Result<(), WriteError> {
         let too_long = |record: &Record| {
             record.label.len() > MAX_LABEL_BYTES
@@ -133,7 +140,11 @@ impl Drives {
             if rest.is_empty() {
                 return Ok(());
             }
-            let Some((drive, mut writer)) = choose(&mut untried) else { break };
+            let has_only_labels = rest.iter().all(|record| record.parts.is_empty());
+            self.waiting_labels.fetch_add(has_only_labels.into(), Relaxed);
+            let chosen = choose(&mut untried, || !has_only_labels && self.waiting_labels.load(Relaxed) > 0);
+            self.waiting_labels.fetch_sub(has_only_labels.into(), Relaxed);
+            let Some((drive, mut writer)) = chosen else { break };
             // Another call may have written some of them while this one waited.
             rest.retain(is_wanted);
             let result = drive.write(&mut writer, &mut rest, origin);
@@ -262,7 +273,10 @@ impl Drop for Drives {
 }
 
 /// Takes from `untried` the emptiest idle drive among those in the best condition, and waits if they are all busy.
-fn choose<'a>(untried: &mut Vec<&'a Arc<Drive>>) -> Option<(&'a Arc<Drive>, MutexGuard<'a, Writer>)> {
+fn choose<'a>(
+    untried: &mut Vec<&'a Arc<Drive>>,
+    gives_way: impl Fn() -> bool,
+) -> Option<(&'a Arc<Drive>, MutexGuard<'a, Writer>)> {
     loop {
         let rank = |(at, drive): (usize, &&Arc<Drive>)| {
             (drive.device.condition(), drive.index.lock().used_bytes, at)
@@ -270,6 +284,10 @@ fn choose<'a>(untried: &mut Vec<&'a Arc<Drive>>) -> Option<(&'a Arc<Drive>, Mute
         let mut ranked: Vec<_> = untried.iter().enumerate().map(rank).collect();
         ranked.sort_unstable();
         let &(best, _, emptiest) = ranked.first().filter(|(best, ..)| *best != Condition::Failed)?;
+        if gives_way() {
+            std::thread::sleep(BUSY_WAIT);
+            continue;
+        }
         let mut equals = ranked.iter().take_while(|(condition, ..)| *condition == best);
         let idle = equals.find_map(|&(.., at)| Some((at, untried[at].writer.try_lock()?)));
         if let Some((at, writer)) =

@@ -48,6 +48,8 @@ pub(super) struct Holder {
     /// Set once the files have been read, to nothing if they cannot be used or there are none.
     drives: OnceLock<Option<Drives>>,
     state: Mutex<State>,
+    /// Held while notes are being written, so that a stop can wait for them.
+    noting: Mutex<()>,
     writes: AtomicUsize,
     /// How often a write has evicted. It changes under the lock.
     evictions: AtomicU32,
@@ -103,6 +105,7 @@ impl Holder {
             drive_count,
             drives,
             state,
+            noting: Mutex::new(()),
             writes,
             evictions,
             arriving_bytes,
@@ -323,6 +326,9 @@ impl Holder {
         }
         // The drives skip what they have. It gains its reference first, or a sweep of its last session could erase it meanwhile.
         let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(Refusal::Unable);
+        }
         let growth = state.quotas.growth(puts, &state.references);
         // An offer is not refused, or a namespace at its quota would send each of its fragments to every stand-in.
         let evicts_nothing = matches!(reason, Reason::Overflow | Reason::Handover | Reason::Upkeep);
@@ -380,33 +386,46 @@ impl Holder {
         !self.state.lock().unnoted.is_empty()
     }
 
-    /// It blocks. A note that cannot be written costs at most a miss after a restart.
+    /// It blocks. A note that cannot be written is left for the next call.
     pub(super) fn write_notes(&self) {
-        let Some(drives) = self.drives() else { return };
+        let _noting = self.noting.lock();
+        let Some(drives) = self.drives().filter(|drives| !drives.have_all_failed()) else { return };
         let (unnoted, mut notes) = (std::mem::take(&mut self.state.lock().unnoted), Vec::new());
         for (session, uses) in &unnoted {
             // Repairs add references too, and are no use.
             let Some(age) = self.look(|references| references.last_use(session)) else { continue };
             for uses in uses.chunks(MAX_NOTE_USES) {
                 let label = Label::Note(session.clone(), uses.into()).encode(age);
-                notes.push((session, note_id(&label), label));
+                notes.push((session, note_id(&label), label, uses));
             }
         }
-        let records = notes.iter().map(|(_, id, label)| Record { id: *id, label, parts: &[] });
-        _ = self.write_records(drives, &records.collect::<Vec<_>>(), Reason::New);
+        let records = notes.iter().map(|(_, id, label, _)| Record { id: *id, label, parts: &[] });
+        // Their references have been acknowledged, so they are not refused however many writes wait.
+        if !notes.is_empty() {
+            _ = self.evict_and_write(drives, &records.collect::<Vec<_>>());
+            self.has_written.notify_one();
+        }
         let mut state = self.state.lock();
-        for (session, id, _) in notes {
+        for (session, id, _, uses) in notes {
             match state.references.knows(session) {
+                true if drives.len_of(id).is_none() => {
+                    state.unnoted.entry(session.clone()).or_default().extend(uses)
+                }
                 true => state.notes.entry(session.clone()).or_default().push(id),
                 false => drives.remove(&[id]),
             }
         }
     }
 
-    /// Leaves the files as the next life should find them. It blocks.
+    /// Takes no more fragments or references, and writes down those that it has taken. It blocks.
     pub(super) fn close(&self) {
         self.state.lock().is_closed = true;
+        let _precedence = self.drives().map(Drives::precedence);
         self.write_notes();
+    }
+
+    /// Leaves the files as the next life should find them, after [`Self::close`]. It blocks.
+    pub(super) fn tidy(&self) {
         if let Some(Err(error)) = self.drives().map(Drives::erase_removed) {
             warn!(%error, "cannot erase what was freed");
         }
@@ -744,6 +763,51 @@ mod tests {
     fn is_relied_on(holder: &Holder, put: &Put) -> bool {
         let references = std::slice::from_ref(&put.reference);
         !holder.locate(&[put.stored.id.chunk], references, true).fragments.is_empty()
+    }
+
+    fn is_noted(holder: &Holder, put: &Put) -> bool {
+        let notes = holder.state.lock().notes.get(&put.reference.session).cloned().unwrap_or_default();
+        notes.iter().any(|id| holder.drives().unwrap().len_of(*id).is_some())
+    }
+
+    #[test]
+    fn a_fork_is_noted_however_many_writes_wait() {
+        let ((_dir, holder), fork) = (holder_of(&put("parent", 0)), put("fork", 0));
+        assert!(is_relied_on(&holder, &fork));
+
+        holder.writes.store(MAX_WRITES, Ordering::Relaxed);
+        holder.write_notes();
+
+        assert!(is_noted(&holder, &fork));
+    }
+
+    #[test]
+    fn a_note_that_has_failed_is_written_at_the_stop() {
+        let ((_dir, holder), fork) = (holder_of(&put("parent", 0)), put("fork", 0));
+        assert!(is_relied_on(&holder, &fork));
+        holder.drives().unwrap().inject(None, Some(Fault::Full));
+        holder.write_notes();
+        holder.drives().unwrap().inject(None, None);
+
+        holder.close();
+
+        assert!(is_noted(&holder, &fork));
+    }
+
+    #[test]
+    fn a_stop_waits_for_the_notes_that_are_being_written() {
+        let ((_dir, holder), fork) = (holder_of(&put("parent", 0)), put("fork", 0));
+        assert!(is_relied_on(&holder, &fork));
+        holder.drives().unwrap().inject(None, Some(Fault::Slow(Duration::from_millis(100))));
+
+        thread::scope(|scope| {
+            scope.spawn(|| holder.write_notes());
+            while holder.has_unnoted() {
+                thread::yield_now();
+            }
+            holder.close();
+            assert!(is_noted(&holder, &fork));
+        });
     }
 
     #[test]

@@ -352,7 +352,13 @@ impl Disks {
         leave.await;
         self.is_closing.set(true);
         drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.flushed()).await);
-        drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
+        // The drives may be busy with what other hosts flush. Without its note, a fork would go with its parent.
+        let (closing, deadline) = (holder.clone(), deadline.max(Instant::now() + CLOSE_TIME));
+        drop(timeout_at(deadline, spawn_blocking(move || closing.close())).await);
+        drop(
+            timeout_at(deadline.min(Instant::now() + CLOSE_TIME), spawn_blocking(move || holder.tidy()))
+                .await,
+        );
     }
 
     /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.
