@@ -11,11 +11,12 @@ mod timeouts;
 mod walk;
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use foldhash::HashMap;
 use tensorkeel_catalog::{Catalog, Update};
-use tensorkeel_core::{Error, Result, ShardConfig, Slot};
+use tensorkeel_core::{Error, NodeId, Result, ShardConfig, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
 use tensorkeel_protocol::state::{Command, MAX_ENTRIES, Notice, Reply, RequestId, Verdict};
@@ -105,6 +106,12 @@ impl Directory {
 
     pub(crate) fn listen(&self, listener: impl Fn(&News) + 'static) {
         self.listeners.borrow_mut().push(Box::new(listener));
+    }
+
+    /// The members that others seem to have found silent.
+    pub(crate) fn deposed(&self) -> BTreeSet<NodeId> {
+        let machine = self.machine();
+        machine.topology().members().map(|it| it.id).filter(|it| machine.topology().is_deposed(*it)).collect()
     }
 
     pub(crate) fn update(self: &Rc<Self>, update: Update) {

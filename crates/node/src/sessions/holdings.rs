@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use super::LocalCopy;
 use super::admission::SharedTicket;
 use super::attachments::AttachedChunks;
+use super::unwritten::has_stripes;
 use crate::clock::Clock;
 use crate::session_lock::SessionLocks;
 use crate::store::{Arrival, Cached, Purpose, Store, Want};
@@ -45,6 +46,8 @@ pub(crate) struct Holdings {
     /// The first chunks of puts that still have their keys after the loss of those keys' shards, with the new generations.
     pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
     pub(super) attached: RefCell<AttachedChunks>,
+    /// The sessions with stripes that have become at home here and are being fetched, each with its former homes.
+    pub(super) gained: RefCell<HashMap<SessionId, Vec<NodeId>>>,
     /// The sessions with lifetimes whose views have ended after they had moved away. Their homes have yet to be told.
     pub(super) viewed_after_a_move: RefCell<HashSet<SessionId>>,
     /// The sessions of this host's earlier lives that former homes have viewed, each with when and with its lifetime.
@@ -109,6 +112,7 @@ impl Holdings {
             given_up,
             linked,
             attached,
+            gained: RefCell::default(),
             viewed_after_a_move: RefCell::default(),
             viewed_orphans: RefCell::default(),
         }
@@ -132,7 +136,16 @@ impl Holdings {
         if session.as_chain().is_some() {
             references.iter().rev().take(chunks.len()).for_each(Cached::mark_announced);
         }
+        let may_gain = reply.session.is_some()
+            && !op.creates()
+            && self.with_copy(session, SessionCopy::role) != Some(Role::Home);
         self.copies.borrow_mut().replied(self.clock.now(), session, op, reply, references);
+        if let Some(record) = reply.session.as_ref().filter(|_| may_gain)
+            && self.with_copy(session, |copy| copy.role() == Role::Home && has_stripes(copy)) == Some(true)
+        {
+            let former_homes = record.holders.iter().filter(|it| it.needed).map(|it| it.node);
+            self.gained.borrow_mut().insert(session.clone(), former_homes.collect());
+        }
         chunks.iter().for_each(|chunk| memory.admit(chunk));
         match (reply.verdict, op) {
             (Verdict::Applied, _) => self.tell_disks(session, op, reply.as_of, chunks.len()),
@@ -182,6 +195,7 @@ impl Holdings {
         if copy.is_none() {
             self.given_up.borrow_mut().remove(session);
             self.linked.borrow_mut().remove(session);
+            self.gained.borrow_mut().remove(session);
         }
         self.attached.borrow_mut().update(session, copy);
         self.change.notify_waiters();

@@ -20,6 +20,7 @@ mod retention;
 mod sources;
 mod spares;
 mod streaming;
+mod unwritten;
 mod upkeep;
 
 use std::cell::RefCell;
@@ -97,6 +98,7 @@ impl Sessions {
         spawn_local(this.clone().sweep());
         spawn_local(this.clone().clear_away());
         spawn_local(this.clone().link_later());
+        spawn_local(this.clone().watch_former_homes());
         this
     }
 

@@ -172,6 +172,7 @@ impl Sessions {
 
     /// The home may hold everything now: its fetch has ended, or what was missing has been cut off.
     pub(super) fn settle_if_whole(self: &Rc<Self>, session: &SessionId) {
+        self.make_up_if_orphaned(session);
         let is_due = |copy: &SessionCopy<Cached>| copy.owes_settlement() && self.is_whole(session, copy);
         if self.holdings.with_copy(session, is_due) == Some(true) {
             self.holdings.changed(session);
@@ -287,7 +288,7 @@ impl Sessions {
 }
 
 /// Visits every copy that stays meanwhile. Done at once, that could outlast a lease, and so cause more handovers.
-async fn walk<B>(copies: &RefCell<Copies<B>>, mut visit: impl FnMut(&SessionId, &SessionCopy<B>)) {
+pub(super) async fn walk<B>(copies: &RefCell<Copies<B>>, mut visit: impl FnMut(&SessionId, &SessionCopy<B>)) {
     let mut last = None;
     loop {
         last = {

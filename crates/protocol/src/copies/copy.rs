@@ -243,7 +243,8 @@ impl<B> SessionCopy<B> {
         self.has_been_home
     }
 
-    pub(crate) fn last_reply(&self) -> Stamp {
+    /// A moment at which the directory listed all of its chunks.
+    pub fn last_reply(&self) -> Stamp {
         self.last_reply
     }
 

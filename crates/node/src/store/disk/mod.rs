@@ -3,7 +3,7 @@
 //!
 //! | as | a node has | which |
 //! |---|---|---|
-//! | a writer | `writer`, `forks`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
+//! | a writer | `writer`, `forks`, `orphans`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
 //! | a holder | `holder`, `quotas`, `sweep`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
@@ -17,6 +17,7 @@ mod forks;
 mod holder;
 mod locator;
 mod manifests;
+mod orphans;
 mod placer;
 mod quotas;
 mod reader;
@@ -48,6 +49,7 @@ use self::exchange::Exchange;
 use self::forks::Forks;
 use self::holder::Holder;
 use self::locator::{Locator, Scope};
+use self::orphans::Orphans;
 use self::placer::Placer;
 use self::reader::Reader;
 use self::renewals::Renewals;
@@ -122,6 +124,7 @@ impl Disks {
         Audit::start(memory.clone(), locator.clone());
         let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
         let forks = Forks::new(memory, locator.clone(), writer.clone());
+        spawn_local(Orphans { me, directory: directory.clone(), locator: locator.clone() }.run());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             has_parity: layout.has_parity(),
@@ -190,6 +193,26 @@ impl Disks {
         let striped = striped(session, stamp, at, chunks);
         if !striped.is_empty() {
             spawn_local(self.forks.refer(session, striped));
+        }
+    }
+
+    /// As of `stamp`, `session` lists `chunks`. Tells their holders so, and returns those that could not be restored.
+    pub(crate) async fn refer_again(
+        &self,
+        session: &SessionId,
+        stamp: Stamp,
+        chunks: &[ChunkRef],
+    ) -> Vec<(ChunkRef, Reference)> {
+        let (chunks, references): (Vec<_>, Vec<_>) = striped(session, stamp, 0, chunks).into_iter().unzip();
+        let found = self.locator.find(&chunks, &references, Goal::Whole, Scope::Near).await.locations;
+        let all = chunks.into_iter().zip(references).zip(found);
+        all.filter(|(_, found)| !found.is_readable()).map(|(it, _)| it).collect()
+    }
+
+    /// Writes `chunks` of `session`, which are in memory, unless somebody else does so soon.
+    pub(crate) fn make_up_for(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
+        if !chunks.is_empty() {
+            spawn_local(self.forks.refer(session, chunks));
         }
     }
 

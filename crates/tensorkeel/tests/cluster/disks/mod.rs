@@ -1,6 +1,7 @@
 //! The disk tier: what memory has lost comes back from the drives, and what was freed leaves them.
 
 mod by_keys;
+mod dead_homes;
 mod drains;
 mod drives;
 mod faults;

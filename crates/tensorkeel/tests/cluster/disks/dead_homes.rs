@@ -1,0 +1,65 @@
+//! What a killed home had yet to do for the drives is done by others. Small chunks linger in its queue for a second.
+
+use super::*;
+
+async fn stop_and_start(cluster: &Fixture) -> Result<()> {
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    Ok(cluster.wait_ready().await?)
+}
+
+/// Host 0 is killed just after its append, which host 1 has in memory.
+async fn is_written_all_the_same(is_moved_first: bool, home: usize) -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    cluster.caches[0].open("agent").await?.append(blocks(0..1, 4096)).await?;
+    match is_moved_first {
+        true => _ = cluster.caches[0].move_to("agent", "host-1").await?,
+        false => _ = read(&cluster, 1, "agent").await?,
+    }
+    cluster.kill(0).await?;
+    cluster.restart(0, false).await?;
+    cluster.wait_ready().await?;
+    let cache = cluster.connect(home).await?.cache(crate::fixture::NAMESPACE)?;
+    eventually("it is opened", async || Ok(cache.open("agent").await.is_ok())).await?;
+
+    let is_written = async || Ok(fragments(&cluster, 0..4).await?.iter().sum::<u64>() >= 3);
+    eventually("it is written", is_written).await
+}
+
+#[tokio::test]
+async fn a_home_writes_what_a_former_one_had_queued_when_it_was_killed() -> Result<()> {
+    is_written_all_the_same(true, 1).await
+}
+
+#[tokio::test]
+async fn so_does_one_that_opens_the_session_after_the_kill() -> Result<()> {
+    is_written_all_the_same(false, 2).await
+}
+
+#[tokio::test]
+async fn so_does_the_next_life_of_the_killed_home() -> Result<()> {
+    is_written_all_the_same(false, 0).await
+}
+
+#[tokio::test]
+async fn a_fork_whose_home_is_killed_at_once_outlasts_its_parent_without_being_opened() -> Result<()> {
+    let cluster =
+        start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..with_disks(4) }).await?;
+    cluster.caches[0].open("sample").await?.append(blocks(3..6, 4096)).await?;
+    written(&cluster, 0).await?;
+    let (chunk_bytes, child) = (disk(&cluster, 0).await?.used_bytes, "child".repeat(40));
+    cluster.caches[0].open("parent").await?.append(blocks(0..3, 4096)).await?;
+    cluster.caches[1].fork("parent", &child, None).await?;
+
+    cluster.kill(1).await?;
+    cluster.restart(1, false).await?;
+    cluster.wait_ready().await?;
+
+    let is_noted = async || Ok(disk(&cluster, 0).await?.used_bytes >= 2 * chunk_bytes + child.len() as u64);
+    eventually("the fork is noted", is_noted).await?;
+    eventually("the parent is freed", async || Ok(cluster.caches[0].free("parent").await.is_ok())).await?;
+    stop_and_start(&cluster).await?;
+    let cache = cluster.connect(2).await?.cache(crate::fixture::NAMESPACE)?;
+    eventually("it is read", async || Ok(cache.read(&child).await.is_ok_and(|it| numbers(&it) == [0, 1, 2])))
+        .await
+}
