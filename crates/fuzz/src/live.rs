@@ -141,6 +141,7 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
         .with(ask(Channel::Possession))
         .with(ask(Channel::Chains))
         .with(ask(Channel::Sweeps))
+        .with(ask(Channel::Referrers))
         .with(ask(Channel::Orders))
         .with(ask(Channel::Moves))
         .with((Channel::Fragments, [0u8, 0, 1], fragment.chunk))

@@ -152,6 +152,11 @@ impl References {
     /// An earlier life has seen `session` in use at `age`.
     pub fn recall(&mut self, session: &SessionId, age: Age) {
         self.inherited_age = self.inherited_age.max(age);
+        self.used_at(session, age);
+    }
+
+    /// `session` was in use at `age`.
+    pub fn used_at(&mut self, session: &SessionId, age: Age) {
         self.sessions.get_mut(session).into_iter().for_each(|it| it.used = it.used.max(age));
     }
 
@@ -225,6 +230,11 @@ impl References {
     /// Those of them that were found on disk, and that have not been judged since.
     pub fn unconfirmed(&self) -> impl Iterator<Item = &SessionId> {
         self.unconfirmed.iter()
+    }
+
+    /// Whether `session` is one of those.
+    pub fn is_unconfirmed(&self, session: &SessionId) -> bool {
+        self.unconfirmed.contains(session)
     }
 
     /// What `session` refers to, from its start.
@@ -335,7 +345,8 @@ impl References {
         read.map_or(referrer.used, |read| referrer.used.max(*read))
     }
 
-    fn refers_to(&self, chunk: ChunkId, Reference { session, position, .. }: &Reference) -> bool {
+    /// Whether the session of a reference refers to `chunk` at its position.
+    pub fn refers_to(&self, chunk: ChunkId, Reference { session, position, .. }: &Reference) -> bool {
         let uses = self.sessions.get(session).map_or(&[][..], |referrer| &referrer.uses);
         let from = &uses[uses.partition_point(|used| used.position < *position)..];
         from.iter().take_while(|used| used.position == *position).any(|used| used.id.chunk == chunk)

@@ -116,6 +116,8 @@ pub enum Channel {
     Lists,
     /// Which of some chunks a node has.
     Possession,
+    /// For which sessions a holder keeps some chunks on disk.
+    Referrers,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

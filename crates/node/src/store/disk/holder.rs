@@ -234,6 +234,22 @@ impl Holder {
         holdings
     }
 
+    /// A sibling keeps `chunk` for `reference`. If that is new here, it counts once the directory has confirmed it.
+    ///
+    /// Returns whether it is new.
+    pub(super) fn learn(&self, chunk: ChunkId, reference: &Reference) -> bool {
+        let (mut state, Reference { session, stamp, position }) = (self.state.lock(), reference);
+        let mut new = Vec::from_iter(state.references.stored(chunk));
+        new.retain(|_| !state.references.refers_to(chunk, reference));
+        for stored in &new {
+            let age = state.references.age(self.clock.now());
+            state.references.found(*stored, reference);
+            state.references.used_at(session, age);
+            state.unnoted.entry(session.clone()).or_default().push((stored.id, *stamp, *position));
+        }
+        !new.is_empty()
+    }
+
     /// Whether another holder may erase its copy of a fragment on the grounds that it is here.
     fn vouches_for(&self, state: &State, id: FragmentId) -> bool {
         state.references.has(id)

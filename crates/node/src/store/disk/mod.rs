@@ -4,7 +4,7 @@
 //! | as | a node has | which |
 //! |---|---|---|
 //! | a writer | `writer`, `forks`, `orphans`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
-//! | a holder | `holder`, `quotas`, `sweep`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
+//! | a holder | `holder`, `quotas`, `sweep`, `referrers`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
@@ -21,6 +21,7 @@ mod orphans;
 mod placer;
 mod quotas;
 mod reader;
+mod referrers;
 mod renewals;
 mod repair;
 mod rounds;
@@ -52,6 +53,7 @@ use self::locator::{Locator, Scope};
 use self::orphans::Orphans;
 use self::placer::Placer;
 use self::reader::Reader;
+use self::referrers::Referrers;
 use self::renewals::Renewals;
 use self::repair::{Handover, Repair};
 use self::rounds::Rounds;
@@ -117,7 +119,8 @@ impl Disks {
         let exchange = Exchange::start(me, holder.clone(), streams);
         let locator = Locator::start(clock, layout, links.clone(), directory.clone(), holder.clone());
         let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
-        let sweep = Sweep::start(clock, directory.clone(), holder.clone());
+        let referrers = Referrers::start(links.clone(), directory.clone(), holder.clone());
+        let sweep = Sweep::start(clock, directory.clone(), holder.clone(), referrers);
         let placer = Placer::new(exchange.clone(), links, directory.clone(), locator.clone());
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
         let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());

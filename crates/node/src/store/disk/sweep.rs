@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, Namespace, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, Namespace, SessionId, Stamp, Stripe};
 use tensorkeel_disk::Usage;
 use tensorkeel_protocol::disk::{Listing, SweepPace};
 use tensorkeel_protocol::state::ShardState;
@@ -19,6 +19,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::holder::Holder;
+use super::referrers::Referrers;
 use crate::clock::Clock;
 use crate::directory::{Directory, Peek};
 
@@ -41,7 +42,15 @@ pub(super) struct Sweep {
     clock: Clock,
     directory: Rc<Directory>,
     holder: Arc<Holder>,
+    referrers: Referrers,
     peek: Peek<Vec<Fingerprint>, (Stamp, Option<SessionStatus>)>,
+}
+
+/// Sessions of an earlier life that no longer list some chunks, which forks may have inherited meanwhile.
+#[derive(Default)]
+struct Deferred {
+    sessions: BTreeSet<SessionId>,
+    chunks: BTreeMap<Stripe, Vec<ChunkId>>,
 }
 
 /// A session that exists.
@@ -55,9 +64,14 @@ struct SessionStatus {
 
 impl Sweep {
     /// Starts to answer for this node's shards.
-    pub(super) fn start(clock: Clock, directory: Rc<Directory>, holder: Arc<Holder>) -> Rc<Self> {
+    pub(super) fn start(
+        clock: Clock,
+        directory: Rc<Directory>,
+        holder: Arc<Holder>,
+        referrers: Referrers,
+    ) -> Rc<Self> {
         let peek = Peek::start(directory.clone(), Channel::Sweeps, answer);
-        Rc::new(Self { clock, directory, holder, peek })
+        Rc::new(Self { clock, directory, holder, referrers, peek })
     }
 
     /// Goes from owner to owner, at an even pace.
@@ -124,9 +138,7 @@ impl Sweep {
             if has_found_all && sessions.is_empty() {
                 return;
             }
-            for step in sessions.chunks(MAX_STEP_SESSIONS) {
-                self.judge(step).await;
-            }
+            self.judge(&sessions).await;
             sleep(pause).await;
             pause = MAX_CONFIRMATION_PAUSE.min(pause * 2);
         }
@@ -134,6 +146,25 @@ impl Sweep {
 
     /// Brings the references of `sessions` up to date, as far as their shards answer.
     pub(super) async fn judge(&self, sessions: &[SessionId]) {
+        let mut deferred = Deferred::default();
+        for step in sessions.chunks(MAX_STEP_SESSIONS) {
+            self.judge_step(step, Some(&mut deferred)).await;
+        }
+        let Deferred { mut sessions, chunks } = deferred;
+        if sessions.is_empty() {
+            return;
+        }
+        for some in self.referrers.ask(chunks).await.chunks(MAX_STEP_SESSIONS) {
+            let new = some.iter().filter(|(chunk, reference)| self.holder.learn(*chunk, reference));
+            sessions.extend(new.map(|(_, reference)| reference.session.clone()));
+            yield_now().await;
+        }
+        for step in Vec::from_iter(sessions).chunks(MAX_STEP_SESSIONS) {
+            self.judge_step(step, None).await;
+        }
+    }
+
+    async fn judge_step(&self, sessions: &[SessionId], mut deferred: Option<&mut Deferred>) {
         let chunks_of = |session| {
             self.holder.look(|it| Vec::from_iter(it.of_session(session).map(|(it, _)| it.id.chunk)))
         };
@@ -144,6 +175,17 @@ impl Sweep {
         {
             let unlisted: BTreeSet<_> = status.iter().flat_map(|status| &status.unlisted).collect();
             self.holder.change(|references| {
+                if let Some(deferred) = deferred.as_mut().filter(|_| references.is_unconfirmed(session)) {
+                    let mut ended = Vec::from_iter(references.of_session(session).map(|(stored, _)| stored));
+                    ended.retain(|it| status.is_none() || unlisted.contains(&fingerprint(it.id.chunk)));
+                    if !ended.is_empty() {
+                        ended
+                            .iter()
+                            .for_each(|it| deferred.chunks.entry(it.stripe).or_default().push(it.id.chunk));
+                        deferred.sessions.insert(session.clone());
+                        return;
+                    }
+                }
                 // What has come since the question was not asked about, and so passes for listed.
                 let chunks = references.of_session(session).map(|(stored, _)| stored.id.chunk);
                 let chunks = &chunks.filter(|&chunk| !unlisted.contains(&fingerprint(chunk))).collect();

@@ -17,6 +17,25 @@ async fn what_is_written_while_a_host_is_away_outlasts_the_next_without_a_repair
 }
 
 #[tokio::test]
+async fn a_host_that_was_away_keeps_its_fragments_for_the_forks_of_a_freed_parent() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    append(&cluster, 2, "parent", 0..3).await?;
+    cluster.terminate(0).await?;
+    cluster.caches[2].fork("parent", "child", Some(2)).await?;
+    cluster.caches[2].free("parent").await?;
+    let has_given_up = async || Ok(cluster.clients[2].remains("host-2").await?.unwritten_chunks == 0);
+    eventually("the forker has given up on it", has_given_up).await?;
+
+    cluster.restart(0, false).await?;
+    cluster.wait_ready().await?;
+
+    let has_settled = async || Ok(fragments(&cluster, [0]).await? == [2]);
+    eventually("it has the fork's two", has_settled).await?;
+    assert!(cluster.status(0).await?.disk_written_bytes < MIB as u64 / 3, "they were erased and made again");
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_of_two_hosts_stops_only_once_the_other_has_what_was_written_without_it() -> Result<()> {
     let cluster = start(ClusterOptions { disk_bytes_per_s: Some(2 << 20), ..with_disks(2) }).await?;
     cluster.terminate(1).await?;
