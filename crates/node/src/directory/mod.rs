@@ -108,6 +108,12 @@ impl Directory {
         self.listeners.borrow_mut().push(Box::new(listener));
     }
 
+    /// Whether `node` has ended, or has lost all of its shards for its silence.
+    pub(crate) fn seems_dead(&self, node: NodeId) -> bool {
+        let machine = self.machine();
+        machine.topology().is_proved_dead(node) || machine.topology().is_deposed(node)
+    }
+
     /// The members that others seem to have found silent.
     pub(crate) fn deposed(&self) -> BTreeSet<NodeId> {
         let machine = self.machine();

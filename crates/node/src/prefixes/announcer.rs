@@ -23,6 +23,7 @@ use super::key_index::{KeyIndex, MAX_BATCH};
 use super::key_ranges::KeyRanges;
 use super::message::{Place, Question};
 use super::peers::Peers;
+use crate::directory::Directory;
 use crate::sessions::Sessions;
 use crate::store::Memory;
 
@@ -39,6 +40,7 @@ const AT_ONCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// This node's part as a holder of chains.
 pub(super) struct Announcer {
+    directory: Rc<Directory>,
     index: Rc<KeyIndex>,
     sessions: Rc<Sessions>,
     peers: Rc<Peers>,
@@ -47,6 +49,8 @@ pub(super) struct Announcer {
     shards: RefCell<HashMap<ShardId, (NodeId, Slot, Token)>>,
     /// The keys whose hints have to be said again.
     outdated: RefCell<KeyRanges>,
+    /// The nodes that may have died with hints unsent. All keys of the chains that they had are said again.
+    dead: RefCell<BTreeSet<NodeId>>,
     is_repeating: Cell<bool>,
     /// The chains for which inherited chunks have been announced lately.
     heirs: RefCell<BTreeSet<SessionId>>,
@@ -55,13 +59,26 @@ pub(super) struct Announcer {
 
 impl Announcer {
     pub(super) fn new(
+        directory: Rc<Directory>,
         index: Rc<KeyIndex>,
         sessions: Rc<Sessions>,
         peers: Rc<Peers>,
         forwarding: Rc<Forwarding>,
     ) -> Rc<Self> {
-        let (shards, outdated, is_repeating, heirs, has_heirs) = Default::default();
-        Rc::new(Self { index, sessions, peers, forwarding, shards, outdated, is_repeating, heirs, has_heirs })
+        let (shards, outdated, dead, is_repeating, heirs, has_heirs) = Default::default();
+        Rc::new(Self {
+            directory,
+            index,
+            sessions,
+            peers,
+            forwarding,
+            shards,
+            outdated,
+            dead,
+            is_repeating,
+            heirs,
+            has_heirs,
+        })
     }
 
     /// Makes the keys of `chunks` known within a second. They stand in `chain` from `first_index` on.
@@ -128,6 +145,10 @@ impl Announcer {
         {
             return;
         }
+        let former = known.map(|(owner, ..)| owner);
+        self.dead
+            .borrow_mut()
+            .extend(former.filter(|it| *it != shard.owner && self.directory.seems_dead(*it)));
         self.forwarding.send_again(shard);
         self.outdated.borrow_mut().add(KeyId::all_in(shard));
         if !self.is_repeating.replace(true) {
@@ -139,13 +160,15 @@ impl Announcer {
     async fn repeat(self: Rc<Self>) {
         while !self.outdated.borrow().is_empty() {
             sleep(REPEAT_DELAY).await;
-            let outdated = self.outdated.take();
+            let (outdated, dead) = (self.outdated.take(), self.dead.take());
             self.index.hand_over().await;
             let (mut again, mut blocks, mut rest) = (BTreeMap::<Namespace, _>::new(), 0, Duration::ZERO);
             for chain in self.sessions.chains() {
                 let by_owner = again.entry(chain.namespace.clone()).or_default();
+                let is_orphan = self.sessions.lists_any_holder(&chain, &dead);
                 for (index, chunk) in self.sessions.announced_chunks(&chain) {
-                    let hints = hints_of(&chain, index, &chunk).filter(|(key, _)| outdated.contains(*key));
+                    let hints = hints_of(&chain, index, &chunk)
+                        .filter(|(key, _)| is_orphan || outdated.contains(*key));
                     self.index.address(hints, by_owner);
                     blocks += chunk.len();
                 }

@@ -68,6 +68,8 @@ struct Round {
     lost: KeyRanges,
     /// Every key of these chains, whose last owner may have died in the middle of a round.
     taken_over: KeyRanges,
+    /// And of the chains of these homes, which may have died with hints unsent.
+    homes: BTreeSet<NodeId>,
 }
 
 /// A chunk, with its chain and its index there.
@@ -106,6 +108,10 @@ impl DiskKeys {
         // The upper half of a split has a new id.
         let former = owners.range(..=shard.shard).next_back().map(|(_, owner)| *owner);
         owners.insert(shard.shard, shard.owner);
+        if let Some(gone) = former.filter(|it| *it != shard.owner && self.directory.seems_dead(*it)) {
+            self.due.borrow_mut().homes.insert(gone);
+            self.begin_reading();
+        }
         if shard.owner != me && former == Some(me) {
             let keys = KeyId::all_in(shard);
             let unread = self.unread.borrow_mut().extract_if(keys.clone(), |_, _| true).count();
@@ -174,10 +180,11 @@ impl DiskKeys {
         while !self.due.borrow().is_empty() {
             sleep(DELAY).await;
             let (round, mut chains) = (self.due.take(), self.chains().await);
-            let is_taken_over =
-                |id: &SessionId| id.as_chain().is_some_and(|it| round.taken_over.contains(it));
-            chains.retain(|(id, _)| !round.lost.is_empty() || is_taken_over(id));
-            let wanted = |key, chain| round.lost.contains(key) || round.taken_over.contains(chain);
+            let orphans = chains.iter().filter(|(_, chain)| round.homes.contains(&chain.home));
+            let orphans = BTreeSet::from_iter(orphans.filter_map(|(id, _)| id.as_chain()));
+            let is_due = |chain| round.taken_over.contains(chain) || orphans.contains(&chain);
+            chains.retain(|(id, _)| !round.lost.is_empty() || id.as_chain().is_some_and(is_due));
+            let wanted = |key, chain| round.lost.contains(key) || is_due(chain);
             self.read(wanted, chains.iter().flat_map(on_disk)).await;
             self.should_retry.notify_one();
         }
@@ -268,7 +275,7 @@ impl DiskKeys {
 
 impl Round {
     fn is_empty(&self) -> bool {
-        self.lost.is_empty() && self.taken_over.is_empty()
+        self.lost.is_empty() && self.taken_over.is_empty() && self.homes.is_empty()
     }
 }
 

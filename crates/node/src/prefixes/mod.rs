@@ -98,8 +98,13 @@ impl Prefixes {
         let peers = Peers::new(links.clone());
         let key_index = KeyIndex::new(directory.clone(), peers.clone());
         let forwarding = Forwarding::new(directory.clone(), key_index.clone(), peers.clone());
-        let announcer =
-            Announcer::new(key_index.clone(), sessions.clone(), peers.clone(), forwarding.clone());
+        let announcer = Announcer::new(
+            directory.clone(),
+            key_index.clone(),
+            sessions.clone(),
+            peers.clone(),
+            forwarding.clone(),
+        );
         let disk_keys = DiskKeys::new(
             directory.clone(),
             store.clone(),

@@ -24,6 +24,7 @@ mod unwritten;
 mod upkeep;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::convert::identity;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -119,6 +120,12 @@ impl Sessions {
     /// What the copy here is to `session`, if there is one.
     pub(crate) fn role(&self, session: &SessionId) -> Option<Role> {
         self.holdings.with_copy(session, |copy| copy.role())
+    }
+
+    /// Whether the copy here has any of `nodes` among its holders.
+    pub(crate) fn lists_any_holder(&self, session: &SessionId, nodes: &BTreeSet<NodeId>) -> bool {
+        self.holdings.with_copy(session, |copy| copy.holders().iter().any(|it| nodes.contains(&it.node)))
+            == Some(true)
     }
 
     /// The size of the blocks that the copy here lists.

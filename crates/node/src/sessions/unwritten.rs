@@ -72,10 +72,7 @@ impl Sessions {
     /// `session` may just have become at home here, and been fetched. A former home on this host is not among its holders.
     pub(super) fn make_up_if_orphaned(self: &Rc<Self>, session: &SessionId) {
         let Some(former_homes) = self.holdings.gained.borrow_mut().remove(session) else { return };
-        let machine = self.directory.machine();
-        let is_gone =
-            |it: &NodeId| machine.topology().is_proved_dead(*it) || machine.topology().is_deposed(*it);
-        if former_homes.is_empty() || former_homes.iter().any(is_gone) {
+        if former_homes.is_empty() || former_homes.iter().any(|it| self.directory.seems_dead(*it)) {
             spawn_local(self.clone().make_up(session.clone()));
         }
     }

@@ -63,3 +63,27 @@ async fn a_fork_whose_home_is_killed_at_once_outlasts_its_parent_without_being_o
     eventually("it is read", async || Ok(cache.read(&child).await.is_ok_and(|it| numbers(&it) == [0, 1, 2])))
         .await
 }
+
+#[tokio::test]
+async fn the_keys_of_a_put_whose_host_is_killed_at_once_are_found_alone() -> Result<()> {
+    let cluster = start(ClusterOptions { memory_bytes: 64 << 20, ..with_disks(4) }).await?;
+    // By then the hosts have said all that they say after a start.
+    cluster.caches[0].put(blocks(1000..1016, 70_000)).await?;
+    each_is_found_alone(&cluster.caches[2], 1000..1016).await?;
+    for first in (0..96).step_by(16) {
+        cluster.caches[0].put(blocks(first..first + 16, 70_000)).await?;
+    }
+    written(&cluster, 0).await?;
+
+    cluster.kill(0).await?;
+    cluster.restart(0, false).await?;
+
+    cluster.wait_ready().await?;
+    for key in keys(0..96) {
+        let is_found = async || {
+            Ok(cluster.caches[2].prefix_len(std::slice::from_ref(&key)).await.is_ok_and(|it| it == 1))
+        };
+        eventually("it is found alone", is_found).await?;
+    }
+    Ok(())
+}
