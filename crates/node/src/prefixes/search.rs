@@ -37,6 +37,8 @@ const ROOM_WAIT: Duration = Duration::from_secs(4);
 const ROOM_RETRY: Duration = Duration::from_millis(100);
 /// How long it waits at its start for a reservation that needs the memory of views.
 const YIELD_WAIT: Duration = Duration::from_secs(2);
+/// It leaves this fraction of its time for the answer, if turns are waiting to be admitted.
+const EARLY_DIVISOR: u32 = 16;
 
 /// What lasts as long as the views of a search: the named sessions that some blocks are from, and its own record.
 type Guard = (Vec<InUse>, Option<Ticket>);
@@ -160,7 +162,10 @@ impl Prefixes {
             positions,
         };
         search.walk().await;
-        if !search.is_done() && timeout_at(deadline, Box::pin(search.look_elsewhere())).await.is_err() {
+        let is_overloaded = || self.store.memory().keeps_turns_waiting();
+        if !search.is_done()
+            && !ends_in_time(deadline, is_overloaded, Box::pin(search.look_elsewhere())).await
+        {
             search.walk().await;
         }
         search
@@ -297,4 +302,31 @@ pub(super) fn accepted(query: &Query, position: u32, chunk: &Chunk, blocks: Rang
             key == wanted.as_bytes() && has_version(block, position)
         })
         .count() as u32
+}
+
+/// Runs `work` until `deadline`, or a little less if the node `is_overloaded` then. Its answer would come too late.
+async fn ends_in_time(
+    deadline: Instant,
+    is_overloaded: impl FnOnce() -> bool,
+    mut work: impl Future<Output = ()> + Unpin,
+) -> bool {
+    let early = deadline - deadline.saturating_duration_since(Instant::now()) / EARLY_DIVISOR;
+    timeout_at(early, &mut work).await.is_ok() || !is_overloaded() && timeout_at(deadline, work).await.is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_overloaded_node_leaves_time_for_its_answer() {
+        for (is_overloaded, seconds) in [(true, 15), (false, 16)] {
+            let began = Instant::now();
+            let deadline = began + Duration::from_secs(16);
+
+            assert!(!ends_in_time(deadline, || is_overloaded, std::future::pending()).await);
+
+            assert_eq!(began.elapsed().as_secs(), seconds);
+        }
+    }
 }

@@ -73,7 +73,7 @@ impl Sessions {
         Box::pin(ticket.wait(eighths(5))).await;
         if ticket.time_out().is_err() {
             Box::pin(ticket.wait(eighths(7))).await;
-            if ticket.is_waiting() && ticket.is_held_by_views() {
+            if ticket.is_waiting() && ticket.is_held_by_engines() {
                 return None;
             }
             Box::pin(ticket.wait(deadline)).await;

@@ -124,8 +124,18 @@ impl Sessions {
         drop(report);
         drop(lock);
         self.settle_if_whole(&session);
-        self.holdings.store.disks().throttle(&listing, deadline).await;
+        self.throttle(&session, &listing, deadline).await;
         Ok(Ok(len))
+    }
+
+    /// Holds up the call that has added `chunks` to `session`, if the drives are far behind.
+    ///
+    /// A put keeps its share of memory meanwhile, so the waits of all that queue for it would add up.
+    pub(super) async fn throttle(&self, session: &SessionId, chunks: &[ChunkRef], deadline: Instant) {
+        let store = &self.holdings.store;
+        if session.as_chain().is_none() || !store.memory().keeps_puts_waiting() {
+            store.disks().throttle(chunks, deadline).await;
+        }
     }
 
     /// When an append first met the freeze of this move. Each call may end long before that is overdue.

@@ -14,7 +14,7 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
-use tensorkeel_protocol::state::{Branching, Command, Origin, Reply, SessionOp};
+use tensorkeel_protocol::state::{Branching, Command, Origin, Reply, SessionOp, Verdict};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
@@ -130,7 +130,9 @@ impl Sessions {
             None => Command::Session(chain.clone(), op.clone()),
         };
         let reply = self.commit_as(lock, command, op, new.to_vec(), None, deadline).await?.0;
-        self.holdings.store.disks().throttle(&listing, deadline).await;
+        if reply.verdict == Verdict::Applied {
+            self.throttle(chain, &listing, deadline).await;
+        }
         Ok(reply)
     }
 

@@ -28,6 +28,8 @@ const MAX_LAG: Duration = Duration::from_secs(20);
 const LAG: Duration = Duration::from_secs(5);
 /// The limit is one part in this many of a node's memory.
 const LIMIT_DIVISOR: u64 = 4;
+/// While memory is short, no further chunk is begun once this fraction of the limit is being written.
+const PINNED_DIVISOR: u64 = 2;
 /// Drives count as idle while no more than this fraction of the limit is queued.
 const IDLE_DIVISOR: u64 = 4;
 /// In the long run, what continues nothing on busy drives may add this fraction to their writes.
@@ -49,6 +51,8 @@ pub struct WriteQueue<B> {
     debt_bytes: u64,
     /// Nothing lingers until it has been empty.
     is_hurried: bool,
+    /// Turns wait for the memory that batches pin.
+    is_memory_short: bool,
 }
 
 /// A chunk to write.
@@ -75,6 +79,7 @@ impl<B> WriteQueue<B> {
             limit_bytes,
             debt_bytes: 0,
             is_hurried: false,
+            is_memory_short: false,
         }
     }
 
@@ -150,9 +155,26 @@ impl<B> WriteQueue<B> {
         }
     }
 
+    /// While turns wait for memory, batches pin little of it. Busy drives would keep most of a small one pinned for long.
+    pub fn set_memory_short(&mut self, is_short: bool) {
+        self.is_memory_short = is_short;
+    }
+
+    /// The size of the chunks that are being written.
+    pub fn taken_bytes(&self) -> u64 {
+        self.taken_bytes
+    }
+
+    /// A batch takes no further chunk once it has this much.
+    fn room_bytes(&self) -> u64 {
+        let most = if self.is_memory_short { (self.limit_bytes / PINNED_DIVISOR).max(1) } else { u64::MAX };
+        MAX_BATCH_BYTES.min(most.saturating_sub(self.taken_bytes))
+    }
+
     /// When the next batch is due, unless that depends on something other than time.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let &(since, _) = self.waiting.front().filter(|_| self.batches < MAX_BATCHES)?;
+        let &(since, _) =
+            self.waiting.front().filter(|_| self.batches < MAX_BATCHES && self.room_bytes() > 0)?;
         let is_enough = self.waiting_bytes >= MIN_BATCH_BYTES || self.waiting.len() >= MAX_BATCH_CHUNKS;
         Some(if is_enough || self.is_hurried { since } else { since + LINGER })
     }
@@ -161,7 +183,7 @@ impl<B> WriteQueue<B> {
     pub fn take(&mut self, now: Time, is_flushing: bool) -> Option<Vec<Queued<B>>> {
         self.poll_timeout().filter(|due| is_flushing || *due <= now)?;
         let (stripe, mut batch, mut bytes) = (self.waiting.front()?.1.chunk.stripe, Vec::new(), 0);
-        while bytes < MAX_BATCH_BYTES
+        while bytes < self.room_bytes()
             && batch.len() < MAX_BATCH_CHUNKS
             && let Some((_, queued)) = self.waiting.pop_front_if(|(_, it)| it.chunk.stripe == stripe)
         {

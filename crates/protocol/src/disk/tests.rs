@@ -385,6 +385,23 @@ mod writers {
     }
 
     #[test]
+    fn batches_pin_only_an_eighth_of_a_memory_that_is_short() {
+        let mut queue = WriteQueue::new(40 << 20);
+        (0..20).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));
+        let take = |queue: &mut WriteQueue<()>| {
+            Vec::from_iter(std::iter::from_fn(|| queue.take(at(0.0), false)).map(|batch| batch.len()))
+        };
+
+        queue.set_memory_short(true);
+        assert_eq!((take(&mut queue), queue.poll_timeout()), (vec![4, 1], None));
+        queue.done(1 << 20);
+        assert_eq!(take(&mut queue), [1]);
+
+        queue.set_memory_short(false);
+        assert_eq!(take(&mut queue), [4, 4]);
+    }
+
+    #[test]
     fn beyond_a_quarter_of_memory_large_appends_wait_in_proportion_and_small_ones_do_not() {
         let mut queue = WriteQueue::new(40 << 20);
         (0..10).for_each(|n| queue.push(at(0.0), chunk(n, MIB), reference("s", 1, n), ()));

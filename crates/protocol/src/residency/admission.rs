@@ -35,6 +35,8 @@ const LAPSE: Duration = Duration::from_secs(1);
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
 /// An engine that has held a view for this long is not expected to release it soon.
 const USUAL_HOLD: Duration = Duration::from_secs(2);
+/// A put that has waited for this long has been slowed as much as drives that are behind would slow it.
+const PUT_DELAY: Duration = Duration::from_secs(1);
 
 /// Puts rank above every session, and so in the order of their arrival.
 const PUT_RANK: Reverse<u64> = Reverse(u64::MAX);
@@ -46,6 +48,8 @@ pub struct Admission {
     waiting: BTreeMap<TicketId, Waiting>,
     admitted: BTreeMap<TicketId, Admitted>,
     admitted_bytes: u64,
+    /// What writes to the drives pin.
+    writing_bytes: u64,
     /// The sizes of those that have lapsed, and may still be pinned.
     lapsed: BTreeMap<TicketId, u64>,
     /// All that was pinned when one of them last lapsed although memory was short. They may share blocks, so it bounds their sum.
@@ -97,6 +101,7 @@ impl Admission {
             waiting,
             admitted,
             admitted_bytes: 0,
+            writing_bytes: 0,
             lapsed: BTreeMap::new(),
             pinned_bytes: 0,
             views: BTreeMap::new(),
@@ -176,6 +181,22 @@ impl Admission {
     /// that replace it need the same memory.
     pub fn is_held_by_views(&self) -> bool {
         self.admitted_bytes - self.fetching_bytes() > self.capacity_bytes / FETCHING_DIVISOR
+    }
+
+    /// The same for only what engines have in their hands. In overload, puts and the smallest fetches take seconds too.
+    pub fn is_held_by_engines(&self) -> bool {
+        let handed = self.admitted.iter().filter(|(_, it)| it.fetched.is_some());
+        handed.map(|(_, it)| it.demand.bytes).sum::<u64>() > self.capacity_bytes / FETCHING_DIVISOR
+    }
+
+    /// Whether a put has been waiting for so long that those ahead of it should not linger.
+    pub fn keeps_puts_waiting(&self, now: Time) -> bool {
+        self.waiting.first_key_value().is_some_and(|(id, it)| id.is_put() && now.since(it.since) >= PUT_DELAY)
+    }
+
+    /// Chunks of this size are pinned while they are written, which leaves less for fetches.
+    pub fn set_writing_bytes(&mut self, bytes: u64) {
+        (self.writing_bytes, self.polled) = (bytes, None);
     }
 
     /// How much it stands for, until it lapses or leaves.
@@ -307,14 +328,14 @@ impl Admission {
         let kept_bytes = self.pinned_bytes.min(self.lapsed.values().sum());
         let fits = |this: &Self, id, demand: Demand| {
             let is_bound = this.is_fetching(&demand) && !this.admitted.is_empty();
-            this.fits(this.admitted_bytes + if is_bound { kept_bytes } else { 0 }, id, demand.bytes)
+            this.fits(this.admitted_bytes + if is_bound { kept_bytes } else { 0 }, id, demand)
         };
         let mut all_fit = true;
         for (id, Waiting { demand: demand @ Demand { bytes, .. }, is_overdue, .. }) in others {
             if fits(self, id, demand) {
                 self.promote(id);
                 fetching_bytes += if self.is_fetching(&demand) { bytes } else { 0 };
-            } else if !is_overdue && self.fits(self.admitted_bytes - fetching_bytes, id, bytes) {
+            } else if !is_overdue && self.fits(self.admitted_bytes - fetching_bytes, id, demand) {
                 // It waits for a fetch to end, which is too long to hold up smaller turns.
                 all_fit = false;
             } else {
@@ -338,8 +359,10 @@ impl Admission {
         fetching.map(|it| it.demand.bytes).sum()
     }
 
-    fn fits(&self, taken_bytes: u64, TicketId(Reverse(session_bytes), _): TicketId, bytes: u64) -> bool {
-        let others_bytes = taken_bytes.saturating_sub(session_bytes.saturating_sub(bytes));
+    fn fits(&self, taken_bytes: u64, TicketId(Reverse(session_bytes), _): TicketId, demand: Demand) -> bool {
+        let others_bytes = taken_bytes.saturating_sub(session_bytes.saturating_sub(demand.bytes));
+        // A turn that has all of its blocks here may be of the very ones that are being written.
+        let bytes = demand.bytes + if demand.absent_bytes > 0 { self.writing_bytes } else { 0 };
         let headroom = self.capacity_bytes / HEADROOM_DIVISOR;
         others_bytes <= headroom || taken_bytes + bytes + headroom <= self.capacity_bytes
     }
@@ -492,6 +515,47 @@ mod tests {
         admission.poll(START + LONGEST_HOLD);
 
         assert_eq!(puts.map(|id| admission.is_waiting(id)), [false, false, true]);
+    }
+
+    #[test]
+    fn puts_count_as_kept_waiting_only_while_the_first_has_waited_for_long() {
+        let mut admission = Admission::new(80);
+        let [_, turn] = [50, 50].map(|bytes| enter(&mut admission, local(bytes)));
+        assert!(admission.is_waiting(turn) && !admission.keeps_puts_waiting(START + PUT_DELAY));
+
+        let [first, _] = [15, 15].map(|bytes| admission.enter_put(START, bytes).unwrap());
+        admission.enter_put(START + PUT_DELAY, 15);
+
+        assert_eq!([START, START + PUT_DELAY].map(|now| admission.keeps_puts_waiting(now)), [false, true]);
+        admission.leave(START + PUT_DELAY, first);
+        admission.poll(START + PUT_DELAY);
+        assert!(!admission.keeps_puts_waiting(START + PUT_DELAY));
+    }
+
+    #[test]
+    fn writes_keep_out_a_turn_that_fetches_unless_it_is_alone() {
+        let mut admission = Admission::new(80);
+        admission.set_writing_bytes(40);
+
+        let nearly_local = |bytes| Demand { bytes, absent_bytes: 1 };
+        let ids = [nearly_local(45), local(10), nearly_local(10)].map(|it| enter(&mut admission, it));
+        assert_eq!(ids.map(|id| admission.is_waiting(id)), [false, false, true]);
+
+        admission.set_writing_bytes(0);
+        admission.poll(START);
+        assert!(!admission.has_waiters());
+    }
+
+    #[test]
+    fn engines_do_not_hold_the_memory_of_puts_and_small_fetches_that_are_under_way() {
+        let mut admission = Admission::new(80);
+        let turn = enter(&mut admission, Demand { bytes: 45, absent_bytes: 1 });
+        admission.enter_put(START, 20);
+        assert!(!admission.is_held_by_engines());
+
+        admission.fetched(START, turn);
+
+        assert!(admission.is_held_by_engines());
     }
 
     #[test]

@@ -229,10 +229,15 @@ impl Writer {
 
     async fn run(self: Rc<Self>) {
         loop {
+            self.queue
+                .borrow_mut()
+                .set_memory_short(!self.is_flushing() && self.memory.keeps_turns_waiting());
             while let Some(batch) = { self.queue.borrow_mut().take(self.clock.now(), self.is_flushing.get()) }
             {
                 spawn_local(self.clone().write(batch));
             }
+            let taken_bytes = self.queue.borrow().taken_bytes();
+            self.memory.set_writing_bytes(taken_bytes);
             let due = self.queue.borrow().poll_timeout();
             match due {
                 Some(due) => drop(timeout_at(self.clock.instant(due), self.changed.notified()).await),

@@ -50,6 +50,21 @@ impl Memory {
         Ok(Some(ticket))
     }
 
+    /// See [`Admission::keeps_puts_waiting`].
+    pub(crate) fn keeps_puts_waiting(&self) -> bool {
+        self.residency.borrow().admission.keeps_puts_waiting(self.clock.now())
+    }
+
+    /// See [`Admission::has_waiters`].
+    pub(crate) fn keeps_turns_waiting(&self) -> bool {
+        self.residency.borrow().admission.has_waiters()
+    }
+
+    /// See [`Admission::set_writing_bytes`].
+    pub(crate) fn set_writing_bytes(&self, bytes: u64) {
+        self.change_admission(|it, _| it.set_writing_bytes(bytes));
+    }
+
     fn change_admission<T>(&self, change: impl FnOnce(&mut Admission, Time) -> T) -> T {
         let (mut residency, now) = (self.residency.borrow_mut(), self.clock.now());
         let admission = residency.admission_at(now);
@@ -73,6 +88,11 @@ impl Ticket {
     /// See [`Admission::is_held_by_views`].
     pub(crate) fn is_held_by_views(&self) -> bool {
         self.memory.residency.borrow().admission.is_held_by_views()
+    }
+
+    /// See [`Admission::is_held_by_engines`].
+    pub(crate) fn is_held_by_engines(&self) -> bool {
+        self.memory.residency.borrow().admission.is_held_by_engines()
     }
 
     /// Waits to be let in, but no longer than `until`.
