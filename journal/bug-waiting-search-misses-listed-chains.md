@@ -7,6 +7,7 @@
 **Cause.** Listing a chain makes an empty copy, which is cleared away after a second. A search listed each chain only once.
 
 **Fix.** Just before it uses a chain whose copy has gone since, it lists that again.
+An independent tester of the fix found that it missed copies which went while another chain was still being listed. Each is now noted as soon as its own listing ends.
 
 **Test.** `a_stream_by_keys_that_has_waited_for_memory_still_has_the_chains_that_it_had_listed`.
 

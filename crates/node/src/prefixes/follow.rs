@@ -79,18 +79,18 @@ impl Search<'_> {
         let unlisted = leads.iter().filter(|(head, _)| self.followed.listed.insert(*head));
         let unlisted = Vec::from_iter(unlisted.map(|(head, _)| chain(*head)));
         let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
-        let list = async |chain| {
+        let list = async |chain: &SessionId| {
             // If the shard does not answer, an earlier copy here may still do.
             if answers(chain) {
                 drop(self.prefixes.sessions.list(chain, deadline).await);
             }
-            self.prefixes.relink(chain).await
+            // At once, since it may be cleared away while another chain is being listed.
+            let copied = chain.as_chain().filter(|_| self.prefixes.sessions.lists(chain, |_| true));
+            self.prefixes.relink(chain).await;
+            copied
         };
-        join_all(unlisted.iter().map(list)).await;
-        let has_copy = |chain: &SessionId| self.prefixes.sessions.lists(chain, |_| true);
-        self.followed
-            .copied
-            .extend(unlisted.iter().filter(|it| has_copy(it)).filter_map(SessionId::as_chain));
+        let copied = join_all(unlisted.iter().map(list)).await;
+        self.followed.copied.extend(copied.into_iter().flatten());
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
