@@ -142,6 +142,30 @@ async fn a_turn_that_fell_back_looks_beyond_a_backup_that_has_not_heard_of_a_mov
 }
 
 #[tokio::test]
+async fn a_search_that_waits_for_one_chain_s_shard_still_finds_the_chain_before_it() -> Result<()> {
+    let cluster = Fixture::without_spares(options(HOSTS)).await?;
+    let (shards, namespace, victim) = (groups(&cluster).await?, Namespace::new(NAMESPACE)?, HOSTS - 1);
+    let group_of = |number: u32| {
+        let slot = KeyId::of(&namespace, &number.to_le_bytes()).slot();
+        &shards.iter().find(|(config, _)| config.covers(slot)).expect("every slot has a shard").1
+    };
+    // The key at 40 is looked up at once, and leads to the second chain.
+    let fits = |&first: &u32| {
+        group_of(first + 32)[0] == victim && [0, 40].iter().all(|at| !group_of(first + at).contains(&victim))
+    };
+    let first = (0..9000).find(fits).context("no key fits")?;
+    let all = keys(&Vec::from_iter(first..first + 64));
+    cluster.caches[0].put(blocks(first..first + 32, 64)).await?;
+    cluster.caches[2].put_after(Some(all[31].clone()), blocks(first + 32..first + 64, 64)).await?;
+    eventually("it is hinted", async || Ok(cluster.caches[3].prefix_len(&all[40..]).await? == 24)).await?;
+    cluster.metadata().pause(Members::All)?;
+    cluster.pause(victim)?;
+
+    assert!(cluster.caches[1].resolve(&all).await?.len() >= 32);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_turn_that_fell_back_finds_its_blocks_however_many_holders_have_nothing() -> Result<()> {
     let mut shape = options(13);
     (shape.memory_bytes, shape.link_bytes_per_s) = (16 << 20, Some(100_000_000));
