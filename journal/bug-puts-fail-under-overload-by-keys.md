@@ -12,22 +12,44 @@ A reservation [waits for turns in flight](bug-put-starves-behind-local-hits.md).
 
 **Test.** `a_turn_that_is_overdue_goes_before_larger_ones`. Only the script shows the rest.
 
-**What remains.** After about a minute, half of the resolves miss before their timeout, probably because the drives are full. The puts of what was missed then take seconds, and others wait for their quarter of memory until they get `Full`.
-The script now runs for two minutes.
-`workday --load 2 --by-keys` keeps its row. At an eighth of its size, unoptimised and at a load average of 260, one pair of runs side by side failed 11,437 turns before and 5,798 after. It was not run on a quiet machine.
-
 **Tried.** Overdue searches kept to the half of memory that fetches share. That refused resolves from the eighteenth second on.
 
-**Traced since.** A throwaway patch timed each step of a put, and logged what was pinned at each refusal. It showed four causes, one behind the other:
-
-| cause | tried |
-|---|---|
-| A put that stores missed blocks again waits 1 s for the drives after a `Create` that was refused, and so wrote nothing | Wait only if it was applied |
-| It waits 1 s more after its append. It holds its share of the quarter all the while, so 15 puts queued behind it | No such wait once a put has queued for 1 s |
-| Up to four batches of 4 MiB are pinned while they are written, and admission does not count them. That was 10 to 13 of the 24 MiB, for over 4 s | No new batch while an eighth of memory is being written |
-| `is_held_by_views` takes puts and nearly local fetches for views, so a search gets `Full` instead of its prefix | Count only turns whose fetch has ended |
-
-With the first two changes the script failed in 5 of 5 runs, and with three in 3 of 3, though no longer in a put. With all four it passed twice, and failed one put in the last seconds of a third run.
-None was kept. Together they do not close the bug, and they change the pace of writes and what is shed, which was not measured.
-
 **Cost.** A search can spend its whole timeout in the queue. A search for a prompt that is mostly new takes a ticket for up to all of it.
+
+## After the first minute
+
+Many resolves then missed, and the puts of what they had missed queued for their quarter of memory until they got `Full`. A throwaway patch timed each step of a put, and logged what was pinned at each refusal.
+
+| cause | fix |
+|---|---|
+| A put that stored missed blocks again waited 1 s for the drives after a `Create` that was refused, and so had written nothing | It waits only if that was applied |
+| It waited 1 s more after its append, and held its share all the while. Those waits were four fifths of the time of slow puts | No such wait once a put has queued for 1 s |
+| Batches are pinned while they are written. That was up to 17 of the 24 MiB, and one took 35 s | While turns wait, no further chunk is begun once an eighth of memory is being written |
+| Admission did not count those pins, so the turns that it let in waited for each other's memory | It counts them against turns that fetch |
+| Puts and nearly local fetches were taken for views, so a search got `Full` instead of its prefix | Only what engines have in their hands counts |
+| A search that used all of its time left 50 ms for its answer. An overloaded node took longer, and the caller got `Unavailable` | While turns wait, it ends a sixteenth early |
+
+**Tests.** `puts_count_as_kept_waiting_only_while_the_first_has_waited_for_long`, `batches_pin_only_an_eighth_of_a_memory_that_is_short`, `writes_keep_out_a_turn_that_fetches_unless_it_is_alone`,
+`engines_do_not_hold_the_memory_of_puts_and_small_fetches_that_are_under_way` and `only_an_overloaded_node_leaves_time_for_its_answer`. Only the script shows the first cause, and that the node uses these rules.
+
+With 96 conversations the script, or a copy that counts failures, failed in 3 of 3 runs before, and in none of 5 after.
+
+**Cost.** Queued puts are slowed less by drives that are behind. On a node of under about 256 MiB whose turns are waiting, fewer chunks are written at once, and those that stay in the queue can be evicted as any there can.
+A search on a node whose turns are waiting misses what would have come in the last sixteenth of its timeout.
+
+## What remains
+
+A put holds its share through several round trips to the directory. On starved processors each takes up to seconds, and puts then come faster than a quarter of memory sees them through.
+At load averages of up to 536 on 32 cores, the outside check's profile `overload` still had 34 failed calls in 5,361. At about 140 it had none in 7,929. The script now has 240 conversations, and still fails. A draft of this fix failed 4 of 3,855 such turns.
+
+**Tried.** Half of memory for puts once one has queued for 1 s. With 240 conversations no put failed then, but 4 resolves did, and `workday` missed more and failed as many turns.
+
+These runs of `workday --load 2 --by-keys` shared 32 cores with other work, each to a different degree. So they show neither a gain nor a loss.
+
+| size | build | highest load average | failed turns of 29,629 | missed |
+|---|---|---|---|---|
+| full, but with drives of 768 MiB | before | 488 | 11,869 | 51% |
+| `--shrink 4` | before | 194 | 0 | 3.2% |
+| | after | 202 | 0 | 2.8% |
+| `--shrink 8` | before, two runs | 378, 366 | 9,271, 269 | 21%, 12% |
+| | after | 249 | 410 | 13% |

@@ -1,6 +1,7 @@
 """`harbor --by-keys` has stopped in its set-up with "no answer from shard", in one of two runs.
 
-docs/semantics.md: a shard stops answering only when hosts fail. Here none does. The cause is not known.
+docs/semantics.md: a shard stops answering only when hosts fail. Here none does, but starved owners lose
+their leases.
 
 It needs a quiet machine with 32 cores and 64 GiB, and makes up to three runs.
 """

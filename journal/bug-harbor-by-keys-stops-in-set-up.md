@@ -1,0 +1,23 @@
+# The set-up of `harbor --by-keys` stops without a fault
+
+**Open.** It has been traced, and no fix has been tried.
+
+**How it showed.** In one of two runs on a quiet machine, the set-up ended with "no answer from shard".
+
+**Found by.** The benchmarks.
+
+**Cause.** The whole set-up, with 400 hosts and 90,000 requests, was run on 6 cores of a busy machine. Starved owners missed their leases of 300 ms all the time.
+A deposed owner's shards go to its backups, which are its neighbours on the ring. Those then have more to do and are deposed in turn, so shards gather and roll along the ring.
+In the last minute one host had 30 shards where 4 is its share, and 56 hosts had none. The shard that failed the request had had seven owners. No shard was lost.
+
+| lease | highest load average | tokens issued after the first | outcome |
+|---|---|---|---|
+| 300 ms | 464 | 6,022, beside 843 decisions of the policy | "no answer from shard" after six minutes |
+| 300 ms | 536 | 5,225 | not done after six minutes, and ended for want of disk |
+| 3 s | 188 | 7 | done in three minutes. The first 3,000 turns then missed nothing |
+
+The run on the quiet machine left no logs, so it is not known to have had the same cause.
+
+**What might fix it.** A lease that grows while deposed owners turn out to be alive. That would change how soon every failover begins. Until then, give `--lease` more where processors are short.
+
+**Test.** `known_issues` has `harbor-by-keys-stops-in-set-up`.
