@@ -13,7 +13,7 @@ async fn is_written_all_the_same(is_moved_first: bool, home: usize) -> Result<()
     let cluster = start(with_disks(4)).await?;
     cluster.caches[0].open("agent").await?.append(blocks(0..1, 4096)).await?;
     match is_moved_first {
-        true => _ = cluster.caches[0].move_to("agent", "host-1").await?,
+        true => cluster.caches[0].move_to("agent", "host-1").await?,
         false => _ = read(&cluster, 1, "agent").await?,
     }
     cluster.kill(0).await?;
