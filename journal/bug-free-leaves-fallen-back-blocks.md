@@ -20,7 +20,7 @@ A free is `Unconfirmed` while the shard of one of its chains is down, and a put 
 
 **Still open**, as `free-misses-put-blocks-under-faults`:
 
-- A host that holds such a chain serves it from memory until it hears of the free. Confirming each hit, as for sessions, would fail the very turns that have fallen back.
+- A host that is cut off and holds such a chain serves it from memory until it hears of the free. [Others are waited for](bug-dropped-blocks-are-served.md). Confirming each hit, as for sessions, would fail the very turns that have fallen back.
 - A link is missing if the putting node died before the shard was back, if the put was unconfirmed and not repeated, or if the session's shard was lost. It is late for a free on another host in the moment after the shard's return.
   The chain cannot ask whether its session exists instead, since a session that was lost with its shard is absent too, and its next turn wants those blocks.
 - A put that replaces the evicted blocks of somebody else's chain lands in that chain.

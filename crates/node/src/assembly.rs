@@ -119,7 +119,7 @@ async fn serve(
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let opening = store.clone();
     spawn_local(checkpoints.clone().reserve(move || opening.disks().is_open()));
-    let sessions = Sessions::start(me, clock, directory.clone(), store.clone());
+    let sessions = Sessions::start(me, clock, directory.clone(), store.clone(), links.clone());
     let moves = Moves::start(sessions.clone(), links.clone());
     let spares = Spares::start(&config, sessions.clone(), links.clone());
     let prefixes =

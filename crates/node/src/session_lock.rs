@@ -45,6 +45,11 @@ impl SessionLocks {
         self.0.borrow().contains_key(session)
     }
 
+    /// The sessions that have a request under way.
+    pub(crate) fn busy(&self) -> Vec<SessionId> {
+        self.0.borrow().keys().cloned().collect()
+    }
+
     fn guard(&self, session: &SessionId) -> SessionLock {
         SessionLock { locks: self.clone(), session: session.clone() }
     }

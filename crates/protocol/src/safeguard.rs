@@ -1,6 +1,6 @@
-//! The rules that the promises rest on, each with a switch that exists only in the simulator's tests.
+//! The rules that the promises rest on, each with a switch that exists only in tests.
 //!
-//! Those tests turn one off at a time, and require that a checker notices. The switches come with the feature
+//! The simulator's turn one off at a time, and require that a checker notices. The switches come with the feature
 //! `safeguard-switches`, which only a dev-dependency enables. Without it [`Safeguard::is_on`] is the constant
 //! `true`, and the other branches are not in the binary.
 
@@ -112,9 +112,9 @@ thread_local! {
 
 #[cfg(feature = "safeguard-switches")]
 impl Safeguard {
-    /// Whether it applies.
+    /// Whether it applies. A test of real nodes turns one off as it does [those of weights](crate::saving::Safeguard::VARIABLE).
     pub fn is_on(self) -> bool {
-        OFF.get() != Some(self)
+        OFF.get() != Some(self) && !crate::saving::Safeguard::is_named(self)
     }
 
     /// Runs `test` with this safeguard turned off on this thread.

@@ -13,7 +13,7 @@ use foldhash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Attachment;
-use tensorkeel_core::{ChunkId, Error, KeyId, Namespace, Result, SessionId};
+use tensorkeel_core::{ChunkId, Error, KeyId, Namespace, Result, SessionId, Stamp};
 use tensorkeel_protocol::copies::SessionCopy;
 use tensorkeel_protocol::state::{Command, Link, LinkOp, SessionOp, Verdict};
 use tokio::sync::Notify;
@@ -103,7 +103,9 @@ impl Sessions {
         let frees = stream::iter(&linked)
             .map(|(namespace, link)| self.free_chain(session, namespace, *link, deadline));
         let outcomes: Vec<_> = Box::pin(frees.buffer_unordered(AT_ONCE).collect()).await;
-        outcomes.into_iter().collect::<Result<()>>().map_err(|error| {
+        let gone = Vec::from_iter(outcomes.iter().flatten().flatten().cloned());
+        Box::pin(self.farewells.bid(&gone, deadline)).await;
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map_err(|error| {
             Error::Unconfirmed(format!(
                 "{session} is freed, but some blocks that were put for it may be left: {error}"
             ))
@@ -153,23 +155,27 @@ impl Sessions {
         // A free that came before the link has not seen it.
         if *was_opened {
             match self.peek_record(session, deadline).await {
-                Err(Error::Miss(_)) => self.free_chain(session, namespace, *link, deadline).await?,
+                Err(Error::Miss(_)) => drop(self.free_chain(session, namespace, *link, deadline).await?),
                 record => drop(record?),
             }
         }
         Ok(())
     }
 
+    /// Gives the chain and the incarnation up to which it is gone, unless it stays.
     async fn free_chain(
         &self,
         session: &SessionId,
         namespace: &Namespace,
         link: Link,
         deadline: Instant,
-    ) -> Result<()> {
-        let lock = self.lock(&SessionId::chain(namespace, link.chain), deadline).await?;
+    ) -> Result<Option<(SessionId, Stamp)>> {
+        let chain = SessionId::chain(namespace, link.chain);
+        let lock = self.lock(&chain, deadline).await?;
         let op = SessionOp::FreeAttached(session.hash_key(), link.epoch);
-        self.commit(lock, op, Vec::new(), deadline).await.map(drop)
+        let (reply, _) = self.commit(lock, op, Vec::new(), deadline).await?;
+        let is_gone = matches!(reply.verdict, Verdict::Applied | Verdict::Missing);
+        Ok(is_gone.then_some((chain, link.epoch.min(reply.as_of))))
     }
 }
 

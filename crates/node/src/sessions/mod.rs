@@ -11,6 +11,7 @@ mod census;
 mod chains;
 mod comparing;
 mod cuts;
+mod farewells;
 mod fork;
 mod holdings;
 mod inspection;
@@ -35,6 +36,7 @@ pub(crate) use admission::Fetching;
 use attachments::OwedLinks;
 pub(crate) use by_key::{LocalCopy, Part};
 pub(crate) use chains::{Lineage, Unlinked};
+use farewells::Farewells;
 use foldhash::HashMap;
 pub(crate) use holdings::InUse;
 use holdings::{Holdings, resident};
@@ -48,6 +50,7 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
 use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, Verdict};
+use tensorkeel_transport::Links;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use upkeep::Doubts;
@@ -68,6 +71,7 @@ pub(crate) struct Sessions {
     holdings: Rc<Holdings>,
     doubts: Doubts,
     owed_links: OwedLinks,
+    farewells: Rc<Farewells>,
     /// For sessions that are at home here, the last move that held an append off, and since when.
     freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
@@ -84,7 +88,13 @@ pub(crate) struct Counts {
 }
 
 impl Sessions {
-    pub(crate) fn start(me: NodeId, clock: Clock, directory: Rc<Directory>, store: Rc<Store>) -> Rc<Self> {
+    pub(crate) fn start(
+        me: NodeId,
+        clock: Clock,
+        directory: Rc<Directory>,
+        store: Rc<Store>,
+        links: Rc<Links>,
+    ) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
         let listed = holdings.clone();
         holdings.store.memory().list_with(move |session, show| {
@@ -92,7 +102,9 @@ impl Sessions {
                 .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
         let (doubts, owed_links, freezes) = Default::default();
-        let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, freezes });
+        let farewells = Farewells::new(links, directory.clone());
+        let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, farewells, freezes });
+        this.hear_farewells();
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().recheck());

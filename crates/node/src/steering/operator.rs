@@ -94,12 +94,12 @@ impl Operator {
                 self.rules.change(set).await.map(|_| OperatorResponse::Done)
             }
             OperatorRequest::PrepareDrop(namespace) => {
-                let listed: Rc<Listed> = Rc::new(self.list(Some(&namespace), deadline).await?);
-                engine.pin(listed, 0).map(OperatorResponse::Prepared)
+                let listed = self.list(Some(&namespace), deadline).await?;
+                engine.pin(Rc::new((namespace, listed)), 0).map(OperatorResponse::Prepared)
             }
             OperatorRequest::Drop(pin) => {
-                let listed: Rc<Listed> = engine.pinned(pin)?;
-                self.drop(&listed, deadline).await.map(OperatorResponse::Freed)
+                let prepared: Rc<(Namespace, Listed)> = engine.pinned(pin)?;
+                self.drop(&prepared.0, &prepared.1, deadline).await.map(OperatorResponse::Freed)
             }
             OperatorRequest::Drain(name, draining) => {
                 match self.catalog.set_draining(&name, draining).await {
@@ -355,11 +355,8 @@ impl Operator {
         totals.into_values().collect()
     }
 
-    /// Frees chains too. A node that does not hear of that serves its blocks by key until it does.
-    async fn drop(&self, listed: &Listed, deadline: Instant) -> Result<u64> {
-        let Some((SessionInfo { session: SessionId { namespace, .. }, .. }, _)) = listed.first() else {
-            return Ok(0);
-        };
+    /// Frees chains too. A node that is cut off serves their blocks by key until it is back.
+    async fn drop(&self, namespace: &Namespace, listed: &Listed, deadline: Instant) -> Result<u64> {
         let partly = |error| Error::Unconfirmed(format!("{namespace} is partly dropped: {error}"));
         let mut due =
             Vec::from_iter(listed.iter().map(|(info, incarnation)| (info.session.clone(), *incarnation)));
@@ -370,6 +367,8 @@ impl Operator {
             frees.buffer_unordered(AT_ONCE).try_collect::<()>().await.map_err(partly)?;
             due = self.heirs(namespace, &due, deadline).await.map_err(partly)?;
         }
+        // Also if nothing was listed: this may repeat a drop that got no further than its frees.
+        self.sessions.recheck_everywhere(namespace, deadline).await.map_err(partly)?;
         Ok(listed.iter().filter(|(info, _)| is_named(info)).count() as u64)
     }
 

@@ -43,9 +43,13 @@ impl Safeguard {
 
     /// Whether the rule is kept.
     pub fn is_on(self) -> bool {
+        !Self::is_named(self)
+    }
+
+    pub(crate) fn is_named(safeguard: impl std::fmt::Debug) -> bool {
         static OFF: std::sync::OnceLock<Option<String>> = std::sync::OnceLock::new();
         OFF.get_or_init(|| std::env::var(Self::VARIABLE).ok())
             .as_ref()
-            .is_none_or(|off| *off != format!("{self:?}"))
+            .is_some_and(|off| *off == format!("{safeguard:?}"))
     }
 }

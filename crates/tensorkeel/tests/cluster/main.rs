@@ -14,6 +14,7 @@ mod explain;
 mod failover;
 mod fallback;
 mod false_versions;
+mod farewells;
 mod fixture;
 mod floods;
 mod forwarding;

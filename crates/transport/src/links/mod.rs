@@ -118,6 +118,8 @@ pub enum Channel {
     Possession,
     /// For which sessions a holder keeps some chunks on disk.
     Referrers,
+    /// Chains that a drop or a free has removed.
+    Farewells,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.
