@@ -93,6 +93,9 @@ impl PlacementGroupLock {
         };
         let path = self.disk.path(self.placement_group, &blob);
         let mut found = if Safeguard::VerifyBeforeReceipt.is_on() { is_intact(&path) } else { path.exists() };
+        if !found {
+            self.disk.report_other_names(self.placement_group, blob);
+        }
         for other in
             self.disk.placement_groups_with(&blob).into_iter().filter(|&other| other != self.placement_group)
         {

@@ -11,7 +11,7 @@ mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -69,6 +69,8 @@ struct Entry {
     /// Somebody has its [`PlacementGroupLock`].
     taken: bool,
     blobs: BTreeSet<Blob>,
+    /// Those whose files have been found damaged under another placement group's name, and not intact since.
+    shares_damage: BTreeSet<Blob>,
     last_used: Option<Instant>,
     /// Its files were given up and could not be deleted, and none has been taken on since.
     is_left_over: bool,
@@ -139,7 +141,7 @@ impl Disk {
         for placement_group in self.placement_groups_with(&blob) {
             match RawBlob::open(&self.calls, &self.path(placement_group, &blob), blob) {
                 Ok(raw) => return Ok(BlobFile { disk: self.clone(), placement_group, raw }),
-                Err(error) => failure = self.report_damage(placement_group, error),
+                Err(error) => failure = self.report_damage(placement_group, blob, error),
             }
         }
         Err(failure)
@@ -265,12 +267,29 @@ impl Disk {
         self.index.lock().blobs.get(blob).cloned().unwrap_or_default()
     }
 
-    fn report_damage(&self, placement_group: PlacementGroupId, error: io::Error) -> io::Error {
+    /// Blocks.
+    fn report_damage(&self, placement_group: PlacementGroupId, blob: Blob, error: io::Error) -> io::Error {
+        self.report_other_names(placement_group, blob);
         if self.index.lock().damaged.insert(placement_group) {
             tracing::warn!(dir = %self.dir(placement_group).display(), %error, "saved weights are damaged");
         }
         self.changed.notify_one();
         error
+    }
+
+    /// Mending gives a new file to one name. So the others must be checked too, but only once. Blocks.
+    fn report_other_names(&self, placement_group: PlacementGroupId, blob: Blob) {
+        let inode = |it| Some(self.calls.make(|| fs::metadata(self.path(it, &blob))).ok()?.ino());
+        let mut others = self.placement_groups_with(&blob);
+        others.retain(|other| *other != placement_group);
+        let Some(damaged) = others.first().and_then(|_| inode(placement_group)) else { return };
+        for other in others.into_iter().filter(|&other| inode(other) == Some(damaged)) {
+            let mut index = self.index.lock();
+            if index.placement_groups.get_mut(&other).is_some_and(|it| it.shares_damage.insert(blob)) {
+                index.damaged.insert(other);
+                self.changed.notify_one();
+            }
+        }
     }
 
     fn dir(&self, placement_group: PlacementGroupId) -> PathBuf {
@@ -286,6 +305,7 @@ impl Index {
     fn add(&mut self, placement_group: PlacementGroupId, blob: Blob) {
         let entry = self.placement_groups.entry(placement_group).or_default();
         entry.is_left_over = false;
+        entry.shares_damage.remove(&blob);
         if entry.blobs.insert(blob) {
             self.blobs.entry(blob).or_default().push(placement_group);
         }
@@ -311,7 +331,8 @@ impl BlobFile {
     /// Fills `buffer`, which has the chunk's length, with the chunk `index`. After an error it holds anything. Blocks.
     pub(crate) fn read_chunk(&self, index: usize, buffer: &mut [u8]) -> io::Result<()> {
         let Err(error) = self.raw.read_chunk(index, buffer) else { return Ok(()) };
-        let (error, blob) = (self.disk.report_damage(self.placement_group, error), self.hashes().blob());
+        let blob = self.hashes().blob();
+        let error = self.disk.report_damage(self.placement_group, blob, error);
         // Another placement group may have a file of its own, and this one may never be mended.
         let readings = self.disk.read_unverified(blob, blob.chunk_range(index));
         let intact = readings.iter().find(|bytes| self.hashes().verify(index, bytes)).ok_or(error)?;

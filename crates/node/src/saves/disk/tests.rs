@@ -88,6 +88,35 @@ fn damage_anywhere_in_a_file_is_reported_and_never_read_or_adopted() {
 }
 
 #[test]
+fn damage_is_reported_once_for_each_placement_group_that_shares_the_file() {
+    for is_found_by_a_read in [true, false] {
+        let ((_dir, disk), (bytes, blob)) = (saved(), contents());
+        assert!([2, 3].iter().all(|&upload| lock(&disk, upload).adopt(blob, |_| Ok(())).unwrap()));
+        let check = |upload| lock(&disk, upload).adopt(blob, |_| Ok(())).unwrap();
+        let file = fs::File::options().write(true).open(disk.path(placement_group(1), &blob)).unwrap();
+        file.write_all_at(b"rot", CHUNK_BYTES as u64).unwrap();
+
+        assert!(if is_found_by_a_read { read(&disk, blob).is_err() } else { !check(1) });
+
+        assert!(disk.take_damaged().is_superset(&[2, 3].map(placement_group).into()));
+        // Those that cannot be mended must not keep each other busy.
+        assert!(!check(2) && !check(3) && !check(1));
+        disk.take_damaged();
+        assert!(!check(2) && !check(3) && !check(1) && disk.take_damaged().is_empty());
+
+        let mut first = lock(&disk, 1);
+        assert!(put(&mut first, blob, &bytes));
+        first.sync().unwrap();
+        drop(first);
+        assert!(check(2) && check(3) && disk.take_damaged().is_empty());
+        let file = fs::File::options().write(true).open(disk.path(placement_group(1), &blob)).unwrap();
+        file.write_all_at(b"rot", CHUNK_BYTES as u64).unwrap();
+        assert!(!check(2));
+        assert_eq!(disk.take_damaged(), [1, 3].map(placement_group).into());
+    }
+}
+
+#[test]
 fn a_damaged_file_does_not_hide_an_intact_one_beside_it() {
     let ((_dir, disk), (bytes, blob)) = (saved(), contents());
     let mut lock = lock(&disk, 2);
