@@ -291,6 +291,22 @@ impl Sessions {
         Ok(standing)
     }
 
+    /// Frees what was put for this incarnation of `session`, but not the session. So a drop that ends early finds the rest.
+    pub(crate) async fn free_puts(
+        &self,
+        session: &SessionId,
+        incarnation: Stamp,
+        deadline: Instant,
+    ) -> Result<()> {
+        let list = Command::Session(session.clone(), SessionOp::Free(None));
+        let reply = self.directory.commit(session.slot(), list, deadline, identity).await?;
+        if reply.session.is_some_and(|it| it.incarnation != incarnation) {
+            return Ok(());
+        }
+        let left = |_| Error::Unavailable(format!("some blocks that were put for {session} may be left"));
+        self.free_attached(session, reply.attached, deadline).await.map_err(left)
+    }
+
     /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.
     pub(crate) async fn peek_record(&self, session: &SessionId, deadline: Instant) -> Result<Arc<Session>> {
         let read = Command::Session(session.clone(), SessionOp::Read { hold: false });

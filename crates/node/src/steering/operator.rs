@@ -362,6 +362,9 @@ impl Operator {
             Vec::from_iter(listed.iter().map(|(info, incarnation)| (info.session.clone(), *incarnation)));
         while !due.is_empty() {
             let frees = stream::iter(&due).map(async |(session, incarnation)| {
+                if session.as_chain().is_none() {
+                    self.sessions.free_puts(session, *incarnation, deadline).await?;
+                }
                 self.sessions.free_incarnation(session, Some(*incarnation), deadline).await.map(drop)
             });
             frees.buffer_unordered(AT_ONCE).try_collect::<()>().await.map_err(partly)?;

@@ -167,7 +167,7 @@ pub struct Reply {
     pub session: Option<Arc<Session>>,
     /// The link of the key that it claims, or after which it names a new chain, at that time.
     pub link: Option<Link>,
-    /// After a free, the chains that may be attached to the session.
+    /// After a free, also one that names no incarnation and so only lists, the chains that may be attached to the session.
     pub attached: Vec<(Namespace, Link)>,
 }
 

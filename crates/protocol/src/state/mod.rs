@@ -139,6 +139,9 @@ impl ShardState {
             {
                 self.links.in_slot(id.slot())
             }
+            (Command::Session(id, SessionOp::Free(None)), _) if id.as_chain().is_none() => {
+                self.links.in_slot(id.slot())
+            }
             _ => Vec::new(),
         };
         Reply { verdict, as_of: self.stamp, session, link, attached }

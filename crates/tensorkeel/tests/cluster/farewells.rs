@@ -62,6 +62,32 @@ async fn a_holder_that_is_cut_off_and_then_dead_makes_no_free_or_drop_fail() -> 
     eventually("it has gone", async || Ok(found(here).await.is_ok_and(|len| len == 0))).await
 }
 
+#[tokio::test]
+async fn a_drop_that_is_repeated_leaves_nothing_that_was_put_for_its_sessions() -> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let tokens = cluster.clients[0].cache("tokens")?;
+    for number in 0..500 {
+        let name = format!("agent-{number}");
+        cluster.caches[0].open(&name).await?;
+        tokens.put_for(NAMESPACE, &name, blocks(number..number + 1, 64)).await?;
+    }
+
+    let mut timeout = Duration::from_millis(5);
+    while let Err(error) = cluster.clients[1].with_timeout(timeout).cache(NAMESPACE)?.drop_all().await {
+        timeout = timeout.mul_f64(1.1);
+        anyhow::ensure!(timeout < Duration::from_secs(60), error);
+    }
+
+    eventually("nothing is left", async || {
+        let mut left = 0;
+        for (key, _) in blocks(0..500, 64) {
+            left += tokens.resolve(&[key]).await?.len();
+        }
+        Ok(left == 0)
+    })
+    .await
+}
+
 async fn without_notices(hosts: usize) -> Result<Fixture> {
     let mut options = options(hosts);
     options.node_env.push((saving::Safeguard::VARIABLE.into(), format!("{:?}", Safeguard::AnnounceFree)));
