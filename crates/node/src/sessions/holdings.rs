@@ -60,6 +60,8 @@ struct Users {
     count: usize,
     /// How many of them only copy it here.
     copying: usize,
+    /// The session was at home here, and a drain or a migration has removed the copy that said so.
+    has_left: bool,
     tickets: Vec<Rc<SharedTicket>>,
 }
 
@@ -207,6 +209,20 @@ impl Holdings {
     pub(super) fn remove(&self, session: &SessionId) {
         self.copies.borrow_mut().remove(session);
         self.changed(session);
+    }
+
+    /// Removes the copy of a session that has been handed over. Its views still count as use.
+    pub(super) fn remove_handed_over(&self, session: &SessionId) {
+        if let Some(users) = self.users.borrow_mut().get_mut(session) {
+            users.has_left |= self.with_copy(session, SessionCopy::has_been_home) == Some(true);
+        }
+        self.remove(session);
+    }
+
+    /// Whether `session` may have a lifetime, and a home that does not see its uses here.
+    pub(super) fn has_left(&self, session: &SessionId) -> bool {
+        self.with_copy(session, SessionCopy::has_left_with_a_lifetime) == Some(true)
+            || self.users.borrow().get(session).is_some_and(|users| users.has_left)
     }
 
     /// Returns once the copy no longer lists `chunk` at `index`.
@@ -414,12 +430,13 @@ impl InUse {
 impl Drop for InUse {
     fn drop(&mut self) {
         if self.is_view {
-            self.holdings.copies.borrow_mut().edit(&self.session, |copy| {
-                copy.touch(self.holdings.clock.now());
-                if copy.has_left_with_a_lifetime() {
-                    self.holdings.viewed_after_a_move.borrow_mut().insert(self.session.clone());
-                }
-            });
+            self.holdings
+                .copies
+                .borrow_mut()
+                .edit(&self.session, |copy| copy.touch(self.holdings.clock.now()));
+            if self.holdings.has_left(&self.session) {
+                self.holdings.viewed_after_a_move.borrow_mut().insert(self.session.clone());
+            }
         }
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {

@@ -72,8 +72,7 @@ impl Sessions {
 
     /// The sessions with lifetimes that are in use here although they have moved away, or have been since the last call.
     pub(crate) fn used_after_a_move(&self) -> BTreeSet<SessionId> {
-        let has_left = |id: &SessionId| self.holdings.with_copy(id, SessionCopy::has_left_with_a_lifetime);
-        let in_use = self.holdings.in_use().into_iter().filter(|id| has_left(id) == Some(true));
+        let in_use = self.holdings.in_use().into_iter().filter(|id| self.holdings.has_left(id));
         in_use.chain(self.holdings.viewed_after_a_move.take()).collect()
     }
 
@@ -183,7 +182,7 @@ impl Sessions {
         };
         drop(timeout(SETTLEMENT_TIMEOUT, released).await);
         if self.holdings.with_copy(session, |copy| handoff.covers(copy, can_give)) == Some(true) {
-            self.holdings.remove(session);
+            self.holdings.remove_handed_over(session);
         }
     }
 

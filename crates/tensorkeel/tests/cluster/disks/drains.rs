@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tensorkeel_client::Retention;
+
 use super::*;
 
 #[tokio::test]
@@ -183,4 +185,28 @@ async fn a_drain_ends_although_sessions_of_several_hosts_have_the_same_blocks() 
         cluster.clients[0].set_draining(&name, false).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_view_counts_as_use_after_a_drain_has_moved_a_session_that_is_partly_on_disk() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    let (cache, later) = (&cluster.caches[0], &cluster.caches[1]);
+    let is_freed = async |name| anyhow::Ok(matches!(later.home(name).await, Err(Error::Miss(_))));
+    let seconds = |it| Retention::WhileUsed(Duration::from_secs(it));
+    for number in 0..4 {
+        append(&cluster, 0, "agent", number..number + 1).await?;
+    }
+    let session = cache.open("agent").await?;
+    push_out(&cluster, 0).await?;
+    let view = session.resolve_first(1).await?;
+    cache.retain("agent", seconds(8)).await?;
+
+    assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
+
+    later.open("unused").await?;
+    later.retain("unused", seconds(11)).await?;
+    eventually("a longer lifetime has ended", async || is_freed("unused").await).await?;
+    assert!(!is_freed("agent").await?);
+    drop(view);
+    eventually("it is freed", async || is_freed("agent").await).await
 }
