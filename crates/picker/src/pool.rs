@@ -91,9 +91,10 @@ impl Pool {
         let session = request.session.as_ref().map(|name| XxHash3_64::oneshot(name.as_bytes()));
         let last = session.and_then(|session| self.sessions.peek(&session).copied());
         let previous = last.map(|last| last.engine);
-        // Of several namespaces only one is in use, and a move is most likely that one's.
+        // Of several namespaces only one is in use, and a move is most likely that one's. A further home is no move.
+        let before = last.filter(|last| homes.len() <= last.home_count.into());
         let is_news =
-            |node: &Name| homes.contains(node) && last.is_some_and(|it| !it.homes.contains(&hash(node)));
+            |node: &Name| homes.contains(node) && before.is_some_and(|it| !it.homes.contains(&hash(node)));
         let allowed = |address| request.subset.as_ref().is_none_or(|subset| subset.contains(address));
         let engines = Vec::from_iter(self.engines.iter().filter(|(address, _)| allowed(address)));
         let mean_load = engines.iter().map(|(_, engine)| engine.load()).sum::<f64>() / engines.len() as f64;
@@ -213,6 +214,14 @@ mod tests {
         }
         assert_eq!(first(&mut pool, &turn(), &[node(0), node(0)]), 0);
         assert_eq!(first(&mut pool, &turn(), &[node(0), node(1)]), 1);
+    }
+
+    #[test]
+    fn a_turn_does_not_follow_a_session_of_its_name_that_another_model_has_begun() {
+        let mut pool = pool();
+        for homes in [&[node(0)][..], &[node(0), node(1)], &[node(0), node(1)]] {
+            assert_eq!(first(&mut pool, &turn(), homes), 0);
+        }
     }
 
     #[test]
