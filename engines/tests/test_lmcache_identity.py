@@ -180,6 +180,32 @@ def test_pages_that_a_failed_load_has_cost_a_request_are_not_stored(is_loaded):
     )
 
 
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_no_hit_is_promised_that_would_never_be_loaded(has_failed):
+    from lmcache.integration.vllm import lmcache_mp_connector as module
+    from vllm.v1.request import RequestStatus
+
+    lmcache_salts._complete(module)
+    connector = MagicMock(_mamba_relocation_window=0, _hit_alignment_tokens=16)
+    connector.scheduler_adapter.configure_mock(lmcache_tokens_per_chunk=32)
+    connector.scheduler_adapter.check_lookup_result.return_value = 64
+    plain = dict.fromkeys(("lora_request", "prompt_embeds", "sampling_params", "kv_transfer_params"))
+    request = MagicMock(mm_features=[], cache_salt="", num_computed_tokens=0, **plain)
+    request.status = RequestStatus.WAITING
+    tracker = module.LMCacheMPRequestTracker(request)
+    connector.request_trackers = {request.request_id: tracker}
+    connector._get_request_tracker.return_value = tracker
+    connector._get_or_create_request_tracker.return_value = tracker
+    blocks = SimpleNamespace(get_block_ids=lambda: ([1, 2, 3, 4],))
+    if has_failed:
+        module.LMCacheMPConnector.update_state_after_alloc(connector, request, blocks, 0)
+
+    count, waits = module.LMCacheMPConnector.get_num_new_matched_tokens(connector, request, 0)
+    module.LMCacheMPConnector.update_state_after_alloc(connector, request, blocks, count)
+
+    assert waits == (tracker.state == module.LMCacheMPRequestState.WAITING_FOR_LOAD) == (not has_failed)
+
+
 def test_what_the_connector_does_not_hash_is_in_the_salt():
     salt, ones = salts_of_an_engine(hashes_pictures=False), torch.ones(4, 8, dtype=torch.bfloat16)
 

@@ -74,6 +74,13 @@ def _complete(module: Any) -> None:
 
     @wraps(match)
     def get_num_new_matched_tokens(self: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        begun = self.request_trackers.get(request.request_id)
+        is_retried = begun and begun.allocated_block_ids and not request.num_computed_tokens
+        if is_retried and request.status.name != "PREEMPTED" and not begun.num_lmcache_hit_tokens:
+            return (
+                0,
+                False,
+            )  # Another connector's load has failed. LMCache would promise one, and never begin it.
         found = match(self, request, *arguments, **options)
         begun = self.request_trackers.get(request.request_id)
         if found[0] and begun and begun.tensorkeel_resets != resets:
