@@ -120,6 +120,16 @@ def test_transformers_does_not_pass_over_code_that_it_was_told_to_trust(publish,
         by_transformers(published, trust_remote_code=True)
 
 
+def test_transformers_does_not_pass_over_a_generate_that_it_was_told_to_trust(publish, tmp_path):
+    (tmp_path / "custom_generate").mkdir()
+    (tmp_path / "custom_generate" / "generate.py").write_text("def generate(model, *_, **__): ...")
+    published = publish({"model.safetensors": FINAL})
+
+    assert same(by_transformers(published), FINAL)
+    with pytest.raises(ValueError, match=r"tensorkeel cannot load .* code"):
+        by_transformers(published, trust_remote_code=True)
+
+
 def test_a_head_of_its_own_is_kept_although_the_configuration_ties_it(publish, tmp_path):
     config = json.loads((TINY / "config.json").read_text()) | {"tie_word_embeddings": True}
     (tmp_path / "config.json").write_text(json.dumps(config))

@@ -215,6 +215,14 @@ def test_a_cast_that_rounds_only_the_rotary_frequencies_changes_the_namespace(ho
     assert namespace(torch.float32) != namespace(torch.bfloat16, torch.float32)
 
 
+def test_compiling_does_not_change_the_namespace_of_weights_that_are_named(hosts):
+    model = small("llama")
+    layer = hosts(model)[0].layer
+    before = Sessions(model, layer, weights="named").namespace
+
+    assert Sessions(torch.compile(model, backend="eager"), layer, weights="named").namespace == before
+
+
 def test_frequencies_that_a_long_sequence_has_changed_do_not_change_the_namespace(hosts):
     model = small(
         "llama", max_position_embeddings=64, rope_parameters={"rope_type": "dynamic", "factor": 2.0}

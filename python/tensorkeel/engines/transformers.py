@@ -60,7 +60,10 @@ def load(
         raise ValueError(
             f"tensorkeel cannot load {model}@{version}: it has an adapter, which would be left out"
         )
-    if options.get("trust_remote_code") and getattr(config, "auto_map", None):
+    has_code = getattr(config, "auto_map", None) or any(
+        (it / "custom_generate" / "generate.py").exists() for it in (root, folder)
+    )
+    if options.get("trust_remote_code") and has_code:
         raise ValueError(f"tensorkeel cannot load {model}@{version}: its own code would not be run")
     with open_weights(client, root) as weights:
         shards = _shards_of(weights, config, PurePosixPath(subfolder), options.pop("variant", None))
@@ -403,5 +406,6 @@ def _hash_buffers(model: Any) -> str:
     for name, buffer in model.named_buffers(remove_duplicate=False):
         if name not in saved and buffer.is_floating_point() and not buffer.is_meta:
             rounded = (buffer.detach().cpu().float().view(torch.int32) + 128) >> 8
-            hashes[name] = [buffer.dtype, hashlib.sha256(_as_bytes(rounded).numpy()).hexdigest()]
+            digest = hashlib.sha256(_as_bytes(rounded).numpy()).hexdigest()
+            hashes[name.replace("_orig_mod.", "")] = [buffer.dtype, digest]  # `torch.compile` adds that.
     return identity.digest(hashes)
