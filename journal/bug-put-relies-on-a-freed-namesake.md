@@ -6,7 +6,7 @@
 
 **Cause.** A put that finds its keys in a local chain asks that chain's shard only if the chain is attached to another session. Sessions are compared by name.
 
-**Fix.** It reads the chain through the log in that case too, and stores its blocks anew if the chain has gone.
+**Fix.** It reads the chain through the log in that case too, and stores its blocks anew if the chain has gone. That [was not enough](bug-put-relies-on-a-namesake-being-freed.md) for a free that is still under way.
 
 **Test.** `a_put_for_a_name_that_is_used_again_does_not_rely_on_what_its_free_has_removed`.
 

@@ -2,6 +2,9 @@
 //!
 //! Such a chain has a single put. Its record names the session, until a put for anybody else wants any of its keys. A link
 //! in the session's slot leads to it. While that shard is down, the node that made the chain remembers to make the link.
+//!
+//! A name may be used again while its free is still under way. So each put that relies on the chain renews the record, and
+//! then the link. A free that has listed an earlier link removes the chain only if there is still no such session.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -37,7 +40,7 @@ pub(super) struct OwedLinks {
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Attached {
+pub(super) struct Attached {
     namespace: Namespace,
     link: Link,
     was_opened: bool,
@@ -55,8 +58,8 @@ impl Sessions {
     pub(crate) async fn attach(&self, chain: &SessionId, to: &Attachment, deadline: Instant) {
         let (Attachment { session, was_opened }, namespace) = (to, chain.namespace.clone());
         let link = self.holdings.with_copy(chain, |copy| {
-            let link = Link { chain: chain.as_chain()?, epoch: copy.handle().incarnation };
-            (copy.attached_to() == Some(session.hash_key())).then_some(link)
+            let attached = copy.attached_to().filter(|to| to.session == session.hash_key())?;
+            Some(Link { chain: chain.as_chain()?, epoch: attached.renewed })
         });
         let Some(link) = link.flatten() else { return };
         let (attached, now) = (Attached { namespace, link, was_opened: *was_opened }, Instant::now());
@@ -77,10 +80,8 @@ impl Sessions {
         if attached_to.is_none() {
             return Ok(true);
         }
-        // It may have been an earlier session of that name, whose free this node has yet to hear of.
-        let op = if attached_to == session { SessionOp::Read { hold: false } } else { SessionOp::Detach };
         let lock = self.lock(chain, deadline).await?;
-        self.commit(lock, op, Vec::new(), deadline).await?;
+        self.commit(lock, SessionOp::Share(session), Vec::new(), deadline).await?;
         Ok(self.role(chain).is_some())
     }
 
@@ -90,13 +91,16 @@ impl Sessions {
     }
 
     /// `session` is gone, and its shard has listed `linked`. The links stay, so a free that is repeated completes this.
+    ///
+    /// `owed` are those that this node owed before it asked. A later one may be for a later session.
     pub(super) async fn free_attached(
         &self,
         session: &SessionId,
         mut linked: Vec<(Namespace, Link)>,
+        owed: Vec<Attached>,
         deadline: Instant,
     ) -> Result<()> {
-        linked.extend(self.owed_links.of(session).into_iter().map(|it| (it.namespace, it.link)));
+        linked.extend(owed.into_iter().map(|it| (it.namespace, it.link)));
         if linked.is_empty() {
             return Ok(());
         }
@@ -147,7 +151,7 @@ impl Sessions {
                 LinkOp::Claim(KeyId::in_slot(session.slot(), number), *link),
             );
             let reply = self.directory.commit(session.slot(), claim, deadline, identity).await?;
-            if reply.verdict == Verdict::Applied {
+            if reply.verdict == Verdict::Applied || reply.link.is_some_and(|it| it.supersedes(*link)) {
                 break;
             }
             number = number.wrapping_add(1);
@@ -171,16 +175,34 @@ impl Sessions {
         deadline: Instant,
     ) -> Result<Option<(SessionId, Stamp)>> {
         let chain = SessionId::chain(namespace, link.chain);
-        let lock = self.lock(&chain, deadline).await?;
-        let op = SessionOp::FreeAttached(session.hash_key(), link.epoch);
-        let (reply, _) = self.commit(lock, op, Vec::new(), deadline).await?;
-        let is_gone = matches!(reply.verdict, Verdict::Applied | Verdict::Missing);
-        Ok(is_gone.then_some((chain, link.epoch.min(reply.as_of))))
+        let mut epoch = link.epoch;
+        loop {
+            let lock = self.lock(&chain, deadline).await?;
+            let op = SessionOp::FreeAttached(session.hash_key(), epoch);
+            let (reply, _) = self.commit(lock, op, Vec::new(), deadline).await?;
+            match reply.verdict {
+                Verdict::Applied | Verdict::Missing => return Ok(Some((chain, epoch.min(reply.as_of)))),
+                Verdict::Conflict => {}
+                _ => return Ok(None),
+            }
+            // The put that renewed it may never get to its link. It was for no session that is opened after this answer.
+            match self.peek_record(session, deadline).await {
+                Err(Error::Miss(_)) => epoch = reply.as_of,
+                record => return record.map(|_| None),
+            }
+        }
     }
 }
 
 impl OwedLinks {
     fn insert(&self, session: &SessionId, attached: Attached) {
+        let is_earlier = |it: &&Attached| {
+            (&it.namespace, it.was_opened) == (&attached.namespace, attached.was_opened)
+                && attached.link.supersedes(it.link)
+        };
+        let earlier =
+            self.by_session.borrow().get(session).and_then(|all| all.iter().find(is_earlier).cloned());
+        earlier.iter().for_each(|earlier| self.remove(session, earlier));
         if self.len.get() < MAX_UNLINKED
             && self.by_session.borrow_mut().entry(session.clone()).or_default().insert(attached)
         {
@@ -189,7 +211,7 @@ impl OwedLinks {
         }
     }
 
-    fn of(&self, session: &SessionId) -> Vec<Attached> {
+    pub(super) fn of(&self, session: &SessionId) -> Vec<Attached> {
         self.by_session.borrow().get(session).into_iter().flatten().cloned().collect()
     }
 

@@ -283,10 +283,11 @@ impl Sessions {
             return Ok(Some(local));
         }
         let lock = self.lock(session, deadline).await?;
+        let owed = self.owed_links.of(session);
         let (reply, _) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
         let standing = free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home));
         if reply.session.is_none() {
-            self.free_attached(session, reply.attached, deadline).await?;
+            self.free_attached(session, reply.attached, owed, deadline).await?;
         }
         Ok(standing)
     }

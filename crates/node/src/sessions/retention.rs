@@ -49,11 +49,12 @@ impl Sessions {
     /// Frees `session` unless it has been opened since `epoch`.
     pub(crate) async fn expire(&self, session: &SessionId, epoch: Stamp, deadline: Instant) -> Result<()> {
         let lock = self.lock(session, deadline).await?;
+        let owed = self.owed_links.of(session);
         let (reply, _) = self.commit(lock, SessionOp::Expire(epoch), Vec::new(), deadline).await?;
         if reply.attached.is_empty() {
             return Ok(());
         }
-        self.free_attached(session, reply.attached, deadline).await
+        self.free_attached(session, reply.attached, owed, deadline).await
     }
 
     /// Whether this node has used `session`, or has started, within the last `lifetime`.

@@ -279,9 +279,10 @@ impl Sessions {
             drop(lock);
             (finding, reply.attached)
         };
+        let owed = self.owed_links.of(session);
         let (finding, attached) = self.directory.commit(session.slot(), command, deadline, apply).await?;
         if !attached.is_empty() {
-            self.free_attached(session, attached, deadline).await?;
+            self.free_attached(session, attached, owed, deadline).await?;
         }
         Ok(finding)
     }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Handle, Retention};
-use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
+use tensorkeel_core::{ChunkRef, NodeId, Stamp};
 
 use crate::lists::make_room;
-use crate::state::{Holder, Session, prefix};
+use crate::state::{AttachedTo, Holder, Session, prefix};
 use crate::{Safeguard, Time};
 
 /// The blocks that a node lists for a session, and the bytes that it has of them.
@@ -25,7 +25,7 @@ pub struct SessionCopy<B> {
     is_on_home_host: bool,
     has_been_home: bool,
     retention: Retention,
-    attached_to: Option<KeyId>,
+    attached_to: Option<AttachedTo>,
     len: u32,
     inherited: u32,
     chunks: Vec<Held<B>>,
@@ -111,8 +111,8 @@ impl<B> SessionCopy<B> {
         self.retention
     }
 
-    /// The hash of the session that it is attached to. It may have been detached since.
-    pub fn attached_to(&self) -> Option<KeyId> {
+    /// The session that it is attached to. It may have been detached or renewed since.
+    pub fn attached_to(&self) -> Option<AttachedTo> {
         self.attached_to
     }
 

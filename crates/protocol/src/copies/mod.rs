@@ -69,7 +69,11 @@ impl<B> Copies<B> {
             }
             (_, Verdict::Applied, _) if op.frees() => self.remove(id),
             (_, Verdict::Missing, _) => self.remove(id),
-            (SessionOp::Read { hold: false } | SessionOp::Free(_) | SessionOp::Detach, _, Some(session)) => {
+            (
+                SessionOp::Read { hold: false } | SessionOp::Free(_) | SessionOp::Share(_),
+                _,
+                Some(session),
+            ) => {
                 if self.get(id).is_some_and(|copy| copy.handle().incarnation != session.incarnation) {
                     self.remove(id);
                 }

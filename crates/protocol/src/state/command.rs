@@ -113,9 +113,11 @@ pub enum SessionOp {
     Reopen(Vec<ChunkRef>),
     /// As `Create`, for a chain that is attached to the session with this hash.
     CreateAttached(Vec<ChunkRef>, KeyId),
-    /// Somebody else wants the chain too, so it is attached to no session any more.
-    Detach,
-    /// Frees the chain if it is attached to the session with this hash, and is no younger than this.
+    /// A put for the session with this hash, or for none, relies on the chain. That renews its attachment to that
+    /// session, and ends one to any other.
+    Share(Option<KeyId>),
+    /// Frees the chain if it is attached to the session with this hash, and is no younger than this. It is a conflict
+    /// if the attachment has been renewed since.
     FreeAttached(KeyId, Stamp),
 }
 
@@ -190,7 +192,7 @@ pub enum Verdict {
     Missing,
     /// The epoch, incarnation or move that it names is over.
     Superseded,
-    /// Other blocks stand at that position, or another move is under way.
+    /// Other blocks stand at that position, another move is under way, or a put has renewed the attachment.
     Conflict,
     /// A move holds off appends for a moment.
     Frozen,

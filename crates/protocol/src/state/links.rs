@@ -26,7 +26,7 @@ pub struct Links(Arc<BTreeMap<Namespace, SharedMap<KeyId, Link>>>);
 pub struct Link {
     /// The chain.
     pub chain: KeyId,
-    /// The only epoch of it in which that append could land.
+    /// The only epoch of it in which that append could land. For a link from a session, when the attachment was renewed.
     pub epoch: Stamp,
 }
 
@@ -111,7 +111,7 @@ impl Links {
 
 impl Link {
     /// Whether it leads to the same chain in no earlier epoch. The chain's home then decides between their puts.
-    pub(super) fn supersedes(self, other: Self) -> bool {
+    pub fn supersedes(self, other: Self) -> bool {
         self.chain == other.chain && self.epoch >= other.epoch && Safeguard::ClaimsRenewLinks.is_on()
     }
 

@@ -22,7 +22,7 @@ pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
 use receipts::Receipts;
-pub use session::{Holder, Move, Origin, Session, prefix};
+pub use session::{AttachedTo, Holder, Move, Origin, Session, prefix};
 use sessions::Sessions;
 
 use crate::Safeguard;

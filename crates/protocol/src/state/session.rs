@@ -33,10 +33,19 @@ pub struct Session {
     pub moving: Option<Move>,
     /// For how long it is kept.
     pub retention: Retention,
-    /// For a chain that only one session has wanted, the [hash](tensorkeel_core::SessionId::hash_key) of that session.
-    pub attached_to: Option<KeyId>,
+    /// For a chain that has been put only for sessions of one name, that name.
+    pub attached_to: Option<AttachedTo>,
     /// The chain from which it inherited, if it is one itself.
     pub origin: Option<Origin>,
+}
+
+/// The session whose free removes a chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttachedTo {
+    /// The [hash](tensorkeel_core::SessionId::hash_key) of its name.
+    pub session: KeyId,
+    /// When a put for that name last relied on the chain. It may have been for a later session than the first.
+    pub renewed: Stamp,
 }
 
 /// A digest of a chain's name and incarnation.
@@ -102,6 +111,12 @@ impl Session {
     /// Whether `node` is its home or a holder, and so will be told when it is freed.
     pub fn involves(&self, node: NodeId) -> bool {
         self.home == node || self.holders.iter().any(|holder| holder.node == node)
+    }
+
+    /// A put for `session`, or for none, relies on this chain.
+    pub(super) fn share(&mut self, now: Stamp, session: Option<KeyId>) {
+        let kept = self.attached_to.filter(|to| Some(to.session) == session);
+        self.attached_to = kept.map(|to| AttachedTo { renewed: now, ..to });
     }
 
     /// Whether exactly `chunks` stand at position `at`.

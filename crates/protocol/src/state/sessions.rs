@@ -8,7 +8,7 @@ use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
 use super::shared_map::SharedMap;
-use super::{Change, Holder, Move, Notice, Origin, Session, SessionOp, Verdict, prefix};
+use super::{AttachedTo, Change, Holder, Move, Notice, Origin, Session, SessionOp, Verdict, prefix};
 use crate::Safeguard;
 use crate::lists::make_room;
 
@@ -92,7 +92,9 @@ impl Sessions {
             let (chunks, attached_to) = match op {
                 SessionOp::Open if id.as_chain().is_none() => (Vec::new(), None),
                 SessionOp::Create(chunks) => (chunks.clone(), None),
-                SessionOp::CreateAttached(chunks, to) => (chunks.clone(), Some(*to)),
+                SessionOp::CreateAttached(chunks, to) => {
+                    (chunks.clone(), Some(AttachedTo { session: *to, renewed: now }))
+                }
                 _ => return Verdict::Missing,
             };
             if chunks.len() >= room {
@@ -125,17 +127,19 @@ impl Edit<'_> {
                 self.open()
             }
             SessionOp::CreateAttached(chunks, to) if session.chunks == *chunks => {
-                session.attached_to.take_if(|other| other != to);
+                session.share(self.now, Some(*to));
                 self.open()
             }
             SessionOp::Create(_) | SessionOp::CreateAttached(..) | SessionOp::Reopen(_) => {
                 return Verdict::Conflict;
             }
-            SessionOp::Detach => session.attached_to = None,
-            SessionOp::FreeAttached(to, epoch)
-                if session.attached_to == Some(*to) && session.incarnation <= *epoch =>
-            {
-                self.announce_free()
+            SessionOp::Share(with) => session.share(self.now, *with),
+            SessionOp::FreeAttached(to, epoch) if session.incarnation <= *epoch => {
+                match session.attached_to.filter(|it| it.session == *to) {
+                    Some(it) if it.renewed <= *epoch => self.announce_free(),
+                    Some(_) => return Verdict::Conflict,
+                    None => return Verdict::Superseded,
+                }
             }
             SessionOp::Append { epoch, only_cuts: true, .. } if !is_home_in(epoch) => {
                 return Verdict::Superseded;

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
-use tensorkeel_client::{Cache, Key};
+use anyhow::{Result, ensure};
+use tensorkeel_client::{Cache, Error, Key};
+use tensorkeel_cluster::Members;
+use tensorkeel_core::{KeyId, NodeKey};
 
 use crate::fixture::{Fixture, NAMESPACE, blocks, eventually, options};
 
@@ -129,6 +131,81 @@ async fn a_put_for_a_name_that_is_used_again_does_not_rely_on_what_its_free_has_
     }
 
     eventually("it is found", async || Ok(found(there, 0..2).await.is_ok_and(|len| len == 2))).await
+}
+
+#[tokio::test]
+async fn a_free_that_is_still_under_way_leaves_what_has_been_put_for_its_name_again() -> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    let [here, there, third, _] = &cluster.caches[..] else { unreachable!() };
+    let (name, earlier) = (cluster.name_owned_by(1, "agent").await?, cluster.clients[0].cache("earlier")?);
+    here.open(&name).await?;
+    // The free gets no further than these while their shards stall.
+    for stalling in keys_owned_by(&cluster, &earlier, 3, 32).await? {
+        earlier.put_for(NAMESPACE, &name, blocks(stalling, 64)).await?;
+    }
+    let all = keys_owned_by(&cluster, here, 0, 4).await?;
+    for numbers in &all {
+        here.put_for(NAMESPACE, &name, blocks(numbers.clone(), 64)).await?;
+    }
+    // It is found here, stored with the same bytes, lost with other bytes, and not wanted again.
+    let again = [(here, &all[0], 64), (there, &all[1], 64), (there, &all[2], 128)];
+    cluster.metadata().pause(Members::All)?;
+    cluster.pause(3)?;
+
+    let (_, reuse) = tokio::join!(third.free(&name), async {
+        eventually("it is gone", async || Ok(matches!(here.home(&name).await, Err(Error::Miss(_))))).await?;
+        here.open(&name).await?;
+        for (cache, numbers, len) in again {
+            cache.put_for(NAMESPACE, &name, blocks(numbers.clone(), len)).await?;
+        }
+        anyhow::Ok(cluster.resume(3).await?)
+    });
+    reuse?;
+    cluster.metadata().resume(Members::All)?;
+
+    for numbers in &all[..3] {
+        eventually("it is found", async || Ok(found(third, numbers.clone()).await? == 1)).await?;
+    }
+    eventually("it is freed again", async || Ok(third.free(&name).await.is_ok())).await?;
+    for numbers in all {
+        eventually("it has gone", async || Ok(found(third, numbers.clone()).await? == 0)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_free_removes_what_was_put_again_by_a_host_that_died_before_it_could_say_so() -> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    let [here, there, ..] = &cluster.caches[..] else { unreachable!() };
+    let name = cluster.name_owned_by(3, "agent").await?;
+    let numbers = keys_owned_by(&cluster, here, 0, 1).await?.remove(0);
+    here.open(&name).await?;
+    here.put_for(NAMESPACE, &name, blocks(numbers.clone(), 64)).await?;
+    cluster.metadata().pause(Members::All)?;
+    cluster.isolate(3).await?;
+    let hasty = cluster.clients[1].with_timeout(Duration::from_secs(2)).cache(NAMESPACE)?;
+    let put = async || Ok(hasty.put_for(NAMESPACE, &name, blocks(numbers.clone(), 64)).await.is_ok());
+    eventually("it is put again", put).await?;
+    assert_eq!(found(there, numbers.clone()).await?, 1);
+    cluster.kill(1).await?;
+    cluster.heal().await?;
+    cluster.metadata().resume(Members::All)?;
+
+    eventually("it is freed", async || Ok(here.free(&name).await.is_ok())).await?;
+
+    eventually("it has gone", async || Ok(found(here, numbers.clone()).await? == 0)).await
+}
+
+/// So many single keys whose shards `host` owns.
+async fn keys_owned_by(cluster: &Fixture, cache: &Cache, host: usize, len: usize) -> Result<Vec<Range<u32>>> {
+    let (map, node) = (cluster.clients[0].map().await?, NodeKey::of(&cluster.clients[host].node()));
+    let is_owned = |number: &u32| {
+        let slot = KeyId::of(cache.namespace(), &number.to_le_bytes()).slot();
+        map.shards.iter().any(|shard| shard.covers(slot) && shard.owner.key == node)
+    };
+    let keys = Vec::from_iter((0..100_000).filter(is_owned).take(len).map(|number| number..number + 1));
+    ensure!(keys.len() == len, "host {host} owns no shard");
+    Ok(keys)
 }
 
 fn keys(numbers: Range<u32>) -> Vec<Key> {
