@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use super::LocalCopy;
 use super::admission::SharedTicket;
 use super::attachments::AttachedChunks;
+use super::records::Repeats;
 use super::unwritten::has_stripes;
 use crate::clock::Clock;
 use crate::session_lock::SessionLocks;
@@ -46,6 +47,7 @@ pub(crate) struct Holdings {
     /// The first chunks of puts that still have their keys after the loss of those keys' shards, with the new generations.
     pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
     pub(super) attached: RefCell<AttachedChunks>,
+    pub(super) repeats: Repeats,
     /// The sessions with stripes that have become at home here and are being fetched, each with its former homes.
     pub(super) gained: RefCell<HashMap<SessionId, Vec<NodeId>>>,
     /// The sessions with lifetimes whose views have ended after they had moved away. Their homes have yet to be told.
@@ -114,6 +116,7 @@ impl Holdings {
             given_up,
             linked,
             attached,
+            repeats: Repeats::default(),
             gained: RefCell::default(),
             viewed_after_a_move: RefCell::default(),
             viewed_orphans: RefCell::default(),
@@ -152,6 +155,7 @@ impl Holdings {
         match (reply.verdict, op) {
             (Verdict::Applied, _) => self.tell_disks(session, op, reply.as_of, chunks.len()),
             (Verdict::AlreadyThere, SessionOp::Append { at, chunks, .. }) => {
+                self.repeats.note(session.slot(), reply.as_of);
                 self.stored_again(session, reply.as_of, *at, chunks)
             }
             _ => {}

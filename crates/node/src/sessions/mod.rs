@@ -17,6 +17,7 @@ mod holdings;
 mod inspection;
 mod moves;
 mod prefix;
+mod records;
 mod retention;
 mod sources;
 mod spares;
@@ -42,6 +43,7 @@ pub(crate) use holdings::InUse;
 use holdings::{Holdings, resident};
 pub(crate) use moves::Moves;
 use prefix::Prefix;
+use records::Records;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Handle, View};
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Stamp, Version};
@@ -72,6 +74,7 @@ pub(crate) struct Sessions {
     doubts: Doubts,
     owed_links: OwedLinks,
     farewells: Rc<Farewells>,
+    records: Records,
     /// For sessions that are at home here, the last move that held an append off, and since when.
     freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
@@ -102,8 +105,9 @@ impl Sessions {
                 .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
         let (doubts, owed_links, freezes) = Default::default();
+        let records = Records::start(links.clone(), directory.clone());
         let farewells = Farewells::new(links, directory.clone());
-        let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, farewells, freezes });
+        let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, farewells, records, freezes });
         this.hear_farewells();
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
@@ -212,8 +216,16 @@ impl Sessions {
             true => copy.len_of(&handle).max(handle.len),
             false => copy.len_of(&handle),
         };
-        if handle.len.min(limit) > 0 && self.role(session).is_none() {
-            Box::pin(self.list_again(session, deadline)).await;
+        if handle.len.min(limit) > 0
+            && self.role(session).is_none()
+            && !Box::pin(self.list_again(session, deadline)).await
+            && is_exact
+            && self.role(session).is_none()
+            && let Some(prefix) =
+                Box::pin(self.prefix_by_record((session, handle), limit, purpose, deadline, &mut arrived))
+                    .await?
+        {
+            return Ok((prefix, handle.len.min(limit)));
         }
         let call = self.holdings.enter(session, limit);
         let _place =

@@ -77,8 +77,13 @@ impl Sessions {
             self.list_again(session, deadline).await;
             return self.role(session).is_some();
         }
-        let Some(until) = self.wait_limit(session, deadline) else { return false };
-        matches!(timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await, Ok(Ok(true)))
+        if let Some(until) = self.wait_limit(session, deadline)
+            && let Ok(Ok(true)) = timeout_at(until, spawn_local(self.refresh_sources(session.clone()))).await
+        {
+            return true;
+        }
+        self.learn_sources_from_members(session, deadline).await;
+        false
     }
 
     /// Whether the block at `position` has a holder that may be alive, besides those that are `spent`.
@@ -98,10 +103,11 @@ impl Sessions {
     }
 
     /// A handle can outlast its copy: a policy or a drain moves the session, and the spare is then evicted.
-    pub(super) async fn list_again(&self, session: &SessionId, deadline: Instant) {
-        if let Some(until) = self.wait_limit(session, deadline) {
-            drop(self.list(session, until).await);
-        }
+    ///
+    /// Returns whether the directory answered in time.
+    pub(super) async fn list_again(&self, session: &SessionId, deadline: Instant) -> bool {
+        let Some(until) = self.wait_limit(session, deadline) else { return false };
+        self.read_reply(session, true, until).await.is_ok()
     }
 
     /// Until when the directory is waited for, if at all.

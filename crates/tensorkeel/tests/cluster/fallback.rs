@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tensorkeel_client::{Blocks, Error, FetchLimit, Key, Turn};
-use tensorkeel_cluster::Members;
+use tensorkeel_client::{Blocks, Error, FetchLimit, Key, Session, Turn};
+use tensorkeel_cluster::{ClusterOptions, Members};
 use tensorkeel_core::{KeyId, Name, Namespace, SessionId, ShardConfig};
 
 use crate::fixture::{BLOCK_BYTES, Fixture, NAMESPACE, blocks, eventually, numbers, options};
@@ -264,6 +264,99 @@ async fn a_turn_takes_a_shared_prompt_by_its_keys_and_replaces_what_was_rewound(
         assert_eq!(numbers(&cluster.caches[2].read("agent").await?), expected);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_finds_its_blocks_at_their_new_home_while_its_shard_is_down() -> Result<()> {
+    for keeps_a_block in [false, true] {
+        let moved = Moved::begin().await?;
+        let cache = &moved.cluster.caches[moved.former];
+        let _view = match keeps_a_block {
+            true => Some(cache.fork(&moved.name, "fork", Some(1)).await?.resolve().await?),
+            false => None,
+        };
+        moved.evict(keeps_a_block).await?;
+        moved.cluster.kill(moved.group[0]).await?;
+
+        let is_found = async || Ok(numbers(&moved.handle.resolve().await?) == [0, 1]);
+        eventually("it is found", is_found).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_does_not_get_blocks_that_it_has_replaced_from_a_backup_that_is_behind() -> Result<()> {
+    for restarts in [false, true] {
+        let moved = Moved::begin().await?;
+        let Moved { cluster, name, group, handle, former, home } = &moved;
+        cluster.caches[*home].fork(name, "fork", None).await?;
+        moved.evict(false).await?;
+        cluster.isolate(group[2]).await?;
+        let replace = async |handle: &Session| handle.replace_from(1, blocks(7..8, BLOCK_BYTES)).await;
+        eventually("its successor has replaced a block", async || {
+            let Ok(successor) = cluster.caches[*home].open(name).await else { return Ok(false) };
+            Ok(replace(&successor).await.is_ok())
+        })
+        .await?;
+        eventually("it has repeated that", async || Ok(replace(handle).await.is_ok())).await?;
+        cluster.kill(group[0]).await?;
+        cluster.kill(group[1]).await?;
+        if restarts {
+            cluster.metadata().resume(Members::All)?;
+            cluster.restart(*former, false).await?;
+        }
+        cluster.rejoin(group[2]).await?;
+
+        for _ in 0..3 {
+            let found = handle.resolve().await.map(|view| numbers(&view)).unwrap_or_default();
+            assert!([0, 7].starts_with(&found), "{found:?}");
+        }
+    }
+    Ok(())
+}
+
+/// A session of two blocks that has moved between two hosts outside its shard's group, and its handle from before.
+struct Moved {
+    cluster: Fixture,
+    name: String,
+    handle: Session,
+    group: Vec<usize>,
+    former: usize,
+    home: usize,
+}
+
+impl Moved {
+    async fn begin() -> Result<Self> {
+        let cluster =
+            Fixture::without_spares(ClusterOptions { memory_bytes: 16 << 20, ..options(5) }).await?;
+        let (name, shards) = (cluster.name_owned_by(0, "agent").await?, groups(&cluster).await?);
+        let (_, group) = shards.into_iter().find(|(_, it)| it[0] == 0).context("host 0 owns no shard")?;
+        let others = Vec::from_iter((0..5).filter(|host| !group.contains(host)));
+        let (former, home) = (others[0], others[1]);
+        let handle = cluster.caches[former].open(&name).await?;
+        handle.append(blocks(0..1, BLOCK_BYTES)).await?;
+        handle.append(blocks(1..2, BLOCK_BYTES)).await?;
+        cluster.caches[home].move_to(&name, &cluster.name(home)).await?;
+        Ok(Self { cluster, name, handle, group, former, home })
+    }
+
+    /// Has the former home evict what it may, and then stops all changes of ownership.
+    async fn evict(&self, keeps_a_block: bool) -> Result<()> {
+        let (cluster, filler) = (&self.cluster, self.cluster.clients[self.former].cache("filler")?);
+        eventually("it is evicted", async || {
+            let session = filler.open("filler").await?;
+            while session.append(blocks(session.len()..session.len() + 1, BLOCK_BYTES / 2)).await.is_ok() {}
+            filler.free("filler").await?;
+            let used = cluster.status(self.former).await?.used_bytes as usize;
+            Ok(used / BLOCK_BYTES == usize::from(keeps_a_block))
+        })
+        .await?;
+        // One backup is sent its entries in batches.
+        for _ in 0..200 {
+            cluster.caches[self.home].home(&self.name).await?;
+        }
+        Ok(cluster.metadata().pause(Members::All)?)
+    }
 }
 
 impl Story {

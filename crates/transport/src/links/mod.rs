@@ -120,6 +120,8 @@ pub enum Channel {
     Referrers,
     /// Chains that a drop or a free has removed.
     Farewells,
+    /// What a replica has applied of a session whose shard does not answer.
+    Records,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.
