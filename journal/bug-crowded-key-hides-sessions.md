@@ -27,10 +27,8 @@ An independent tester of the fix measured that, with named sessions of one promp
 
 It would cost less to ask all of them at once, and only about the one key that is lacking. That was not tried.
 
-**Still open.** Both of these are misses, and each script has a control that finds all.
-
-- `search-gives-up-after-64-hosts`: a session is missed if 64 further nodes are asked before its own. The script has 76 hosts.
-- `lost-sessions-hide-one-on-disk`: a node proposes three matches on disk, and a searcher tries three. Lost sessions whose keys were read earlier still rank as sure, and hide a longer one whose keys were read too.
+**Still open**, as `search-gives-up-after-64-hosts`: a session is missed if 64 further nodes are asked before its own. The script has 76 hosts, and a control that finds all.
+That lost sessions hid one on disk [has been mended](bug-lost-sessions-hide-one-on-disk.md).
 
 No fix was written. Nothing tells a node that the drives have evicted a session, so a search could only go on until it has tried every host and every lost session. Full drives are the usual state,
 and a prompt that really is lost would then take up to the caller's whole timeout to miss. The miss costs one computation instead: the new session is in memory and the latest, and so is asked first.

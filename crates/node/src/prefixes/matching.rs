@@ -6,19 +6,23 @@
 //! Of a chunk on disk, a copy lists only the first key. So the node reads the manifest of the chunk in which a query parts
 //! from a session, and until it has that the match is a guess. Sessions in memory, those on disk and guesses are proposed
 //! apart, so that none displaces a surer one. The searcher compares every key.
+//!
+//! Nothing tells a node what the drives have evicted. If enough matches on disk fall short to have displaced another,
+//! those who proposed them ask the drives about all of their sessions at once, and propose again.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::iter::once;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkRef, Error, KeyHash, KeyId, Name, NodeId, SessionId};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyHash, KeyId, Name, NodeId, SessionId};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::state::{Session, prefix};
 use tokio::task::yield_now;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Prefixes;
 use super::message::{Answer, Match, Question};
@@ -37,6 +41,9 @@ const MAX_FURTHER_ROUNDS: usize = 8;
 /// The most matches that are tried for one stretch of a prefix.
 const MAX_CONFIRMATIONS: usize = 6;
 const NODE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The most chunks that a node asks the drives about for one search, and for how long.
+const MAX_CHECKED: usize = 1 << 14;
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for a shard to change hands.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -66,14 +73,53 @@ struct Candidates {
 impl Prefixes {
     /// The best matches among the sessions here. Of equals the shortest comes first: a prompt outlives its forks.
     pub(super) async fn local_matches(&self, query: &Query, deadline: Instant) -> Vec<Match> {
-        let mut found = self.candidates(query).await;
+        self.matches_without(query, &HashSet::default(), deadline).await
+    }
+
+    /// The best of those that the drives can still give from position `from` on.
+    pub(super) async fn readable_matches(&self, query: &Query, from: u32) -> Vec<Match> {
+        let lacking = async { self.store.disks().lacking(&self.chunks_on_disk(query, from).await).await };
+        let Ok(lost) = timeout(CHECK_TIMEOUT, lacking).await else { return Vec::new() };
+        let (lost, deadline) = (lost.iter().map(|chunk| chunk.id).collect(), Instant::now() + NODE_TIMEOUT);
+        timeout_at(deadline, self.matches_without(query, &lost, deadline)).await.unwrap_or_default()
+    }
+
+    /// The chunks that are left to the drives, and that may have keys of `query` from position `from` on.
+    async fn chunks_on_disk(&self, query: &Query, from: u32) -> Vec<ChunkRef> {
+        let Some(head) = query.keys.first() else { return Vec::new() };
+        let mut chunks = HashMap::default();
+        let mut gather = |copy: Option<LocalCopy>| {
+            let mut end = 0;
+            for (chunk, bytes) in copy.into_iter().flat_map(LocalCopy::chunks) {
+                let key = query.keys.get(end as usize).map(|key| KeyHash::of(key.as_bytes()));
+                if key != Some(chunk.first_key) || chunks.len() == MAX_CHECKED {
+                    return;
+                }
+                end += chunk.blocks;
+                chunks.extend((end > from && bytes.is_none()).then_some((chunk.id, chunk)));
+            }
+        };
+        let mut began = Instant::now();
+        for id in self.index_entries.sessions_from(KeyId::of(&query.namespace, head.as_bytes())) {
+            self.sessions.look_at(&id, &mut gather);
+            self.orphans.look_at(&id, &mut gather);
+            if began.elapsed() >= SLICE {
+                yield_now().await;
+                began = Instant::now();
+            }
+        }
+        chunks.into_values().filter(|chunk| chunk.stripe.is_some()).collect()
+    }
+
+    async fn matches_without(&self, query: &Query, lost: &HashSet<ChunkId>, deadline: Instant) -> Vec<Match> {
+        let mut found = self.candidates(query, lost).await;
         let unread = found.unread.drain(..).filter(|(blocks, ..)| *blocks > found.assured);
         let unread = Vec::from_iter(unread.map(|(_, session, chunk)| (session, chunk)));
         if !unread.is_empty() {
             let now = Instant::now();
             let until = now + deadline.saturating_duration_since(now) / 2;
             if Box::pin(self.manifests.read(&unread, until)).await {
-                found = Box::pin(self.candidates(query)).await;
+                found = Box::pin(self.candidates(query, lost)).await;
             }
         }
         let Candidates { in_memory, mut on_disk, mut guesses, .. } = found;
@@ -84,7 +130,7 @@ impl Prefixes {
         in_memory.into_matches(false, false).chain(on_disk).collect()
     }
 
-    async fn candidates(&self, query: &Query) -> Candidates {
+    async fn candidates(&self, query: &Query, lost: &HashSet<ChunkId>) -> Candidates {
         let Some(head) = query.keys.first() else { return Candidates::default() };
         let head = KeyId::of(&query.namespace, head.as_bytes());
         // However many such searches there are, they then take one slice between two turns of everything else.
@@ -118,8 +164,9 @@ impl Prefixes {
         let has_key_at = |key: KeyHash, position: u32| {
             query.keys.get(position as usize).is_some_and(|wanted| KeyHash::of(wanted.as_bytes()) == key)
         };
-        let may_begin_at =
-            |chunk: ChunkRef, position| chunk.stripe.is_some() && has_key_at(chunk.first_key, position);
+        let may_begin_at = |chunk: ChunkRef, position| {
+            chunk.stripe.is_some() && !lost.contains(&chunk.id) && has_key_at(chunk.first_key, position)
+        };
         let may_agree_at = |copy: LocalCopy, position| match copy.on_disk_at(position) {
             Some((chunk, block)) => match self.manifests.keys(chunk.id) {
                 Some(keys) => keys.get(block as usize).is_some_and(|key| has_key_at(*key, position)),
@@ -343,7 +390,37 @@ impl Search<'_> {
     pub(super) async fn follow_sessions(&mut self) -> bool {
         let mut asked = vec![self.prefixes.peers.me()];
         let matches = self.remote_matches(&mut asked).await;
-        self.follow_best(matches).await || Box::pin(self.follow_left_out(asked)).await
+        self.follow_best(matches).await
+            || Box::pin(self.follow_left_out(asked)).await
+            || Box::pin(self.follow_displaced()).await
+    }
+
+    pub(super) fn note_claims(&mut self, node: NodeId, matches: &[Match]) {
+        self.claims
+            .extend(matches.iter().filter(|found| found.is_on_disk).map(|found| (node, found.clone())));
+    }
+
+    /// Looks for a session on disk that lost ones have kept from being proposed, or from being tried.
+    async fn follow_displaced(&mut self) -> bool {
+        let (prefixes, query, from) = (self.prefixes, self.query, self.len as u32);
+        self.claims.retain(|(_, found)| found.blocks > from);
+        if self.claims.len() < MAX_MATCHES || self.is_shed || self.is_full {
+            return false;
+        }
+        let claims = std::mem::take(&mut self.claims);
+        let ask = async |node| {
+            if node == prefixes.peers.me() {
+                return prefixes.readable_matches(query, from).await;
+            }
+            let question = Question::MatchReadable(query.clone(), from);
+            match prefixes.peers.ask(node, question, CHECK_TIMEOUT + NODE_TIMEOUT).await {
+                Ok(Answer::Matches(matches)) => matches,
+                _ => Vec::new(),
+            }
+        };
+        let nodes = BTreeSet::from_iter(claims.iter().map(|(node, _)| *node));
+        let answers = join_all(nodes.into_iter().map(ask)).await;
+        self.follow_best(answers.into_iter().flatten().collect()).await
     }
 
     /// Asks the nodes that the likeliest leads have passed over: those may end early, or claim what is lost.
@@ -406,7 +483,7 @@ impl Search<'_> {
             // A parent may go further than the fork that was followed, and is indexed before it.
             let deepest_first =
                 self.listings.values().rev().flat_map(|listing| listing.nodes.iter().copied());
-            matches.extend(self.ask(deepest_first, asked).await);
+            matches.extend(self.ask(Vec::from_iter(deepest_first), asked).await);
         }
         matches
     }
@@ -451,7 +528,7 @@ impl Search<'_> {
         }
     }
 
-    async fn ask(&self, nodes: impl IntoIterator<Item = NodeId>, asked: &mut Vec<NodeId>) -> Vec<Match> {
+    async fn ask(&mut self, nodes: impl IntoIterator<Item = NodeId>, asked: &mut Vec<NodeId>) -> Vec<Match> {
         let known = asked.len();
         for node in nodes {
             if asked.len() < known + MAX_ASKED && !asked.contains(&node) {
@@ -460,10 +537,14 @@ impl Search<'_> {
         }
         let ask =
             |node: &NodeId| self.prefixes.peers.ask(*node, Question::Match(self.query.clone()), NODE_TIMEOUT);
-        let answers = join_all(asked[known..].iter().map(ask)).await.into_iter();
-        answers
-            .flat_map(|answer| if let Ok(Answer::Matches(matches)) = answer { matches } else { Vec::new() })
-            .collect()
+        let (answers, mut all) = (join_all(asked[known..].iter().map(ask)).await, Vec::new());
+        for (node, answer) in asked[known..].iter().zip(answers) {
+            if let Ok(Answer::Matches(matches)) = answer {
+                self.note_claims(*node, &matches);
+                all.extend(matches);
+            }
+        }
+        all
     }
 }
 

@@ -36,6 +36,8 @@ pub(super) enum Question {
     ChainsUnread(RangeInclusive<KeyId>),
     /// To the owner of a crowded index entry: which are all of its nodes?
     Crowd(KeyId),
+    /// As `Match`, but first ask the drives which of their blocks they still have, from this position on.
+    MatchReadable(Query, u32),
 }
 
 /// The answer to a [`Question`].

@@ -278,6 +278,9 @@ impl Prefixes {
                 }
             }
             Question::Crowd(key) => return Answer::Crowd(self.prefix_index.borrow().all(key)),
+            Question::MatchReadable(query, from) => {
+                return Answer::Matches(Box::pin(self.readable_matches(&query, from)).await);
+            }
             Question::Ping => {}
             Question::ChainsUnread(chains) => self.disk_keys.take_over(chains),
         }

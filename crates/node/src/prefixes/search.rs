@@ -14,14 +14,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tensorkeel_core::engine::{Query, View};
-use tensorkeel_core::{Error, KeyHash, KeyId, Result};
+use tensorkeel_core::{Error, KeyHash, KeyId, NodeId, Result};
 use tensorkeel_memory::Chunk;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Prefixes;
 use super::follow::Followed;
-use super::message::Listing;
+use super::message::{Listing, Match};
 use super::recent::Found;
 use crate::engines::{Engine, Feed, Missed};
 use crate::sessions::{InUse, Part};
@@ -68,6 +68,8 @@ pub(super) struct Search<'a> {
     /// What has been looked up, by position.
     pub(super) listings: BTreeMap<usize, Listing>,
     pub(super) followed: Followed,
+    /// Each match on disk that has been proposed, and by whom.
+    pub(super) claims: Vec<(NodeId, Match)>,
     /// The positions of each key that was not here at first, in order.
     positions: OnceCell<HashMap<KeyHash, SmallVec<[usize; 1]>>>,
 }
@@ -159,6 +161,7 @@ impl Prefixes {
             sessions,
             listings,
             followed,
+            claims: Vec::new(),
             positions,
         };
         search.walk().await;
@@ -197,6 +200,7 @@ impl Search<'_> {
     /// Goes on until nothing leads further, or the next block is shed or finds no room.
     async fn follow_leads(&mut self) {
         let matches = self.prefixes.local_matches(self.query, self.deadline).await;
+        self.note_claims(self.prefixes.peers.me(), &matches);
         self.follow_best(matches).await;
         self.walk().await;
         while !self.is_done() && !self.is_shed && !self.is_full {

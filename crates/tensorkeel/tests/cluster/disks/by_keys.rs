@@ -193,3 +193,36 @@ async fn sessions_that_the_drives_have_evicted_do_not_hide_one_in_memory() -> Re
     let resolved = async || anyhow::Ok(numbers(&cache.resolve(&keys(0..4)).await?));
     eventually("it is found", async || Ok(resolved().await? == [0, 1, 2, 3])).await
 }
+
+/// Three lost ones fill a node's proposals, and one from each of three other nodes fills the searcher's attempts.
+#[tokio::test]
+async fn sessions_that_the_drives_have_evicted_do_not_hide_one_on_disk() -> Result<()> {
+    for (lost_on, lost, searcher) in [(0..1, 20, 0), (0..1, 20, 1), (1..4, 3, 0)] {
+        let options = ClusterOptions { disk_bytes: 10 << 20, ..unstriped(4) };
+        let cluster = Fixture::without_spares(options).await?;
+        let (cache, prompt) = (&cluster.caches[searcher], keys(0..4));
+        agents(&cluster, lost_on.clone(), lost).await?;
+        for host in lost_on {
+            push_out(&cluster, host).await?;
+        }
+        // Once its keys have been read, a session no longer counts as a guess.
+        eventually("their keys are read", async || Ok(cache.prefix_len(&prompt).await? == 4)).await?;
+        let mut newer = 1000..;
+        eventually("the prompt is lost", async || {
+            for (host, first) in (0..4).cycle().take(48).zip(&mut newer) {
+                append(&cluster, host, &format!("newer-{first}"), first..first + 1).await?;
+            }
+            Ok(cache.prefix_len(&prompt).await? == 0)
+        })
+        .await?;
+        cluster.caches[0].open("new").await?.append(blocks(0..10, 4096)).await?;
+        written(&cluster, 0).await?;
+        push_out(&cluster, 0).await?;
+        eventually("its keys are read", async || Ok(cache.prefix_len(&keys(0..10)).await? == 10)).await?;
+
+        eventually("it is counted", async || Ok(cache.prefix_len(&prompt).await? == 4)).await?;
+        eventually("it is found", async || Ok(numbers(&cache.resolve(&prompt).await?) == [0, 1, 2, 3]))
+            .await?;
+    }
+    Ok(())
+}
