@@ -8,6 +8,7 @@
 
 **Fix.** It holds the ports together, and looks at both. It finds the lock in `/proc/locks`, since to try it could fail a node that is starting.
 
-**Test.** `the_doctor_fails_a_node_whose_ports_clash_or_whose_socket_is_a_directory`. The lock has no test, since that file does not list locks on every file system or from other containers. There it is not noticed.
+**Test.** `the_doctor_fails_a_node_whose_ports_clash_or_whose_socket_is_a_directory` and `the_doctor_fails_a_node_whose_data_directory_is_locked`.
+That file does not list locks on every file system or from other containers. There the lock is not noticed.
 
 **Cost.** None.

@@ -116,3 +116,27 @@ async fn the_doctor_fails_a_node_whose_ports_clash_or_whose_socket_is_a_director
     assert!(fails("files", &[&folder]).await? && !fails("files", &[&socket]).await?);
     Ok(())
 }
+
+#[tokio::test]
+async fn the_doctor_fails_a_node_whose_data_directory_is_locked() -> Result<()> {
+    // Some file systems give the kernel's list of locks another device than they give programs.
+    let dir = tempfile::tempdir_in("/dev/shm")?;
+    let is_refused = async || {
+        let [data, socket] = [("data-dir", ""), ("socket", "/node.sock")]
+            .map(|(flag, name)| format!("--{flag}={}{name}", dir.path().display()));
+        let output = tensorkeel(&["doctor", &data, &socket, "--etcd-endpoints=127.0.0.1:1"]).output().await?;
+        let report = String::from_utf8(output.stdout)?;
+        anyhow::Ok(report.contains(r#""check":"files","verdict":"failure""#) && report.contains("has locked"))
+    };
+    let lock = fs::File::create(dir.path().join("lock"))?;
+    assert!(!is_refused().await?, "a node that has ended leaves the file");
+
+    lock.lock()?;
+
+    if fs::read_to_string("/proc/locks").unwrap_or_default().is_empty() {
+        eprintln!("skipped: this kernel lists no locks");
+        return Ok(());
+    }
+    // The list may skip an entry while other locks come and go.
+    eventually("it is refused", is_refused).await
+}
