@@ -8,6 +8,7 @@
 
 **Fix.** Each node has a mark of its own, which falls back when it begins again. It does so three times at most, so that a node which crashes in a loop still ends the command.
 
-**Test.** `a_node_that_has_restarted_advances_but_not_one_that_restarts_for_ever` tests the new rule alone. The tester's script was rerun.
+**Test.** `a_node_that_has_restarted_advances_but_not_one_that_restarts_for_ever` tests the new rule alone,
+and `a_rollout_waits_for_a_node_that_loads_again_for_longer_than_a_stall_may_last` the command. The tester's script was rerun.
 
 **Cost.** With a node that crashes in a loop, the command fails later.

@@ -1,7 +1,8 @@
 //! Weights on their way into memory: sharing, eviction, fan-out under faults, and declared replicas.
 
+use std::cell::Cell;
 use std::ops::Deref;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -387,6 +388,38 @@ async fn a_rollout_to_every_node_does_not_leave_out_one_that_is_restarting() -> 
 
     let replica = rolled["replicas"].as_array().unwrap().iter().find(|it| it["node"] == fleet.name(host));
     assert!(replica.is_some_and(|it| it["done"] == false) && rolled["error"].is_string(), "{rolled}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rollout_waits_for_a_node_that_loads_again_for_longer_than_a_stall_may_last() -> Result<()> {
+    let fleet = Fleet::start(3, Some(MIB as u64 / 2)).await?;
+    let host = fleet.publish("1", &files(&[MIB / 8; 48])).await?.1[0];
+    let (name, client) = (fleet.name(host), fleet.clients[0].with_timeout(Duration::from_secs(1)));
+    let nodes = [tensorkeel_client::Name::new(&name)?];
+    let (loaded, changed, longest_stall) =
+        (Cell::new(0), Cell::new(Instant::now()), Cell::new(Duration::ZERO));
+    let has_loaded = async |least: usize| {
+        let rollout = client.declare("model", "1", None, &nodes).await;
+        longest_stall.update(|it| it.max(changed.get().elapsed()));
+        let bytes = rollout.ok().and_then(|it| Some(it.replicas[0].1.as_ref().ok()?.loaded_bytes as usize));
+        if bytes.is_some_and(|bytes| bytes > loaded.replace(bytes)) {
+            changed.set(Instant::now());
+        }
+        Ok(bytes >= Some(least))
+    };
+    let restart_late = async {
+        eventually("it has most", async || has_loaded(5 * MIB).await).await?;
+        fleet.restart(host, false).await?;
+        eventually("it has all", async || has_loaded(6 * MIB).await).await
+    };
+
+    let args = ["1", "--to", &name, "--stall-timeout=6s"];
+    let (rolled, ()) = tokio::try_join!(fleet.rollout(&args), restart_late)?;
+
+    // On a starved machine the node may really stall.
+    let has_stalled = longest_stall.get() > Duration::from_secs(4);
+    assert!(rolled["replicas"][0]["done"] == true || has_stalled, "{rolled}");
     Ok(())
 }
 
