@@ -8,7 +8,7 @@
 
 **Fix.** A holder's answer says whether it has drives, and the search counts hosts as a writer does.
 
-**Test.** `one_who_is_away_may_have_all_of_a_chunk_if_at_most_two_hosts_have_drives`.
+**Test.** `one_who_is_away_may_have_all_of_a_chunk_if_at_most_two_hosts_have_drives`, and on real nodes `sessions_stay_listed_while_their_holder_on_the_only_host_with_drives_is_away`.
 
 **Cost.** One more byte in each answer. Where at most two hosts have drives, a session of which nothing is left stays listed while any member is away.
 

@@ -240,6 +240,43 @@ async fn a_dead_host_s_session_is_forgotten_only_if_it_is_not_on_disk() -> Resul
 }
 
 #[tokio::test]
+async fn sessions_stay_listed_while_their_holder_on_the_only_host_with_drives_is_away() -> Result<()> {
+    let node_args = vec!["--forget-lost-after=500ms".into(), "--spare-copies=never".into()];
+    // Three hosts, and three nodes with drives. Either would do for a stripe.
+    let host_labels = ["a", "b", "c", "a", "a"].map(String::from).into();
+    let cluster = start(ClusterOptions { node_args, host_labels, ..with_disks(5) }).await?;
+    for host in 1..3 {
+        cluster.terminate(host).await?;
+        let cache = cluster.data_dir(host)?.join("cache");
+        std::fs::remove_dir_all(&cache).and_then(|()| std::fs::write(&cache, "not a folder"))?;
+        cluster.restart(host, false).await?;
+        cluster.wait_ready().await?;
+    }
+    let names = || (0..4).map(|number| (format!("agent-{number}"), number));
+    for (name, number) in names() {
+        append(&cluster, 0, &name, number..number + 1).await?;
+    }
+    // Only the sessions of a life that has ended are judged.
+    cluster.restart(0, false).await?;
+    cluster.wait_ready().await?;
+
+    cluster.terminate(0).await?;
+
+    let (doomed, cache) = (cluster.connect(1).await?.cache(NAMESPACE)?, &cluster.caches[3]);
+    eventually("one is opened", async || Ok(doomed.open("empty").await.is_ok())).await?;
+    cluster.restart(1, false).await?;
+    let is_forgotten = async || Ok(matches!(cache.home("empty").await, Err(Error::Miss(_))));
+    eventually("a later orphan has been judged", is_forgotten).await?;
+    cluster.restart(0, false).await?;
+    cluster.wait_ready().await?;
+    for (name, number) in names() {
+        let is_read = async || Ok(cache.read(&name).await.is_ok_and(|view| numbers(&view) == [number]));
+        eventually("it is read", is_read).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_lifetime_ends_after_a_stop_of_the_whole_cluster_too() -> Result<()> {
     let node_args = vec!["--forget-lost-after=1h".into()];
     let cluster = start(ClusterOptions { node_args, ..with_disks(3) }).await?;
