@@ -26,7 +26,7 @@ Silent and draining members are pinged even if they are passed over. Cutting ane
 A chunk that a fork shared could keep a wide fragment until the next periodic round, since each survey gave one session its reference back. A holder now lists such a session again, and comes back to what stayed.
 
 **Test.** The four in `disks` whose names begin with `stripes_`, those in `disk::tests::narrowings`, and `a_precaution_leaves_half_of_the_drives_and_of_a_quota_free`.
-What forks kept showed only in runs by hand, with a drain and a restart.
+What forks kept shows in `chunks_that_forks_share_keep_no_wide_fragments_once_they_are_cut_anew`.
 
 **Cost.** After such an absence chunks are written again in the background, and stay narrow. That takes an eighth more space on four hosts, and a third more on three.
 It lies on fewer drives, which come to evict sooner: by up to a sixth of their size on four hosts, and a quarter on three. Chunks that are under way at the mark may exceed it a little.

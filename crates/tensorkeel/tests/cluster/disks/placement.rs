@@ -187,3 +187,23 @@ async fn stripes_are_cut_anew_when_one_of_four_hosts_is_back_without_drives() ->
 
     are_cut_for_three(&cluster).await
 }
+
+#[tokio::test]
+async fn chunks_that_forks_share_keep_no_wide_fragments_once_they_are_cut_anew() -> Result<()> {
+    // Its periodic round, which would remove them too, comes only after two minutes.
+    let cluster = start(with_quick_repair(4)).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+    for number in 0..12 {
+        cluster.caches[0].fork("agent", &format!("child-{number}"), None).await?;
+    }
+    push_out(&cluster, 0).await?;
+    come_to(&cluster, 0..4, &[3; 4]).await?;
+
+    assert_eq!(cluster.command(0, &["drain", "host-3"]).await?["drained"], true);
+
+    are_cut_for_three(&cluster).await?;
+    cluster.caches[0].free("agent").await?;
+    cluster.terminate(1).await?;
+    assert_eq!(read(&cluster, 2, "child-0").await?, [0, 1, 2]);
+    Ok(())
+}
