@@ -311,13 +311,14 @@ impl Sessions {
         incarnation: Stamp,
         deadline: Instant,
     ) -> Result<()> {
-        let list = Command::Session(session.clone(), SessionOp::Free(None));
+        let (list, owed) =
+            (Command::Session(session.clone(), SessionOp::Free(None)), self.owed_links.of(session));
         let reply = self.directory.commit(session.slot(), list, deadline, identity).await?;
         if reply.session.is_some_and(|it| it.incarnation != incarnation) {
             return Ok(());
         }
         let left = |_| Error::Unavailable(format!("some blocks that were put for {session} may be left"));
-        self.free_attached(session, reply.attached, deadline).await.map_err(left)
+        self.free_attached(session, reply.attached, owed, deadline).await.map_err(left)
     }
 
     /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.
