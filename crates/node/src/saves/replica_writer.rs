@@ -83,7 +83,7 @@ impl ReplicaWriter {
 
     /// Whoever has a claim waits for no lock and no other claim, and is waited for only while it advances.
     fn claim(&self, order: &Keep, asker: &mut dyn Asker) -> Result<Claim, Refusal> {
-        self.wait_for(order, asker, || match self.disk.claim(&order.blobs) {
+        self.wait_for(order, asker, || match self.disk.claim(&order.blobs, order.supplied) {
             Ok(claim) => Some(Ok(claim)),
             Err(Shortage::Contended) => None,
             Err(Shortage::Certain { needed_bytes, free_bytes }) => {

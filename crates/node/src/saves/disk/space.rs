@@ -17,6 +17,8 @@ const BLOCK_BYTES: u64 = 4096;
 const NAME_BYTES: u64 = 256;
 /// Nobody waits for an order that has not advanced for this long. It keeps its claim.
 const ORDER_STALL: Duration = Duration::from_secs(5);
+/// Nobody waits for an order that has so many times more to write than the two have in common.
+const WORTH_WAITING: u64 = 16;
 
 /// What the orders under way have yet to write.
 #[derive(Default)]
@@ -36,6 +38,8 @@ struct Order {
     /// The bytes that each of its new files does not yet take on the disk.
     left: BTreeMap<Blob, u64>,
     advanced_at: Instant,
+    /// Its asker sends the bytes, at whatever pace.
+    is_supplied: bool,
 }
 
 /// Space that no other order counts on until it is written, or this is dropped.
@@ -58,11 +62,11 @@ pub(in crate::saves) enum Shortage {
 
 impl Disk {
     /// Claims space for those of `blobs` of which there is no file. The first is the manifest. Blocks.
-    pub(in crate::saves) fn claim(&self, blobs: &[Blob]) -> Result<Claim, Shortage> {
+    pub(in crate::saves) fn claim(&self, blobs: &[Blob], is_supplied: bool) -> Result<Claim, Shortage> {
         // An order that waits for the disk is not to blame, and the disk has a limit of its own.
         let patience = if self.is_stalled() { Duration::MAX } else { ORDER_STALL };
         let missing = blobs.iter().copied().filter(|blob| !self.has(blob));
-        self.claims.claim(missing, blobs.first(), patience, || self.free_bytes())
+        self.claims.claim(missing, blobs.first(), is_supplied, patience, || self.free_bytes())
     }
 
     /// `None` if the file system does not tell.
@@ -78,6 +82,7 @@ impl Claims {
         self: &Arc<Self>,
         missing: impl IntoIterator<Item = Blob>,
         manifest: Option<&Blob>,
+        is_supplied: bool,
         patience: Duration,
         free_bytes: impl FnOnce() -> Option<u64>,
     ) -> Result<Claim, Shortage> {
@@ -91,15 +96,21 @@ impl Claims {
         let mut ledger = self.0.lock();
         // A file can be linked only once it is whole, and two files of one blob are never merged. To wait for the
         // manifest too would have the placement groups of an upload go one by one.
-        let shards = || left.keys().filter(|&blob| Some(blob) != manifest);
-        let brings_one = |order: &Order| shards().any(|blob| order.left.contains_key(blob));
-        let must_wait =
-            ledger.orders.values().any(|it| it.advanced_at.elapsed() < patience && brings_one(it));
+        let is_worth_it = |order: &Order| {
+            let shared =
+                left.iter().filter(|&(blob, _)| Some(blob) != manifest && order.left.contains_key(blob));
+            let shared_bytes = sum(shared.map(|(_, bytes)| bytes));
+            shared_bytes > 0 && shared_bytes >= sum(order.left.values()) / WORTH_WAITING
+        };
+        // A second copy matters more than the space.
+        let must_wait = ledger.orders.values().any(|it| {
+            it.advanced_at.elapsed() < patience && (is_supplied || !it.is_supplied) && is_worth_it(it)
+        });
         if !must_wait && needed_bytes <= free_bytes.saturating_sub(ledger.claimed.wrapping_sub(released)) {
             ledger.claimed = ledger.claimed.wrapping_add(needed_bytes);
             ledger.changes += 1;
             let number = ledger.changes;
-            ledger.orders.insert(number, Order { left, advanced_at: Instant::now() });
+            ledger.orders.insert(number, Order { left, advanced_at: Instant::now(), is_supplied });
             return Ok(Claim { claims: self.clone(), number: Some(number) });
         }
 
@@ -190,11 +201,14 @@ mod tests {
     #[test]
     fn two_orders_never_count_on_the_same_space() {
         let claims = Arc::<Claims>::default();
-        let first = claims.claim(blobs(0..10), None, PATIENT, room(14)).unwrap();
-        assert_eq!(claims.claim(blobs(10..20), None, PATIENT, room(14)).err(), Some(Shortage::Contended));
-        assert!(claims.claim(blobs(10..14), None, PATIENT, room(14)).is_ok());
+        let first = claims.claim(blobs(0..10), None, false, PATIENT, room(14)).unwrap();
+        assert_eq!(
+            claims.claim(blobs(10..20), None, false, PATIENT, room(14)).err(),
+            Some(Shortage::Contended)
+        );
+        assert!(claims.claim(blobs(10..14), None, false, PATIENT, room(14)).is_ok());
         assert!(
-            claims.claim([], None, PATIENT, room(0)).is_ok(),
+            claims.claim([], None, false, PATIENT, room(0)).is_ok(),
             "a full disk still vouches for what it has"
         );
 
@@ -202,12 +216,12 @@ mod tests {
             drop(first);
             Some(14 * FILE)
         };
-        let second = claims.claim(blobs(10..20), None, PATIENT, ends_after_the_measurement);
+        let second = claims.claim(blobs(10..20), None, false, PATIENT, ends_after_the_measurement);
         assert_eq!(second.err(), Some(Shortage::Contended));
 
-        assert_eq!(claims.claim(blobs(10..20), None, PATIENT, room(4)).err(), certain(10, 4));
-        assert!(claims.claim(blobs(10..14), None, PATIENT, room(4)).is_ok());
-        assert!(claims.claim(blobs(10..20), None, PATIENT, || None).is_ok());
+        assert_eq!(claims.claim(blobs(10..20), None, false, PATIENT, room(4)).err(), certain(10, 4));
+        assert!(claims.claim(blobs(10..14), None, false, PATIENT, room(4)).is_ok());
+        assert!(claims.claim(blobs(10..20), None, false, PATIENT, || None).is_ok());
     }
 
     #[test]
@@ -216,10 +230,10 @@ mod tests {
         let disk = Disk::load(dir.path()).unwrap();
         let mut lock = disk.try_lock(PlacementGroupId { upload: UploadId(1), index: 0 }).unwrap();
         let (bytes, fits) = ([7; 3 * FILE as usize], |files, free| {
-            disk.claims.claim(blobs(0..files), None, PATIENT, room(free)).is_ok()
+            disk.claims.claim(blobs(0..files), None, false, PATIENT, room(free)).is_ok()
         });
         let blob = Blob::of(&bytes);
-        lock.spend(disk.claims.claim([blob], None, PATIENT, room(4)).unwrap());
+        lock.spend(disk.claims.claim([blob], None, false, PATIENT, room(4)).unwrap());
         lock.prepare().unwrap();
         assert!(!fits(1, 4));
 
@@ -239,16 +253,17 @@ mod tests {
     #[test]
     fn nobody_waits_for_an_order_that_has_stalled_or_takes_its_space() {
         let claims = Arc::<Claims>::default();
-        let _first = claims.claim(blobs(0..10), None, PATIENT, room(14)).unwrap();
-        assert_eq!(claims.claim(blobs(10..15), None, Duration::ZERO, room(14)).err(), certain(5, 4));
-        assert_eq!(claims.claim(blobs(0..10), None, Duration::ZERO, room(14)).err(), certain(10, 4));
-        assert!(claims.claim(blobs(10..14), None, Duration::ZERO, room(14)).is_ok());
+        let _first = claims.claim(blobs(0..10), None, false, PATIENT, room(14)).unwrap();
+        assert_eq!(claims.claim(blobs(10..15), None, false, Duration::ZERO, room(14)).err(), certain(5, 4));
+        assert_eq!(claims.claim(blobs(0..10), None, false, Duration::ZERO, room(14)).err(), certain(10, 4));
+        assert!(claims.claim(blobs(10..14), None, false, Duration::ZERO, room(14)).is_ok());
     }
 
     #[test]
     fn a_shard_is_brought_by_one_order_at_a_time_however_much_room_there_is() {
         let (claims, manifest) = (Arc::<Claims>::default(), Blob::of(&[0]));
-        let claim = |numbers, patience| claims.claim(blobs(numbers), Some(&manifest), patience, room(1000));
+        let claim =
+            |numbers, patience| claims.claim(blobs(numbers), Some(&manifest), false, patience, room(1000));
         let first = claim(0..3, PATIENT).unwrap();
         first.note_whole(Blob::of(&[2]));
 
@@ -261,18 +276,41 @@ mod tests {
     }
 
     #[test]
+    fn nobody_waits_for_a_large_order_because_of_a_small_file() {
+        let (claims, large) = (Arc::<Claims>::default(), Blob::of(&[0; 100 * FILE as usize]));
+        let claim = |blobs: Vec<Blob>| claims.claim(blobs, None, false, PATIENT, room(1000));
+        let _first = claim([vec![large], blobs(0..1)].concat()).unwrap();
+
+        assert!(claim(blobs(0..3)).is_ok());
+        assert_eq!(claim(vec![large]).err(), Some(Shortage::Contended));
+    }
+
+    #[test]
+    fn a_repair_does_not_wait_for_a_publisher() {
+        let claims = Arc::<Claims>::default();
+        let claim = |is_supplied| claims.claim(blobs(0..3), None, is_supplied, PATIENT, room(1000));
+        let _publish = claim(true).unwrap();
+
+        assert_eq!(claim(true).err(), Some(Shortage::Contended));
+        assert!(claim(false).is_ok());
+    }
+
+    #[test]
     fn an_order_waits_for_blobs_that_another_is_writing() {
         let claims = Arc::<Claims>::default();
-        let first = claims.claim(blobs(0..10), None, PATIENT, room(14)).unwrap();
+        let first = claims.claim(blobs(0..10), None, false, PATIENT, room(14)).unwrap();
         blobs(0..5).into_iter().for_each(|blob| first.note_whole(blob));
-        assert_eq!(claims.claim(blobs(0..11), None, PATIENT, room(9)).err(), Some(Shortage::Contended));
-        assert_eq!(claims.claim(blobs(0..20), None, PATIENT, room(9)).err(), certain(20, 9));
+        assert_eq!(
+            claims.claim(blobs(0..11), None, false, PATIENT, room(9)).err(),
+            Some(Shortage::Contended)
+        );
+        assert_eq!(claims.claim(blobs(0..20), None, false, PATIENT, room(9)).err(), certain(20, 9));
 
         let ends_before_the_measurement = || {
             drop(first);
             Some(4 * FILE)
         };
-        let second = claims.claim(blobs(0..11), None, PATIENT, ends_before_the_measurement);
+        let second = claims.claim(blobs(0..11), None, false, PATIENT, ends_before_the_measurement);
         assert_eq!(second.err(), Some(Shortage::Contended));
     }
 }
