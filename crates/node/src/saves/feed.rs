@@ -86,7 +86,8 @@ impl Asker for Feed {
         let done = self.0.done_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
         // While the line is busy the publisher is sending, and can see its progress for itself.
         let due = self.0.line.try_lock().filter(|line| line.reported.elapsed() >= PROGRESS_INTERVAL);
-        self.checked(due.map_or(Ok(()), |mut line| {
+        // One that is frozen reads nothing, and others may be waiting for this order.
+        self.checked(due.filter(|line| line.has_room()).map_or(Ok(()), |mut line| {
             line.reported = Instant::now();
             line.send(&Step::Progress(done / COPIES as u64))
         }))
@@ -122,6 +123,12 @@ impl Line {
         retry_on_intr(|| poll(&mut hang_up, Some(&Timespec::default()))) != Ok(0)
     }
 
+    /// Whether a short frame can be sent, or fail, at once.
+    fn has_room(&self) -> bool {
+        let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];
+        retry_on_intr(|| poll(&mut room, Some(&Timespec::default()))) != Ok(0)
+    }
+
     fn send(&mut self, step: &Step) -> io::Result<()> {
         let mut wire = Vec::new();
         self.protocol.encode(step, &mut wire);
@@ -138,5 +145,24 @@ impl Line {
         self.socket.read_exact(&mut header)?;
         let mut body = vec![0; frame::body_len(header, MAX_FRAME_BYTES).map_err(io::Error::other)?];
         self.socket.read_exact(&mut body).map(|()| body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn progress_does_not_wait_for_a_publisher_that_reads_nothing() {
+        let (socket, _frozen) = UnixStream::pair().unwrap();
+        socket.set_write_timeout(Some(PROGRESS_INTERVAL)).unwrap();
+        let line = Line { socket, protocol: Protocol::NEWEST, reported: Instant::now() };
+        let shared = Shared { line: Mutex::new(line), done_bytes: 0.into(), broken: false.into() };
+        let mut feed = Feed(Arc::new(shared));
+
+        for _ in 0..100_000 {
+            feed.0.line.lock().reported = Instant::now() - PROGRESS_INTERVAL;
+            feed.advanced(1).unwrap();
+        }
     }
 }
