@@ -80,6 +80,8 @@ pub(super) struct Repairer {
     scouted: usize,
     /// Uploads without a record, for whose files the catalog has been searched.
     searched: BTreeSet<UploadId>,
+    /// The catalog has been searched for versions that have the manifests of others here.
+    has_searched_twins: bool,
 }
 
 struct Followed {
@@ -124,6 +126,7 @@ impl Repairer {
             pings,
             scouted,
             searched,
+            has_searched_twins: false,
         }
     }
 
@@ -246,7 +249,36 @@ impl Repairer {
                 }
             }
         }
-        self.search_catalog().await
+        self.search_catalog().await?;
+        self.search_twins().await
+    }
+
+    /// Takes on the placement groups whose holders are all gone, of versions with the same files as one here.
+    ///
+    /// After a restore, a drain lets go of such files if any saved version has them. Another backup may list their own.
+    async fn search_twins(&mut self) -> Result<()> {
+        if self.has_searched_twins {
+            return Ok(());
+        }
+        let (disk, models) = (self.saves.disk(), &self.saves.models);
+        let catalog = models.catalog.models().await.map_err(failed)?;
+        let is_twin = |it: &&Upload| {
+            it.state == UploadState::Saved && disk.has(&it.manifest) && !self.uploads.contains_key(&it.id)
+        };
+        let twins = Vec::from_iter(catalog.values().flat_map(|it| it.versions.values()).filter(is_twin));
+        for twin in twins {
+            for group in models.shipment(twin.id).await?.into_iter().flat_map(|it| it.placement_groups) {
+                if self.saves.processes(group.holders.iter().map(|id| id.key)).is_empty()
+                    && group.blobs.iter().any(|blob| disk.has(blob))
+                {
+                    disk.expect(group.id);
+                    self.doubted.insert(group.id);
+                    self.uploads.entry(twin.id).or_insert_with(Followed::unread);
+                }
+            }
+        }
+        self.has_searched_twins = true;
+        self.read_outdated().await
     }
 
     /// The uploads of which etcd has no record, and whose files a saved version may need for all that is known.
@@ -321,6 +353,13 @@ impl Repairer {
             .then(|| (upload, placement_groups.iter().find(|it| it.id == placement_group)))
     }
 
+    /// What work on `placement_group` reads. If its files here are gone, that is read from its other holders.
+    fn bytes_of(&self, placement_group: PlacementGroupId) -> u64 {
+        let recorded = self.records(placement_group).and_then(|(_, record)| record);
+        let recorded = recorded.into_iter().flat_map(|it| &it.blobs).map(|blob| blob.len).sum::<u64>();
+        recorded.max(self.saves.disk().blobs_of(placement_group).iter().map(|blob| blob.len).sum())
+    }
+
     /// The placement groups of saved versions of which the disk has files. An open upload's copies are its publisher's concern.
     fn saved(&self) -> Vec<(&Upload, &PlacementGroup)> {
         let held = BTreeSet::from_iter(self.saves.disk().placement_groups());
@@ -379,9 +418,7 @@ impl Repairer {
             return;
         };
         let blobs = disk.blobs_of(id);
-        let reading = Duration::from_secs_f64(
-            blobs.iter().map(|blob| blob.len as f64).sum::<f64>() / SCRUB_BYTES_PER_S,
-        );
+        let reading = Duration::from_secs_f64(self.bytes_of(id) as f64 / SCRUB_BYTES_PER_S);
         self.scrub = (
             Some(id),
             Instant::now() + reading.max(self.upkeep.scrub_interval / placement_groups.len() as u32),
@@ -405,7 +442,7 @@ impl Repairer {
                 && let Some(id) = due.next()
             {
                 if let Some(job) = self.begin(id, &hosts) {
-                    self.busy.insert(id, self.saves.disk().blobs_of(id).iter().map(|blob| blob.len).sum());
+                    self.busy.insert(id, self.bytes_of(id));
                     self.jobs.spawn_local(job.map(move |done| (id, done)));
                     worked = true;
                 }

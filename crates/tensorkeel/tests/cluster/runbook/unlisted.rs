@@ -81,3 +81,26 @@ async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_it_is_publish
     client.publish(MODEL, "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
     eventually("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await
 }
+
+#[tokio::test]
+async fn a_version_whose_holders_are_gone_after_a_restore_is_repaired_from_a_model_with_its_files()
+-> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    cluster.clients[0].publish("staging", "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
+    let hosts = [cluster.add_host().await?, cluster.add_host().await?];
+    let client = cluster.connect(hosts[0]).await?;
+    let ports = stop_nodes(&cluster, 0..2).await?;
+    let source = || Source::Buffers(vec![("shard".into(), weights("1"))]);
+    eventually("the others have it", async || Ok(client.publish(MODEL, "1", source()).await.is_ok())).await?;
+    let file = back_up(&cluster).await?;
+    for host in hosts {
+        cluster.kill(host).await?;
+    }
+    cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+    succeed(&cluster, &["metadata", "restore", &file, "--force"]).await?;
+    drop(ports);
+
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+
+    until_whole_on_two_disks(&cluster, "1").await
+}

@@ -168,3 +168,23 @@ async fn a_copy_that_cannot_be_deleted_is_not_handed_over_again_and_again() -> R
     assert!(tries()? <= 3, "it has tried {} times", tries()?);
     files.settled(&cluster, "1", &[0]).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_cannot_be_deleted_is_scrubbed_at_the_pace_of_its_size() -> Result<()> {
+    let cluster = LocalCluster::start(options(3, &["--repair-after=1s", "--scrub-interval=100ms"])).await?;
+    let client = cluster.connect(0).await?;
+    // Five seconds' worth of scrubbing.
+    client.publish("model", "1", Source::Buffers(vec![("shard".into(), vec![7; 80 << 20].into())])).await?;
+    let dir = files_on(&cluster, 0).first().and_then(|path| path.parent()).context("no files")?.to_owned();
+    fs::remove_dir_all(&dir).and_then(|()| fs::write(&dir, ""))?;
+    let tries = || anyhow::Ok(cluster.log(0)?.matches("cannot delete weights").count() as u64);
+    client.set_draining(&cluster.name(0), true).await?;
+    until("it has tried", async || Ok(tries()? > 0)).await?;
+
+    let (before, began) = (tries()?, std::time::Instant::now());
+    sleep(Duration::from_secs(12)).await;
+
+    let since = tries()? - before;
+    assert!(since <= 3 + began.elapsed().as_secs() / 5, "it has tried {since} times");
+    Ok(())
+}
