@@ -38,6 +38,8 @@ pub(super) struct Declared {
     entries: Mutex<Entries>,
     /// The requests whose versions are being opened and that nothing has overtaken, oldest first.
     pending: RefCell<Vec<Weak<Key>>>,
+    /// The version of which the metadata store is being asked whether it has ended, unless it has been declared since.
+    doubted: RefCell<Option<Key>>,
     changed: Notify,
 }
 
@@ -53,7 +55,8 @@ impl Declared {
             Vec::new()
         });
         let entries = selections.into_iter().map(|selection| (key(&selection), (selection, None))).collect();
-        Self { path, entries: Mutex::new(entries), pending: RefCell::default(), changed: Notify::new() }
+        let (pending, doubted, changed) = Default::default();
+        Self { path, entries: Mutex::new(entries), pending, doubted, changed }
     }
 
     /// Bounded, because operators repeat their requests while an earlier one is stuck.
@@ -62,8 +65,9 @@ impl Declared {
         timeout(OPEN_TIME, self.entries.lock()).await.map_err(busy)
     }
 
-    /// Voids the pending requests for `key` that came before `request`, or else all of them.
+    /// Voids the pending requests for `key` that came before `request`, or else all of them, and any doubt about it.
     fn overtake(&self, key: &Key, request: Option<&Rc<Key>>) {
+        self.doubted.borrow_mut().take_if(|doubted| doubted == key);
         let mut is_earlier = true;
         self.pending.borrow_mut().retain(|other| {
             other.upgrade().is_some_and(|other| {
@@ -116,7 +120,14 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Resu
 
 /// Ends the declaration of the version that `selection` names, if there is one.
 pub(super) async fn withdraw(weights: &Weights, selection: &Selection) -> Result<()> {
-    let mut entries = weights.declared.lock().await?;
+    remove(weights, weights.declared.lock().await?, selection).await
+}
+
+async fn remove(
+    weights: &Weights,
+    mut entries: MutexGuard<'_, Entries>,
+    selection: &Selection,
+) -> Result<()> {
     if entries.contains_key(&key(selection)) {
         weights.declared.save(others(&entries, selection).collect()).await?;
         entries.remove(&key(selection));
@@ -185,8 +196,15 @@ async fn withdraw_deleted(weights: &Weights) -> bool {
     let mut is_settled = true;
     for selection in selections {
         let deadline = Instant::now() + OPEN_TIME;
+        weights.declared.doubted.replace(Some(key(&selection)));
         is_settled &= match weights.saves.has_ended(&selection.model, &selection.version, deadline).await {
-            Ok(true) => withdraw(weights, &selection).await.is_ok(),
+            Ok(true) => match weights.declared.lock().await {
+                // Otherwise it may have been published again since that answer.
+                Ok(entries) if weights.declared.doubted.take().is_some() => {
+                    remove(weights, entries, &selection).await.is_ok()
+                }
+                _ => false,
+            },
             answer => answer.is_ok(),
         };
     }

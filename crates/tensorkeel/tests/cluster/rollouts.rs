@@ -1,6 +1,7 @@
 //! Weights on their way into memory: sharing, eviction, fan-out under faults, and declared replicas.
 
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,8 @@ use rand::RngCore;
 use serde_json::Value;
 use tensorkeel_client::{Bytes, Error, Key, Source, Weights};
 use tensorkeel_cluster::{ClusterOptions, Members};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::command::{report, tensorkeel};
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
@@ -462,4 +465,73 @@ async fn declarations_that_cannot_be_loaded_hold_up_no_others() -> Result<()> {
     eventually("the last one reloads", async || Ok(client.status().await?.used_bytes >= MIB as u64)).await?;
     eventually("a rollout is taken", async || is_done(&["healthy"]).await).await?;
     eventually("a withdrawal is taken", async || is_done(&["29", "--withdraw"]).await).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_news_of_a_deletion_does_not_end_a_rollout_of_the_version_that_was_published_again() -> Result<()>
+{
+    let (fleet, model) = (Fleet::start(2, None).await?, files(&[MIB]));
+    fleet.publish("1", &model).await?;
+    let (delay, delays) = tokio::sync::watch::channel(Duration::ZERO);
+    let etcd = delay_answers(&fleet.metadata().endpoints()[0], delays).await?;
+    let (dir, socket) = (fleet.dir().join("slow"), fleet.dir().join("slow.sock"));
+    let mut node = tensorkeel(&["node", "--name=slow", "--listen=127.0.0.1:0", "--memory=64MiB"]);
+    node.arg(format!("--etcd-endpoints={etcd}")).arg("--data-dir").arg(&dir).arg("--socket").arg(&socket);
+    let _node = node.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn()?;
+    let nodes = [tensorkeel_client::Name::new("slow")?];
+    let is_declared =
+        || std::fs::read_to_string(dir.join("declared.json")).is_ok_and(|it| it.contains("model"));
+    let roll_out = async || {
+        eventually("it is declared", async || {
+            Ok(fleet.clients[0].declare("model", "1", None, &nodes).await.is_ok() && is_declared())
+        })
+        .await
+    };
+    roll_out().await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    // The node hears of the deletion after one delay, and has read the record after two. If it is slower, this passes.
+    delay.send_replace(Duration::from_secs(2));
+    fleet.clients[0].delete_version("model", "1").await?;
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    delay.send_replace(Duration::ZERO);
+    fleet.publish("1", &model).await?;
+    roll_out().await?;
+
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(is_declared());
+    fleet.clients[0].delete_version("model", "1").await?;
+    eventually("it is withdrawn", async || Ok(!is_declared())).await
+}
+
+/// The address of a proxy for `endpoint`.
+async fn delay_answers(endpoint: &str, delays: tokio::sync::watch::Receiver<Duration>) -> Result<SocketAddr> {
+    let (target, listener) = (
+        endpoint.trim_start_matches("http://").parse::<SocketAddr>()?,
+        TcpListener::bind("127.0.0.1:0").await?,
+    );
+    let address = listener.local_addr()?;
+    let relay = move |near: TcpStream, delays: tokio::sync::watch::Receiver<Duration>| async move {
+        let ((mut requests, mut back), (mut answers, mut on)) =
+            (near.into_split(), TcpStream::connect(target).await?.into_split());
+        let (queue, mut queued) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut on).await });
+        tokio::spawn(async move {
+            let mut piece = vec![0; 1 << 16];
+            while let Ok(len @ 1..) = answers.read(&mut piece).await {
+                drop(queue.send((Instant::now() + *delays.borrow(), piece[..len].to_vec())));
+            }
+        });
+        while let Some((due, piece)) = queued.recv().await {
+            tokio::time::sleep_until(due.into()).await;
+            back.write_all(&piece).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(relay(near, delays.clone()));
+        }
+    });
+    Ok(address)
 }
