@@ -13,6 +13,7 @@ use tensorkeel_catalog::Backup;
 use crate::output::{Output, counted};
 use crate::target::{CatalogTarget, listening};
 
+const MAX_LINKS: usize = 40;
 const MAX_WAIT: Duration = Duration::from_secs(300);
 const LOCK_POLL: Duration = Duration::from_millis(20);
 
@@ -54,7 +55,7 @@ pub(super) struct RestoreArgs {
 }
 
 pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<()> {
-    let (catalog, file) = (args.catalog.connect()?, std::path::absolute(&args.file)?);
+    let (catalog, file) = (args.catalog.connect()?, follow_links(std::path::absolute(&args.file)?)?);
     // From before etcd is read, or the slower of two would take the other's file for a sign that etcd has gone backwards.
     let turn = take_turn(&file.with_added_extension("lock")).await?;
     let backup = catalog.back_up().await?;
@@ -73,6 +74,16 @@ pub(super) async fn back_up(args: BackupArgs, output: Output) -> anyhow::Result<
     write().with_context(|| format!("cannot write {}", file.display()))?;
     output.print(&Saved { file, versions: backup.versions(), kept });
     Ok(())
+}
+
+/// A rename would replace the link, and leave old the file that it leads to. That need not exist yet.
+fn follow_links(mut file: PathBuf) -> anyhow::Result<PathBuf> {
+    for _ in 0..MAX_LINKS {
+        let Ok(target) = fs::read_link(&file) else { return Ok(file) };
+        file.pop();
+        file.push(target);
+    }
+    bail!("{} is a link that leads in a circle", file.display())
 }
 
 /// Waits until no other backup to this file is under way. `None` if its file system has no locks.

@@ -231,6 +231,23 @@ async fn a_backup_of_a_later_format_is_not_overwritten() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_backup_to_a_link_goes_where_that_leads() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    let (link, share) = (cluster.dir().join("catalog.backup"), cluster.dir().join("share"));
+    std::fs::create_dir(&share)?;
+    std::os::unix::fs::symlink("share/catalog", &link)?;
+
+    for (versions, version) in [(1, "1"), (2, "2")] {
+        publish(&cluster, version).await?;
+        back_up(&cluster).await?;
+
+        let backup = tensorkeel_catalog::Backup::decode(&std::fs::read(share.join("catalog"))?)?;
+        assert!(link.is_symlink() && backup.versions() == versions);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn backups_to_one_file_take_turns() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     publish(&cluster, "1").await?;
