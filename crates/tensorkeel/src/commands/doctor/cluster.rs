@@ -29,12 +29,18 @@ pub(super) struct Node {
     pub(super) findings: Vec<Finding>,
 }
 
-pub(super) async fn node(config: &Config) -> Node {
+/// Unless the node `is_named`, whichever answers at the socket is meant.
+pub(super) async fn node(config: &Config, is_named: bool) -> Node {
     let status = async {
-        Client::connect_lightly(&config.socket, TIMEOUT).await?.with_timeout(TIMEOUT).status().await
+        let client = Client::connect_lightly(&config.socket, TIMEOUT).await?.with_timeout(TIMEOUT);
+        client.status().await.map(|status| (client.node(), status))
     };
     let status = match status.await {
-        Ok(status) => status,
+        Ok((name, _)) if is_named && name != config.name => {
+            let found = Finding::new("socket", format!("{name} answers at {}", config.socket.display()));
+            return Node { is_running: false, findings: vec![found.fail_if(true, "give another --socket")] };
+        }
+        Ok((_, status)) => status,
         Err(error) => {
             let fix = "start it with `tensorkeel node`; if it runs, check --socket and this user's group";
             return Node {

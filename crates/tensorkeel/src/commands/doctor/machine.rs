@@ -2,13 +2,14 @@
 
 use std::fs::read_to_string;
 use std::net::{SocketAddr, TcpListener};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use rustix::fs::{Access, access, major, minor, statfs};
 use rustix::process::{Resource, getrlimit};
+use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_node::{CacheDisk, Config};
 
 use super::Finding;
@@ -37,9 +38,17 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
     // Each is kept until all have been tried, since the node needs them at once.
     let listeners = Vec::from_iter(ports.filter(|_| !is_running).map(port));
     findings.extend(listeners.into_iter().filter_map(Result::err));
-    if config.socket.is_dir() {
-        let problem = format!("{} is a directory", config.socket.display());
-        findings.push(Finding::new("files", problem).fail_if(true, "give --socket a file's name"));
+    for socket in [config.socket.clone(), socket_beside(&config.socket)] {
+        if config.data_dir.starts_with(&socket)
+            || socket.metadata().is_ok_and(|it| !it.file_type().is_socket())
+        {
+            let problem = format!("{} is taken by a file or a directory", socket.display());
+            findings.push(Finding::new("files", problem).fail_if(true, "give --socket a name of its own"));
+        }
+    }
+    for file in ["lock", "watermark"].map(|it| config.data_dir.join(it)).iter().filter(|it| it.is_dir()) {
+        let problem = format!("{} is a directory", file.display());
+        findings.push(Finding::new("files", problem).fail_if(true, "remove it, or give another --data-dir"));
     }
     if !is_running && is_locked(&config.data_dir.join("lock")) {
         let problem = format!("a running node has locked {}", config.data_dir.display());
@@ -152,7 +161,7 @@ fn drives(disk: &CacheDisk, is_running: bool) -> impl Iterator<Item = Finding> {
 
 /// The node makes a directory if need be, so the nearest one that exists decides.
 fn nearest(path: &Path) -> &Path {
-    path.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."))
+    path.ancestors().find(|path| path.exists() || path.is_symlink()).unwrap_or(Path::new("."))
 }
 
 fn directory(check: &'static str, path: &Path) -> Finding {

@@ -20,8 +20,9 @@ use crate::up_settings;
 pub(crate) async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let socket = args.socket.clone().unwrap_or_else(default_socket);
     args.config = args.config.or_else(|| up_settings::find(&socket));
+    let is_named = args.name.is_some();
     let config = args.resolve()?;
-    let (node, metadata) = tokio::join!(cluster::node(&config), cluster::metadata(&config));
+    let (node, metadata) = tokio::join!(cluster::node(&config, is_named), cluster::metadata(&config));
     let mut findings = machine::examine(&config, node.is_running);
     findings.extend(rdma::examine(&config));
     findings.extend(metadata.into_iter().chain(node.findings));

@@ -140,3 +140,39 @@ async fn the_doctor_fails_a_node_whose_data_directory_is_locked() -> Result<()> 
     // The list may skip an entry while other locks come and go.
     eventually("it is refused", is_refused).await
 }
+
+#[tokio::test]
+async fn the_doctor_fails_a_node_whose_files_are_of_the_wrong_kind() -> Result<()> {
+    type Spoil = fn(&std::path::Path) -> std::io::Result<()>;
+    let cases: [(&str, Spoil, bool); 7] = [
+        ("socket", |_| Ok(()), false),
+        ("data", |_| Ok(()), true),
+        ("socket", |dir| std::fs::write(dir.join("socket"), ""), true),
+        ("socket", |dir| std::fs::write(dir.join("socket.pub"), ""), true),
+        ("socket", |dir| std::os::unix::fs::symlink("not/mounted", dir.join("data")), true),
+        ("socket", |dir| std::fs::create_dir_all(dir.join("data/lock")), true),
+        ("socket", |dir| std::fs::create_dir_all(dir.join("data/watermark")), true),
+    ];
+    for (case, (socket, spoil, fails)) in cases.into_iter().enumerate() {
+        let dir = tempfile::tempdir()?;
+        spoil(dir.path())?;
+        let mut doctor = tensorkeel(&["doctor", "--etcd-endpoints=127.0.0.1:1"]);
+        doctor.arg("--data-dir").arg(dir.path().join("data")).arg("--socket").arg(dir.path().join(socket));
+
+        let report = String::from_utf8(doctor.output().await?.stdout)?;
+
+        let has_failed = |check| report.contains(&format!(r#""check":"{check}","verdict":"failure""#));
+        assert_eq!(has_failed("files") || has_failed("data"), fails, "{case}: {report}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_doctor_fails_a_node_whose_socket_is_another_s() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    for (name, fails) in [("--name=host-1", false), ("--name=other", true)] {
+        let report = String::from_utf8(run(&cluster, &["doctor", name]).await?.stdout)?;
+        assert_eq!(report.contains(r#""check":"socket","verdict":"failure""#), fails, "{report}");
+    }
+    Ok(())
+}
