@@ -6,7 +6,7 @@
 
 **Cause.** A drain counted only the files of uploads that etcd lists as saved.
 
-**Fix.** It also counts those of which etcd has no record, and says what to do. They cease to count once a saved version has the same manifest.
+**Fix.** It also counts those of which etcd has no record, and says what to do. They cease to count once a version with the same manifest has been [saved since the restore](bug-drain-releases-promoted-version.md).
 
 **Test.** `a_drain_waits_for_a_version_that_a_restore_has_lost_until_it_is_published_again`.
 

@@ -169,7 +169,7 @@ impl Saves {
         Ok((shards + lost.iter().map(|(_, shards)| shards).sum::<u64>(), lost.first().map(advice)))
     }
 
-    /// Those of the `unrecorded` placement groups whose contents no saved version has, each with its number of shards.
+    /// Those of the `unrecorded` placement groups whose contents have not been published again, each with its number of shards.
     async fn lost_by_a_restore(
         &self,
         unrecorded: Vec<PlacementGroupId>,
@@ -180,8 +180,13 @@ impl Saves {
         }
         let catalog = within(deadline, self.models.catalog.models()).await?.map_err(failed)?;
         let versions = catalog.values().flat_map(|model| model.versions.values());
-        let manifests =
-            BTreeSet::from_iter(versions.filter(|it| it.state == UploadState::Saved).map(|it| it.manifest));
+        let blobs = BTreeSet::from_iter(unrecorded.iter().flat_map(|&id| self.disk().blobs_of(id)));
+        let mut manifests = BTreeSet::new();
+        for upload in versions.filter(|it| it.state == UploadState::Saved && blobs.contains(&it.manifest)) {
+            // One that came out of the backup may be deleted in a newer one, and its holders would then delete the files.
+            let is_new = self.models.catalog.is_begun_since_the_restore(upload.id);
+            manifests.extend(within(deadline, is_new).await?.map_err(failed)?.then_some(upload.manifest));
+        }
         let lost = |id| {
             // One of them is its manifest.
             let blobs = self.disk().blobs_of(id);

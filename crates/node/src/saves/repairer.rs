@@ -80,8 +80,6 @@ pub(super) struct Repairer {
     scouted: usize,
     /// Uploads without a record, for whose files the catalog has been searched.
     searched: BTreeSet<UploadId>,
-    /// The catalog has been searched for versions that have the manifests of others here.
-    has_searched_twins: bool,
 }
 
 struct Followed {
@@ -126,7 +124,6 @@ impl Repairer {
             pings,
             scouted,
             searched,
-            has_searched_twins: false,
         }
     }
 
@@ -249,36 +246,7 @@ impl Repairer {
                 }
             }
         }
-        self.search_catalog().await?;
-        self.search_twins().await
-    }
-
-    /// Takes on the placement groups whose holders are all gone, of versions with the same files as one here.
-    ///
-    /// After a restore, a drain lets go of such files if any saved version has them. Another backup may list their own.
-    async fn search_twins(&mut self) -> Result<()> {
-        if self.has_searched_twins {
-            return Ok(());
-        }
-        let (disk, models) = (self.saves.disk(), &self.saves.models);
-        let catalog = models.catalog.models().await.map_err(failed)?;
-        let is_twin = |it: &&Upload| {
-            it.state == UploadState::Saved && disk.has(&it.manifest) && !self.uploads.contains_key(&it.id)
-        };
-        let twins = Vec::from_iter(catalog.values().flat_map(|it| it.versions.values()).filter(is_twin));
-        for twin in twins {
-            for group in models.shipment(twin.id).await?.into_iter().flat_map(|it| it.placement_groups) {
-                if self.saves.processes(group.holders.iter().map(|id| id.key)).is_empty()
-                    && group.blobs.iter().any(|blob| disk.has(blob))
-                {
-                    disk.expect(group.id);
-                    self.doubted.insert(group.id);
-                    self.uploads.entry(twin.id).or_insert_with(Followed::unread);
-                }
-            }
-        }
-        self.has_searched_twins = true;
-        self.read_outdated().await
+        self.search_catalog().await
     }
 
     /// The uploads of which etcd has no record, and whose files a saved version may need for all that is known.

@@ -83,24 +83,28 @@ async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_it_is_publish
 }
 
 #[tokio::test]
-async fn a_version_whose_holders_are_gone_after_a_restore_is_repaired_from_a_model_with_its_files()
--> Result<()> {
+async fn a_drain_does_not_rely_on_a_restored_version_that_a_newer_backup_may_have_deleted() -> Result<()> {
     let cluster = Fixture::start(2).await?;
-    cluster.clients[0].publish("staging", "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
-    let hosts = [cluster.add_host().await?, cluster.add_host().await?];
-    let client = cluster.connect(hosts[0]).await?;
-    let ports = stop_nodes(&cluster, 0..2).await?;
     let source = || Source::Buffers(vec![("shard".into(), weights("1"))]);
-    eventually("the others have it", async || Ok(client.publish(MODEL, "1", source()).await.is_ok())).await?;
+    cluster.clients[0].publish("staging", "1", source()).await?;
     let file = back_up(&cluster).await?;
-    for host in hosts {
-        cluster.kill(host).await?;
-    }
+    publish(&cluster, "1").await?;
+    let upload = cluster.clients[0].locate(MODEL, "1").await?.upload.id.to_string();
+    let _ports = stop_nodes(&cluster, 0..2).await?;
     cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
-    succeed(&cluster, &["metadata", "restore", &file, "--force"]).await?;
-    drop(ports);
-
+    succeed(&cluster, &["metadata", "restore", &file]).await?;
     start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+    cluster.add_host().await?;
+    let (client, name) = (cluster.connect(1).await?, cluster.name(0));
 
-    until_whole_on_two_disks(&cluster, "1").await
+    client.set_draining(&name, true).await?;
+
+    eventually("it names the upload", async || {
+        let remains = client.remains(&name).await?;
+        assert!(!remains.is_drained(), "the others have these files only as those of staging");
+        Ok(remains.obstacle.is_some_and(|it| it.contains(&upload)))
+    })
+    .await?;
+    client.publish(MODEL, "1", source()).await?;
+    eventually("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await
 }
