@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tensorkeel_core::{NodeId, Stripe};
-use tensorkeel_protocol::disk::{Layout, writable};
+use tensorkeel_protocol::disk::{Layout, members, writable};
 use tensorkeel_transport::{Links, Urgency};
 use tokio::time::{Instant, sleep};
 use tracing::debug;
@@ -78,6 +78,13 @@ impl Placer {
         let (topology, now) = (directory.topology(), Instant::now());
         excluded.retain(|node, until| until.is_none_or(|it| it > now) && !topology.is_proved_dead(*node));
         writable(topology, stripe, have, |node| !excluded.contains_key(&node))
+    }
+
+    /// This node, although it is being drained. With no other holder its drain cannot end, and it goes on serving.
+    pub(super) fn last_resort(&self, stripe: Stripe) -> Option<NodeId> {
+        let me = self.links.id();
+        let is_member = members(self.directory.machine().topology(), stripe).iter().any(|it| it.id == me);
+        (is_member && self.is_usable(me)).then_some(me)
     }
 
     /// Whether another member could be given a fragment of `stripe` now.

@@ -284,6 +284,9 @@ impl Writer {
     async fn attempt(&self, stripe: Stripe, batch: Vec<(Chunk, ChunkRef, Reference)>) -> Outcome {
         let mut holders = self.placer.candidates(stripe, &[]);
         if holders.is_empty() {
+            holders.extend(self.placer.last_resort(stripe));
+        }
+        if holders.is_empty() {
             return Outcome::Unreadable;
         }
         let layout = self.placer.fit(self.layout, &holders);

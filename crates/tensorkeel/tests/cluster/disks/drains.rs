@@ -210,3 +210,20 @@ async fn a_view_counts_as_use_after_a_drain_has_moved_a_session_that_is_partly_o
     drop(view);
     eventually("it is freed", async || is_freed("agent").await).await
 }
+
+#[tokio::test]
+async fn what_is_appended_while_every_host_is_being_drained_outlasts_a_stop() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    for host in ["host-0", "host-1"] {
+        assert_eq!(cluster.command(2, &["drain", host]).await?["drained"], true);
+    }
+    cluster.clients[2].set_draining("host-2", true).await?;
+    eventually("it knows", async || Ok(cluster.clients[2].map().await?.members.iter().all(|it| it.draining)))
+        .await?;
+
+    append(&cluster, 2, "agent", 0..2).await?;
+
+    cluster.stop().await?;
+    cluster.start_again().await?;
+    eventually("it is read", async || Ok(read(&cluster, 2, "agent").await.is_ok_and(|it| it == [0, 1]))).await
+}
