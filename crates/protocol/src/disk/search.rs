@@ -70,6 +70,7 @@ struct Asked {
     state: State,
     silent_ticks: u32,
     pulse: u32,
+    is_late: bool,
     is_drained: bool,
     has_unread_drive: bool,
     is_driveless: bool,
@@ -160,6 +161,7 @@ impl Search {
         for member in self.members.iter_mut().filter(|member| member.state == State::Awaited) {
             let before = std::mem::replace(&mut member.pulse, pulse(member.node));
             member.silent_ticks = if before == member.pulse { member.silent_ticks + 1 } else { 0 };
+            member.is_late |= self.ticks >= REPEAT_TICKS;
             if self.ticks >= MAX_TICKS
                 || member.silent_ticks >= SILENT_TICKS
                 || (member.silent_ticks > DEPOSED_TICKS && is_deposed(member.node))
@@ -203,6 +205,12 @@ impl Search {
         members.iter().filter(|member| member.state != State::Answered).map(|member| member.node)
     }
 
+    /// The members that had to be asked again or were given up for their silence, unless the others had enough.
+    pub fn late_members(&self) -> impl Iterator<Item = NodeId> {
+        let members = if self.has_reached_goal() { &[] } else { &self.members[..] };
+        members.iter().filter(|member| member.is_late).map(|member| member.node)
+    }
+
     /// What has been found of each chunk.
     pub fn into_found(self) -> Vec<Locations> {
         self.found
@@ -226,6 +234,7 @@ impl Asked {
             state: State::Due,
             silent_ticks: 0,
             pulse: 0,
+            is_late: false,
             is_drained: false,
             has_unread_drive: false,
             is_driveless: false,

@@ -1,14 +1,14 @@
 //! Asks a stripe's members which fragments they have, and answers when they ask. [`Search`] decides.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Fill, Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
@@ -42,6 +42,8 @@ pub(super) struct Locator {
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
     heard: RefCell<BTreeMap<NodeId, (u32, Fill)>>,
+    /// See [`Message::Uninformed`].
+    uninformed: RefCell<BTreeSet<NodeKey>>,
 }
 
 /// Whom a search asks, and why.
@@ -80,8 +82,18 @@ impl Locator {
         // A node that left a running cluster has handed its shards over, and saved none.
         let has_saved_shards = directory.machine().checkpoints().next().is_some();
         let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
-        let (last_id, searches, heard) = Default::default();
-        let this = Rc::new(Self { clock, layout, links, directory, last_id, searches, latecomers, heard });
+        let (last_id, searches, heard, uninformed) = Default::default();
+        let this = Rc::new(Self {
+            clock,
+            layout,
+            links,
+            directory,
+            last_id,
+            searches,
+            latecomers,
+            heard,
+            uninformed,
+        });
         let locator = this.clone();
         this.directory.listen(move |news| {
             if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
@@ -123,6 +135,9 @@ impl Locator {
                     references.renew(Time(now.0.saturating_sub(ago)), &[chunk]);
                 }
             }),
+            Message::Uninformed(members) => {
+                locator.uninformed.borrow_mut().extend(members.iter().take(MAX_ITEMS).map(|it| it.key));
+            }
         });
         let locator = this.clone();
         this.links.on_down(move |peer, down| {
@@ -169,9 +184,27 @@ impl Locator {
         for (indices, search) in join_all(searches).await {
             found.is_all_lost &= search.is_all_lost();
             found.unheard.extend(search.missing_members());
-            indices.into_iter().zip(search.into_found()).for_each(|(index, it)| found.locations[index] = it);
+            let (late, locations) = (Vec::from_iter(search.late_members()), search.into_found());
+            if matches!(scope, Scope::Near) && !references.is_empty() && !late.is_empty() {
+                self.report_uninformed(late, &locations);
+            }
+            indices.into_iter().zip(locations).for_each(|(index, it)| found.locations[index] = it);
         }
         found
+    }
+
+    /// The holders of chunks that lack a fragment pass their references on to `members`, and make again what those have erased.
+    fn report_uninformed(&self, members: Vec<NodeId>, found: &[Locations]) {
+        let lacking = found.iter().filter(|it| it.is_readable() && !self.is_whole(it));
+        let message = Message::Uninformed(members);
+        for holder in BTreeSet::from_iter(lacking.flat_map(|it| &it.0).map(|(holder, _)| *holder)) {
+            self.links.send(holder, Channel::Fragments, &message);
+        }
+    }
+
+    /// The members that have been [reported](Message::Uninformed) since the last call.
+    pub(super) fn take_uninformed(&self) -> BTreeSet<NodeKey> {
+        self.uninformed.take()
     }
 
     /// Tells the members of each stripe how long ago chunks of it were read. Any of them may be standing in for another.

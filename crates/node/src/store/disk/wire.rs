@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::ChunkId;
+use tensorkeel_core::{ChunkId, NodeId};
 use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Reference, Stored};
 use tensorkeel_transport::Urgency;
 
@@ -38,6 +38,8 @@ pub(super) enum Message {
     },
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),
+    /// These members have heard of references late or not at all, and may erase fragments that are in use. It has no answer.
+    Uninformed(Vec<NodeId>),
 }
 
 /// Begins an exchange on a stream.

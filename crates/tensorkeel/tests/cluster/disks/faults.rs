@@ -293,3 +293,26 @@ async fn a_hung_drive_counts_as_failed_is_made_up_for_and_holds_up_no_drain() ->
     assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_holder_that_was_cut_off_briefly_has_its_fragments_of_the_forks_of_freed_parents() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let (cache, mut families) = (&cluster.caches[0], Vec::new());
+    for (first, owner) in (0..).step_by(2).zip(0..3) {
+        let parent = cluster.name_owned_by(owner, "parent").await?;
+        append(&cluster, 0, &parent, first..first + 2).await?;
+        families.push((parent, cluster.name_owned_by(owner, "child").await?));
+    }
+
+    cluster.isolate(3).await?;
+    // Any longer, and the others could find it silent, which starts a repair of its own.
+    let cut = tokio::time::sleep(Duration::from_millis(950));
+    for (parent, child) in &families {
+        eventually("it is forked", async || Ok(cache.fork(parent, child, Some(1)).await.is_ok())).await?;
+        eventually("it is freed", async || Ok(cache.free(parent).await.is_ok())).await?;
+    }
+    cut.await;
+    cluster.heal().await?;
+
+    eventually("the forks are whole", async || Ok(fragments(&cluster, 0..4).await? == [3; 4])).await
+}
