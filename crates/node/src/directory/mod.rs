@@ -45,6 +45,8 @@ pub(crate) struct Directory {
     waiting: RefCell<HashMap<RequestId, OnReply>>,
     listeners: RefCell<Vec<Listener>>,
     refusals: Refusals,
+    /// Members without shards that answer no pings. No takeover tells of their deaths.
+    silent: RefCell<BTreeSet<NodeId>>,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
@@ -59,6 +61,8 @@ pub(crate) enum News {
     Recheck(ShardConfig),
     /// Members have joined, restarted or been forgotten.
     Members,
+    /// A member without shards has fallen silent, or is no longer so.
+    Silence,
 }
 
 impl Directory {
@@ -72,6 +76,7 @@ impl Directory {
             waiting: RefCell::default(),
             listeners: RefCell::default(),
             refusals: Refusals::default(),
+            silent: RefCell::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             hedge_at: Cell::new(None),
@@ -108,16 +113,25 @@ impl Directory {
         self.listeners.borrow_mut().push(Box::new(listener));
     }
 
-    /// Whether `node` has ended, or has lost all of its shards for its silence.
+    /// Whether `node` has ended, has lost all of its shards for its silence, or had none and is silent.
     pub(crate) fn seems_dead(&self, node: NodeId) -> bool {
         let machine = self.machine();
-        machine.topology().is_proved_dead(node) || machine.topology().is_deposed(node)
+        machine.topology().is_proved_dead(node)
+            || machine.topology().is_deposed(node)
+            || self.silent.borrow().contains(&node)
     }
 
-    /// The members that others seem to have found silent.
-    pub(crate) fn deposed(&self) -> BTreeSet<NodeId> {
-        let machine = self.machine();
-        machine.topology().members().map(|it| it.id).filter(|it| machine.topology().is_deposed(*it)).collect()
+    /// The members that [seem dead](Self::seems_dead).
+    pub(crate) fn silent_members(&self) -> BTreeSet<NodeId> {
+        self.machine().topology().members().map(|it| it.id).filter(|it| self.seems_dead(*it)).collect()
+    }
+
+    /// These are all the members without shards that answer no pings.
+    pub(crate) fn set_silent(&self, silent: BTreeSet<NodeId>) {
+        if *self.silent.borrow() != silent {
+            self.silent.replace(silent);
+            self.announce(&News::Silence);
+        }
     }
 
     pub(crate) fn update(self: &Rc<Self>, update: Update) {

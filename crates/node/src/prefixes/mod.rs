@@ -237,7 +237,7 @@ impl Prefixes {
                 let directory = self.directory.machine();
                 self.prefix_index.borrow_mut().forget_nodes(|node| directory.topology().is_proved_dead(node));
             }
-            News::Notice(_) => {}
+            News::Notice(_) | News::Silence => {}
         }
     }
 

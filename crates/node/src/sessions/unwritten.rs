@@ -39,14 +39,14 @@ impl Sessions {
                 wake.notify_one();
             }
         });
-        let (mut members, mut deposed) = (BTreeSet::<NodeId>::new(), BTreeSet::new());
+        let (mut members, mut silent) = (BTreeSet::<NodeId>::new(), BTreeSet::new());
         loop {
             let now = (
                 BTreeSet::from_iter(self.directory.machine().topology().members().map(|it| it.id)),
-                self.directory.deposed(),
+                self.directory.silent_members(),
             );
-            let (gone, mut due) = (&(&members - &now.0) | &(&now.1 - &deposed), Vec::new());
-            (members, deposed) = now;
+            let (gone, mut due) = (&(&members - &now.0) | &(&now.1 - &silent), Vec::new());
+            (members, silent) = now;
             if !gone.is_empty() {
                 walk(&self.holdings.copies, |id, copy| {
                     let is_hit = copy.holders().iter().any(|holder| gone.contains(&holder.node));

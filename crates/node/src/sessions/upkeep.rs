@@ -77,7 +77,7 @@ impl Doubts {
 impl Sessions {
     pub(super) fn hear(self: &Rc<Self>, news: &News) {
         match news {
-            News::Members => {}
+            News::Members | News::Silence => {}
             News::Notice(Notice { session, change: Change::Expiring, .. }) => {
                 if self.holdings.with_copy(session, SessionCopy::has_been_home) == Some(true) {
                     self.doubt([session]);

@@ -238,6 +238,11 @@ impl Locator {
         );
     }
 
+    /// Whether this node has ever looked for a chunk that has a stripe.
+    pub(super) fn has_searched(&self) -> bool {
+        self.last_id.get() > 0
+    }
+
     /// See [`Links::pulse`].
     pub(super) fn pulse(&self, node: NodeId) -> u32 {
         self.links.pulse(node)

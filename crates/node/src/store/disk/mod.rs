@@ -3,7 +3,7 @@
 //!
 //! | as | a node has | which |
 //! |---|---|---|
-//! | a writer | `writer`, `forks`, `orphans`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
+//! | a writer | `writer`, `forks`, `orphans`, `shardless`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
 //! | a holder | `holder`, `quotas`, `sweep`, `referrers`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
@@ -25,6 +25,7 @@ mod referrers;
 mod renewals;
 mod repair;
 mod rounds;
+mod shardless;
 mod sweep;
 mod wire;
 mod writer;
@@ -57,6 +58,7 @@ use self::referrers::Referrers;
 use self::renewals::Renewals;
 use self::repair::{Handover, Repair};
 use self::rounds::Rounds;
+use self::shardless::Shardless;
 use self::sweep::Sweep;
 use self::writer::Writer;
 use super::Memory;
@@ -128,6 +130,10 @@ impl Disks {
         let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
         let forks = Forks::new(memory, locator.clone(), writer.clone());
         spawn_local(Orphans { me, directory: directory.clone(), locator: locator.clone() }.run());
+        let has_drives = own.is_some();
+        spawn_local(
+            Shardless { me, has_drives, directory: directory.clone(), locator: locator.clone() }.run(),
+        );
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             has_parity: layout.has_parity(),

@@ -43,7 +43,9 @@ impl Orphans {
         let changed = Rc::new(Notify::new());
         let (wake, me) = (changed.clone(), self.me);
         self.directory.listen(move |news| {
-            if matches!(news, News::Members) || matches!(news, News::Recheck(shard) if shard.owner == me) {
+            if matches!(news, News::Members | News::Silence)
+                || matches!(news, News::Recheck(shard) if shard.owner == me)
+            {
                 wake.notify_one();
             }
         });
@@ -61,10 +63,10 @@ impl Orphans {
     /// Takes and returns those whose holders have been told. It also says whether there were others.
     async fn pass(&self, before: BTreeSet<Orphan>) -> (BTreeSet<Orphan>, bool) {
         let (states, mut kept, mut due) = (self.directory.owned_states(), BTreeSet::new(), Vec::new());
-        let deposed = self.directory.deposed();
+        let silent = self.directory.silent_members();
         let sessions = states.iter().flat_map(|(_, state)| state.sessions().map(|it| (it, state.stamp())));
         walk(sessions, |((id, session), stamp)| {
-            let is_orphan = deposed.contains(&session.home)
+            let is_orphan = silent.contains(&session.home)
                 || self.directory.machine().topology().is_proved_dead(session.home);
             if is_orphan && inherited(id, session).iter().any(|chunk| chunk.stripe.is_some()) {
                 match (id.hash_key(), session.epoch) {

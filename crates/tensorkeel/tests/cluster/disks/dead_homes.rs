@@ -87,3 +87,17 @@ async fn the_keys_of_a_put_whose_host_is_killed_at_once_are_found_alone() -> Res
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn what_a_draining_home_had_queued_is_written_although_it_stays_dead() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let name = cluster.name_owned_by(1, "agent").await?;
+    cluster.caches[0].open(&name).await?.append(blocks(0..1, 4096)).await?;
+    cluster.caches[0].move_to(&name, "host-1").await?;
+    cluster.clients[1].set_draining("host-0", true).await?;
+
+    cluster.kill(0).await?;
+
+    let is_written = async || Ok(fragments(&cluster, 1..4).await?.iter().sum::<u64>() >= 3);
+    eventually("it is written", is_written).await
+}
