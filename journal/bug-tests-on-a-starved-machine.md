@@ -16,3 +16,14 @@ The weight would hide an owner that counted too few requests, so `each_append_co
 **`saves::catalog::eighteen_models_of_2000_shards_fit_several_times_over`** got no answer from etcd within 6 s. By itself the whole test takes one second. It sends up to 100 transactions at once to one member,
 whose drive the builds shared. With etcd throttled to 10, 5 and 3% of a core it passes, and at 2% it fails with the same words. That etcd was so starved the first time is inferred.
 Repeats of unanswered requests add to that: at 3% the test cost etcd 1.8 s of CPU instead of 0.9. But letting only 16 calls repeat gave 1.65 s, and still failed at 2%, so that change was not kept.
+
+## A third
+
+**`disks::a_new_watch_lists_what_is_only_on_disk_and_brings_nothing_into_memory`** got `Moved` in 3 of 157 runs that shared two cores with about 25 others.
+
+**Found by.** An independent tester who repeated new tests.
+
+Its 300 appends then last some seconds, and the `sessions` policy moves their session off the busy host. With pauses among the appends it failed so in 12 of 20 runs, and the log showed that decision.
+The test was wrong, since a session may be moved at any time. It now turns that policy off, and passed 20 of 20 with those pauses. Its workload and assertions are the same.
+
+**Cost.** None.
