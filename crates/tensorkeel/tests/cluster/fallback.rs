@@ -351,6 +351,8 @@ impl Moved {
             Ok(used / BLOCK_BYTES == usize::from(keeps_a_block))
         })
         .await?;
+        // A copy of which nothing is left is forgotten within two seconds. Nothing shows that.
+        tokio::time::sleep(Duration::from_secs(3)).await;
         // One backup is sent its entries in batches.
         for _ in 0..200 {
             cluster.caches[self.home].home(&self.name).await?;
