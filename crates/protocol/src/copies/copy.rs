@@ -345,6 +345,22 @@ impl<B> SessionCopy<B> {
         self.attach(chunks, bytes);
     }
 
+    /// The directory has `chunks` at `at`, and no more if they `end_it`. The notice of that change may have been lost.
+    pub(super) fn cut_what_contradicts(&mut self, at: u32, chunks: &[ChunkRef], end_it: bool) {
+        let before = self.prefix(at).count();
+        let is_aligned = self.chunks[..before].iter().map(|held| held.chunk.blocks).sum::<u32>() <= at;
+        let agrees = self.chunks[before..].iter().zip(chunks).all(|(held, chunk)| held.chunk == *chunk);
+        let len = match is_aligned && agrees {
+            true if end_it => at + chunks.iter().map(|chunk| chunk.blocks).sum::<u32>(),
+            true => self.len,
+            false => at,
+        };
+        // Only a successor can have made that change.
+        if len < self.len {
+            self.demote(self.as_of, len, self.role != Role::Spare);
+        }
+    }
+
     /// Gives bytes to `chunks`, where it lists them.
     pub(super) fn attach(&mut self, chunks: &[ChunkRef], bytes: Vec<B>) {
         let mut next = 0;

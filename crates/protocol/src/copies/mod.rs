@@ -61,8 +61,11 @@ impl<B> Copies<B> {
                     copy.last_reply = reply.as_of;
                 });
             }
-            (SessionOp::Append { epoch, at, chunks, .. }, Verdict::AlreadyThere, _) => {
-                _ = self.edit(id, |copy| copy.repeat(*epoch, *at, chunks, bytes))
+            (SessionOp::Append { epoch, at, truncate, chunks, .. }, Verdict::AlreadyThere, _) => {
+                self.edit(id, |copy| {
+                    copy.cut_what_contradicts(*at, chunks, *truncate);
+                    copy.repeat(*epoch, *at, chunks, bytes);
+                });
             }
             (SessionOp::Settle(epoch), Verdict::Applied, _) => {
                 self.edit(id, |copy| copy.others_needed &= copy.handle().epoch != *epoch);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use tensorkeel_client::{Error, Position, Session};
-use tensorkeel_cluster::{ClusterOptions, Disk};
+use tensorkeel_cluster::{ClusterOptions, Disk, Members};
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
@@ -180,5 +181,41 @@ async fn a_resolve_that_waits_to_be_let_in_follows_its_session_out_of_a_drain() 
         let outcome = resolve.await?;
         assert!(matches!(outcome, Ok(0) | Err(Error::Full(_) | Error::Unavailable(_))), "missed {outcome:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handle_that_repeats_a_replacement_of_which_its_host_has_not_heard_loses_what_was_replaced()
+-> Result<()> {
+    let cluster = Fixture::without_spares(options(4)).await?;
+    cluster.metadata().pause(Members::All)?;
+    let (mut handles, changes) = (Vec::new(), [(1, 7..8, vec![0, 7]), (0, 0..1, vec![0])]);
+    // With many, the host takes a while to ask about them all.
+    for number in 0..64 {
+        let name = cluster.name_owned_by(1, &format!("agent-{number}")).await?;
+        let handle = cluster.caches[0].open(&name).await?;
+        handle.append(blocks(0..1, 64)).await?;
+        handle.append(blocks(1..2, 64)).await?;
+        handles.push((handle, &changes[number % 2]));
+    }
+    cluster.isolate(0).await?;
+    for (handle, (at, new, _)) in &handles {
+        eventually("its successor has replaced blocks", async || {
+            let Ok(successor) = cluster.caches[1].open(handle.name().as_str()).await else {
+                return Ok(false);
+            };
+            Ok(successor.replace_from(*at, blocks(new.clone(), 64)).await.is_ok())
+        })
+        .await?;
+    }
+
+    let repeats = handles.iter().map(async |(handle, (at, new, own))| {
+        let repeat = async || Ok(handle.replace_from(*at, blocks(new.clone(), 64)).await.is_ok());
+        eventually("it is repeated", repeat).await?;
+        let found = numbers(&handle.resolve().await?);
+        ensure!(own.starts_with(&found), "it has {own:?}, and got {found:?}");
+        Ok(())
+    });
+    tokio::try_join!(try_join_all(repeats), async { Ok(cluster.heal().await?) })?;
     Ok(())
 }
