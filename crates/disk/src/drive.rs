@@ -17,6 +17,9 @@ use crate::recovery::{Recovered, recover};
 use crate::writer::Writer;
 use crate::{Contents, ERASE_DELAY, Found, Record, RecordId, Urgency, WriteError};
 
+/// Held while two drives' indexes are locked, which has no order.
+static MOVING: Mutex<()> = Mutex::new(());
+
 /// Locks are taken in the order of the fields.
 pub(crate) struct Drive {
     pub(crate) writer: Mutex<Writer>,
@@ -91,15 +94,15 @@ impl Drive {
         loop {
             let mut placed = Vec::new();
             let result = writer.write(rest, &mut placed);
+            let moving = origin.map(|_| MOVING.lock());
             let mut index = self.index.lock();
             if let Err(error) = result {
                 placed.iter().for_each(|(_, extents)| index.erase_later(extents));
-                drop(index);
+                drop((index, moving));
                 self.start_eraser();
                 return Err(error);
             }
             for (id, extents) in &placed {
-                // Only one thread moves records, so no other holds two indexes.
                 let mut other =
                     origin.filter(|(it, _)| !Arc::ptr_eq(it, self)).map(|(it, _)| it.index.lock());
                 if origin
@@ -113,7 +116,7 @@ impl Drive {
             }
             let mut written = placed.iter().map(|(id, _)| id).peekable();
             rest.retain(|record| written.next_if_eq(&&record.id).is_none());
-            drop(index);
+            drop((index, moving));
             origin.iter().flat_map(|(it, _)| [*it, self]).for_each(Self::start_eraser);
             while !rest.iter().any(|record| writer.fits(record)) {
                 let erased = if rest.is_empty() { None } else { self.erase_next(writer, 0) };

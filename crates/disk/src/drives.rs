@@ -102,6 +102,7 @@ impl Drives {
     }
 
     /// Writes the records that are not there yet. Small ones share pages, so give many at once.
+    /// One that [is stuck](Self::is_stuck) is replaced by a copy on another drive.
     ///
     /// Under the rate cap it yields to turns, unless it has [`Self::precedence`]. Records without contents go before the writes that wait.
     pub fn write(&self, records: &[Record]) -> Result<(), WriteError> {
@@ -115,7 +116,14 @@ impl Drives {
             );
         }
         let mut seen = HashSet::default();
-        self.place(records.iter().filter(|record| seen.insert(record.id)).collect(), None)
+        let records = Vec::from_iter(records.iter().filter(|record| seen.insert(record.id)));
+        for drive in self.all().filter(|drive| drive.device.is_out()) {
+            for record in &records {
+                let Some(extents) = drive.index.lock().get(record.id) else { continue };
+                self.place(vec![record], Some((drive, &extents)))?;
+            }
+        }
+        self.place(records, None)
     }
 
     /// Whether a file is longer than its share, and so needs [`Self::shrink`]. The usage counts only the share as capacity. This is cheap.

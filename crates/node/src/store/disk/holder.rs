@@ -324,7 +324,9 @@ impl Holder {
         reason: Reason,
     ) -> Receipt {
         let drives = self.opened_drives()?;
-        if drives.hung_drives() > 0 && puts.iter().any(|put| drives.is_stuck(record_id(put.stored.id))) {
+        // Such a copy is replaced, if another drive works.
+        let is_stuck = |put: &Put| drives.is_stuck(record_id(put.stored.id));
+        if drives.have_all_failed() && puts.iter().any(is_stuck) {
             return Err(Refusal::Unable);
         }
         let label = |Put { stored, reference, .. }: &Put| {
@@ -337,7 +339,9 @@ impl Holder {
         let is_present = |put: &Put| drives.len_of(record_id(put.stored.id)).is_some();
         // A copy that is here already may be rotten, and is then replaced. The read also clears an idle drive of doubt.
         let is_readable = |put: &Put| self.read(put.stored.id, urgency).is_some() || !is_present(put);
-        if reason.is_handover() && !puts.iter().filter(|put| is_present(put)).all(is_readable) {
+        if reason.is_handover()
+            && !puts.iter().filter(|put| is_present(put) && !is_stuck(put)).all(is_readable)
+        {
             return Err(Refusal::InDoubt);
         }
         // The drives skip what they have. It gains its reference first, or a sweep of its last session could erase it meanwhile.
@@ -529,7 +533,7 @@ impl Holder {
 
     /// Evicts nothing, and leaves so many parts in [`HEADROOM`] free.
     fn write_if_room(&self, drives: &Drives, records: &[Record], parts: u64) -> Receipt {
-        let absent = records.iter().filter(|record| drives.len_of(record.id).is_none());
+        let absent = records.iter().filter(|it| drives.len_of(it.id).is_none() || drives.is_stuck(it.id));
         let sizes = absent.map(|it| it.label.len() + it.parts.iter().map(|part| part.len()).sum::<usize>());
         let bytes = sizes.sum::<usize>() as u64;
         let arriving = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst) + bytes;
@@ -1006,6 +1010,32 @@ mod tests {
         assert!(!takes_over(&holder, &new) && !is_relied_on(&holder, &old));
 
         assert!(takes_over(&holder, &old));
+    }
+
+    #[test]
+    fn a_fragment_on_a_failed_drive_is_written_anew_to_one_that_works() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let dirs = Vec::from_iter(["a", "b"].map(|it| dir.path().join(it)));
+        let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _] };
+        let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+        let (drives, puts) = (holder.opened_drives().unwrap(), [0, 1, 2].map(|at| put("agent", at)));
+        let fork = put("fork", 0);
+        drives.inject(Some(1), Some(Fault::Full));
+        assert!(puts.iter().all(|put| takes_over(&holder, put)) && is_relied_on(&holder, &fork));
+        drives.inject(Some(1), None);
+        drives.inject(Some(0), Some(Fault::Errors));
+        assert!(holder.read(fork.stored.id, Urgency::Turn).is_none());
+        while drives.hung_drives() == 0 {
+            drives.probe();
+        }
+
+        for (put, reason) in puts.iter().zip([Reason::New, Reason::Upkeep, Reason::Handover]) {
+            let receipt = holder.write(std::slice::from_ref(put), &[vec![&BYTES[..]]], Urgency::Turn, reason);
+
+            assert_eq!(receipt, Ok(()));
+            assert!(holder.read(put.stored.id, Urgency::Turn).is_some() && is_relied_on(&holder, put));
+        }
+        assert!(holder.look(|it| it.refers_to(fork.stored.id.chunk, &fork.reference)));
     }
 
     #[test]
