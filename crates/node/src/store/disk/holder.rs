@@ -23,6 +23,7 @@ use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::{error, info, warn};
 
+use super::expected::Expected;
 use super::quotas::{Quotas, Sizes};
 use super::wire::{Put, Reason, Receipt, Refusal};
 use crate::clock::Clock;
@@ -65,6 +66,7 @@ pub(super) struct Holder {
 struct State {
     references: References,
     quotas: Quotas,
+    expected: Expected,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
     /// A tree, since a hash table doubles some time after its size has settled, as sessions come and go.
@@ -234,6 +236,21 @@ impl Holder {
         holdings
     }
 
+    /// Those of `chunks` of which nothing is here gain their `references` if a fragment comes soon. Call it before [`Self::locate`].
+    pub(super) fn expect(&self, chunks: &[ChunkId], references: &[Reference]) {
+        if self.drives().is_some() {
+            let (State { references: known, expected, .. }, now) =
+                (&mut *self.state.lock(), self.clock.now());
+            let absent = chunks.iter().zip(references).filter(|(it, _)| known.stored(**it).next().is_none());
+            absent.for_each(|(chunk, reference)| expected.add(now, *chunk, reference));
+        }
+    }
+
+    /// See [`Expected::expire`].
+    pub(super) fn expire_expected(&self) {
+        self.state.lock().expected.expire(self.clock.now());
+    }
+
     /// A sibling keeps `chunk` for `reference`. If that is new here, it counts once the directory has confirmed it.
     ///
     /// Returns whether it is new.
@@ -384,6 +401,9 @@ impl Holder {
             } else {
                 // Its label has this reference.
                 state.references.add(self.clock.now(), *stored, reference);
+            }
+            for reference in state.expected.of(stored.id.chunk) {
+                state.refer(self.clock.now(), *stored, &reference);
             }
             if *is_pinned {
                 state.references.pin(&reference.session);

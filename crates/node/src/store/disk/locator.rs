@@ -102,8 +102,11 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate { search, chunks, references, is_leaving, is_pinned, is_read } => {
+            Message::Locate { search, chunks, references, is_leaving, is_pinned, is_read, is_early } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
+                if is_early {
+                    holder.expect(chunks, &references);
+                }
                 let holdings = holder.locate(chunks, &references, is_leaving);
                 if is_read {
                     holder.change(|it| it.renew(clock.now(), chunks));
@@ -230,11 +233,11 @@ impl Locator {
 
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let (chunks, references, is_leaving, is_pinned, is_read) = Default::default();
+        let (chunks, references, is_leaving, is_pinned, is_read, is_early) = Default::default();
         self.links.send(
             node,
             Channel::Fragments,
-            &Message::Locate { search: PING, chunks, references, is_leaving, is_pinned, is_read },
+            &Message::Locate { search: PING, chunks, references, is_leaving, is_pinned, is_read, is_early },
         );
     }
 
@@ -293,8 +296,9 @@ impl Locator {
         let mut search = self.begin(stripe, chunks.len(), goal, scope);
         let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
         let (is_pinned, is_read) = (matches!(scope, Scope::Pinning), matches!(scope, Scope::Reading));
+        let is_early = matches!(scope, Scope::Near) && !references.is_empty();
         let (question, mut next_tick) = (
-            Message::Locate { search: id, chunks, references, is_leaving, is_pinned, is_read },
+            Message::Locate { search: id, chunks, references, is_leaving, is_pinned, is_read, is_early },
             Instant::now() + TICK,
         );
         loop {

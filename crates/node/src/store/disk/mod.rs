@@ -4,7 +4,7 @@
 //! | as | a node has | which |
 //! |---|---|---|
 //! | a writer | `writer`, `forks`, `orphans`, `shardless`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
-//! | a holder | `holder`, `quotas`, `sweep`, `referrers`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
+//! | a holder | `holder`, `expected`, `quotas`, `sweep`, `referrers`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
@@ -13,6 +13,7 @@
 mod audit;
 mod encoding;
 mod exchange;
+mod expected;
 mod forks;
 mod holder;
 mod locator;
@@ -462,6 +463,7 @@ impl Disks {
         loop {
             sleep(UPKEEP_INTERVAL).await;
             self.holder.drives().inspect(|drives| drives.trim());
+            self.holder.expire_expected();
             if self.holder.has_unnoted() {
                 let holder = self.holder.clone();
                 drop(spawn_blocking(move || holder.write_notes()).await);

@@ -27,6 +27,8 @@ pub(super) enum Message {
         is_pinned: bool,
         /// The asker is about to read the chunks, which counts as a use.
         is_read: bool,
+        /// The chunks may still be on their way for another session, and then gain the references as they are written.
+        is_early: bool,
     },
     Located {
         search: u64,

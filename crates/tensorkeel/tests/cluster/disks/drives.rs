@@ -9,7 +9,7 @@ use tensorkeel_client::Retention;
 use super::*;
 
 /// While the file that `FAULT` names exists, writes to the cache's files under `FAILING` fail, reads under
-/// `UNREADABLE` fail, and reads under `HANGING` block.
+/// `UNREADABLE` fail, reads under `HANGING` block, and so do writes under `STALLING`.
 const FAULTS: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -26,6 +26,7 @@ static int strikes(int fd, const char *kind) {
 }
 ssize_t pwrite64(int fd, const void *from, size_t len, off64_t at) {
     if (strikes(fd, "FAILING")) return errno = EIO, -1;
+    while (strikes(fd, "STALLING")) usleep(10000);
     return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, from, len, at);
 }
 ssize_t pread64(int fd, void *to, size_t len, off64_t at) {
@@ -309,4 +310,25 @@ async fn a_superseded_truncate_is_refused_although_the_new_home_has_cut_at_the_s
     overtaken?;
     assert!(!late.iter().any(Result::is_ok), "{late:?}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_fragment_that_is_written_late_is_kept_for_a_fork_that_was_made_meanwhile() -> Result<()> {
+    let mut options = with_disks(4);
+    let dir = prepare_fault(&mut options, "STALLING", "/host-3/")?;
+    let cluster = start(options).await?;
+    let parent = cluster.caches[0].open("parent").await?;
+    fs::write(dir.path().join("fault"), "")?;
+    parent.append(blocks(0..1, 4096)).await?;
+    parent.append(blocks(1..2, 4096)).await?;
+    let is_readable = async || Ok(fragments(&cluster, 0..3).await?.iter().all(|it| *it >= 2));
+    eventually("the others have theirs", is_readable).await?;
+
+    cluster.caches[1].fork("parent", "child", Some(1)).await?;
+    cluster.caches[0].free("parent").await?;
+    // The fork's host tells the holders for the last time but one after 1.5 s.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fs::remove_file(dir.path().join("fault"))?;
+
+    eventually("the fork is whole", async || Ok(fragments(&cluster, 0..4).await? == [1; 4])).await
 }
