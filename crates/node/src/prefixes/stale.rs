@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Query, View};
 use tensorkeel_core::{ChunkRef, KeyHash, NodeId, Result, SessionId};
+use tensorkeel_protocol::copies::Role;
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_protocol::state::Holder;
 use tensorkeel_transport::{Channel, Links};
@@ -56,6 +57,8 @@ struct List {
     chunks: Vec<ChunkRef>,
     home: NodeId,
     holders: Vec<Holder>,
+    /// It is the copy of a node that takes itself for the home.
+    is_at_home: bool,
 }
 
 struct Kept {
@@ -125,7 +128,7 @@ impl StaleReads {
     async fn search(&self, session: &SessionId, reading: &mut Reading<'_>) -> Option<()> {
         reading.follow(self.sessions.locate(session, |_, _| true)).await?;
         let group = Vec::from_iter(self.directory.machine().topology().shard_at(session.slot())?.members());
-        let deadline = Instant::now() + LIST_TIMEOUT;
+        let (deadline, is_member) = (Instant::now() + LIST_TIMEOUT, group.contains(&self.me));
         let ask = |node| self.ask(node, Question::Record(session.clone()), deadline);
         let mut records = FuturesUnordered::from_iter(group.into_iter().map(ask));
         let (mut tried, mut has_met_home) = (Vec::new(), false);
@@ -140,7 +143,8 @@ impl StaleReads {
                     .ask(record.home, Question::Copy(session.clone()), Instant::now() + LIST_TIMEOUT)
                     .await
             {
-                has_met_home |= !copy.chunks.is_empty();
+                // A backup that is behind may have missed the news of its own session's move too.
+                has_met_home |= copy.is_at_home && (record.home != self.me || !is_member);
                 reading.follow(copy.wants(self.me)).await?;
             }
             tried.push(record);
@@ -160,11 +164,13 @@ impl StaleReads {
                     chunks: record.chunks.clone(),
                     home: record.home,
                     holders: record.holders.clone(),
+                    is_at_home: false,
                 })
             }
             Question::Copy(session) => {
                 let chunks = self.sessions.locate(&session, |_, _| true).into_iter().map(|want| want.chunk);
-                Some(List { chunks: chunks.collect(), home: self.me, holders: Vec::new() })
+                let is_at_home = self.sessions.role(&session) == Some(Role::Home);
+                Some(List { chunks: chunks.collect(), home: self.me, holders: Vec::new(), is_at_home })
             }
         }
     }

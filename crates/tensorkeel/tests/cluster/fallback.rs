@@ -315,6 +315,32 @@ async fn a_handle_does_not_get_blocks_that_it_has_replaced_from_a_backup_that_is
     Ok(())
 }
 
+#[tokio::test]
+async fn a_turn_that_fell_back_looks_beyond_a_former_home_that_has_kept_its_copy() -> Result<()> {
+    let story = Story::begin().await?;
+    let (cluster, &[_, home, ..]) = (&story.cluster, &story.others[..]) else { unreachable!() };
+    let (_, group) = story.shards.iter().find(|(_, group)| group[0] == 0).expect("it was found before");
+    let (owner, behind) = (group[0], group[2]);
+    cluster.caches[behind].move_to(&story.name, &cluster.name(behind)).await?;
+    for _ in 0..200 {
+        cluster.caches[behind].home(&story.name).await?;
+    }
+    cluster.metadata().pause(Members::All)?;
+    cluster.isolate(behind).await?;
+    eventually("it has grown elsewhere", async || {
+        let Ok(session) = cluster.caches[home].open(&story.name).await else { return Ok(false) };
+        Ok(session.replace_from(4, blocks(4..6, BLOCK_BYTES)).await.is_ok())
+    })
+    .await?;
+    cluster.kill(owner).await?;
+    cluster.rejoin(behind).await?;
+
+    let (turn, prompt) = (cluster.caches[behind].turn(&story.name).await?, Vec::from_iter(0..6));
+
+    assert!(turn.fell_back());
+    eventually("it is found", async || Ok(numbers(&resolve(&turn, &prompt).await?) == prompt)).await
+}
+
 /// A session of two blocks that has moved between two hosts outside its shard's group, and its handle from before.
 struct Moved {
     cluster: Fixture,
