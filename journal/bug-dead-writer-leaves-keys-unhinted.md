@@ -12,4 +12,4 @@
 
 **Cost.** About twice as many hints after a failure, at the same pace.
 
-**What is left.** A writer that owned no shard sets nothing off.
+A writer that owned no shard needed [another fix](bug-shardless-writer-leaves-keys-unhinted.md).

@@ -151,6 +151,16 @@ impl Announcer {
             .extend(former.filter(|it| *it != shard.owner && self.directory.seems_dead(*it)));
         self.forwarding.send_again(shard);
         self.outdated.borrow_mut().add(KeyId::all_in(shard));
+        self.begin_repeating();
+    }
+
+    /// `node` may have died with hints unsent.
+    pub(super) fn doubt(self: &Rc<Self>, node: NodeId) {
+        self.dead.borrow_mut().insert(node);
+        self.begin_repeating();
+    }
+
+    fn begin_repeating(self: &Rc<Self>) {
         if !self.is_repeating.replace(true) {
             spawn_local(self.clone().repeat());
         }
@@ -158,7 +168,7 @@ impl Announcer {
 
     /// One round at a time, and slowly: every node does this at the same moment, and the cause may be overload.
     async fn repeat(self: Rc<Self>) {
-        while !self.outdated.borrow().is_empty() {
+        while !self.outdated.borrow().is_empty() || !self.dead.borrow().is_empty() {
             sleep(REPEAT_DELAY).await;
             let (outdated, dead) = (self.outdated.take(), self.dead.take());
             self.index.hand_over().await;

@@ -109,8 +109,7 @@ impl DiskKeys {
         let former = owners.range(..=shard.shard).next_back().map(|(_, owner)| *owner);
         owners.insert(shard.shard, shard.owner);
         if let Some(gone) = former.filter(|it| *it != shard.owner && self.directory.seems_dead(*it)) {
-            self.due.borrow_mut().homes.insert(gone);
-            self.begin_reading();
+            self.doubt(gone);
         }
         if shard.owner != me && former == Some(me) {
             let keys = KeyId::all_in(shard);
@@ -127,6 +126,12 @@ impl DiskKeys {
             }
         }
         self.unplaced.take().into_iter().for_each(|chains| self.take_over(chains));
+    }
+
+    /// `home` may have died with hints unsent.
+    pub(super) fn doubt(self: &Rc<Self>, home: NodeId) {
+        self.due.borrow_mut().homes.insert(home);
+        self.begin_reading();
     }
 
     /// The new owner of `keys` has none of their hints.

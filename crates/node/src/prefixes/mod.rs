@@ -32,6 +32,7 @@ mod stale;
 mod sweep;
 
 use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use announcer::Announcer;
@@ -85,6 +86,8 @@ pub(crate) struct Prefixes {
     lookups: Cell<u64>,
     generations: Generations,
     has_lost_shard: Notify,
+    /// The members that did not seem dead at the last look.
+    living: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Prefixes {
@@ -139,6 +142,7 @@ impl Prefixes {
             lookups,
             generations,
             has_lost_shard: Notify::new(),
+            living: RefCell::default(),
         });
 
         spawn_local(this.clone().check_new_heirs());
@@ -153,8 +157,19 @@ impl Prefixes {
         this.sessions.watch(move |session, copy| prefixes.index(session, copy));
         let prefixes = this.clone();
         this.directory.listen(move |news| prefixes.hear(news));
-        let prefixes = this.clone();
-        links.on_down(move |peer, _| prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer));
+        let (prefixes, watched, pulses) =
+            (this.clone(), Rc::downgrade(&links), RefCell::new(BTreeMap::new()));
+        links.on_down(move |peer, _| {
+            prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer);
+            // Without drives, nobody pings those that own no shard. A dial that fails again is no news.
+            let pulse = watched.upgrade().map_or(0, |links| links.pulse(peer));
+            if pulses.borrow_mut().insert(peer.key, (peer, pulse)) != Some((peer, pulse))
+                && prefixes.directory.machine().topology().shards().all(|shard| shard.owner != peer)
+            {
+                prefixes.announcer.doubt(peer);
+            }
+        });
+        this.look_for_deaths();
         this
     }
 
@@ -214,7 +229,20 @@ impl Prefixes {
         self.sessions.look_at(session, |copy| self.index(session, copy));
     }
 
+    /// No takeover tells of the death of a member that owns no shard.
+    fn look_for_deaths(&self) {
+        let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
+        let living = members.into_iter().filter(|it| !self.directory.seems_dead(*it)).collect();
+        for &gone in self.living.replace(living).difference(&self.living.borrow()) {
+            self.announcer.doubt(gone);
+            self.disk_keys.doubt(gone);
+        }
+    }
+
     fn hear(self: &Rc<Self>, news: &News) {
+        if matches!(news, News::Members | News::Silence) {
+            self.look_for_deaths();
+        }
         match news {
             News::Recheck(shard) => {
                 if shard.owner != self.peers.me() {

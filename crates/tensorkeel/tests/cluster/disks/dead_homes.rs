@@ -101,3 +101,39 @@ async fn what_a_draining_home_had_queued_is_written_although_it_stays_dead() -> 
     let is_written = async || Ok(fragments(&cluster, 1..4).await?.iter().sum::<u64>() >= 3);
     eventually("it is written", is_written).await
 }
+
+#[tokio::test]
+async fn the_keys_of_a_put_are_found_alone_if_its_host_owned_no_shard_and_is_killed_at_once() -> Result<()> {
+    for (has_drives, restarts) in [(true, false), (false, false), (false, true)] {
+        let options = if has_drives { with_disks(4) } else { options(4) };
+        let cluster = start(ClusterOptions { memory_bytes: 64 << 20, ..options }).await?;
+        cluster.clients[1].switch_policy("shards", false).await?;
+        cluster.kill(0).await?;
+        cluster.restart(0, false).await?;
+        cluster.wait_ready().await?;
+        // By then the hosts have said all that they say after a start.
+        cluster.caches[1].put(blocks(1000..1016, 70_000)).await?;
+        each_is_found_alone(&cluster.caches[2], 1000..1016).await?;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let writer = cluster.connect(0).await?.cache(crate::fixture::NAMESPACE)?;
+        for first in (0..96).step_by(16) {
+            writer.put(blocks(first..first + 16, 70_000)).await?;
+            let is_copied =
+                async || Ok(cluster.caches[1].resolve(&keys(first..first + 16)).await?.len() == 16);
+            eventually("it is copied", is_copied).await?;
+        }
+
+        cluster.kill(0).await?;
+        if restarts {
+            cluster.restart(0, false).await?;
+        }
+
+        for key in keys(0..96) {
+            let is_found = async || {
+                Ok(cluster.caches[2].prefix_len(std::slice::from_ref(&key)).await.is_ok_and(|it| it == 1))
+            };
+            eventually("it is found alone", is_found).await?;
+        }
+    }
+    Ok(())
+}

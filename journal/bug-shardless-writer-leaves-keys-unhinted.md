@@ -1,0 +1,15 @@
+# The keys of a dead writer that owned no shard were never found alone
+
+**How it showed.** A host that had just restarted made six puts and was killed. 15 s later up to 90 of the 96 keys were not found alone, although another host had them.
+
+**Found by.** An independent tester of [the earlier fix](bug-dead-writer-leaves-keys-unhinted.md).
+
+**Cause.** Only a takeover had its hints said again.
+
+**Fix.** So does its restart, its [silence](bug-dead-home-without-shards.md), or a broken link to a member without shards.
+
+**Test.** `the_keys_of_a_put_are_found_alone_if_its_host_owned_no_shard_and_is_killed_at_once`.
+
+**Cost.** One more slow round of hints for its chains after each such event.
+
+**What is left.** Without drives nobody pings such a member. If it falls silent and no link breaks, its keys wait until it restarts or is forgotten.
