@@ -28,6 +28,8 @@ pub(in crate::saves) struct PlacementGroupLock {
     placement_group: PlacementGroupId,
     batch: Vec<BlobWriter>,
     claim: Option<Arc<Claim>>,
+    /// Others' files that have been found damaged. They are reported at the end, when there may be one to link to.
+    damaged: Vec<(PlacementGroupId, Blob)>,
     removed: bool,
 }
 
@@ -48,6 +50,7 @@ impl Disk {
             placement_group,
             batch: Vec::new(),
             claim: None,
+            damaged: Vec::new(),
             removed: false,
         })
     }
@@ -94,7 +97,8 @@ impl PlacementGroupLock {
         let path = self.disk.path(self.placement_group, &blob);
         let mut found = if Safeguard::VerifyBeforeReceipt.is_on() { is_intact(&path) } else { path.exists() };
         if !found {
-            self.disk.report_other_names(self.placement_group, blob);
+            self.damaged
+                .extend(self.disk.other_names(self.placement_group, blob).into_iter().map(|it| (it, blob)));
         }
         for other in
             self.disk.placement_groups_with(&blob).into_iter().filter(|&other| other != self.placement_group)
@@ -104,10 +108,12 @@ impl PlacementGroupLock {
             }
             // The link comes first, so that what is verified is this file whatever befalls the other name.
             let link = self.vacant_name(&blob);
-            found =
-                calls.make(|| fs::hard_link(self.disk.path(other, &blob), &link)).is_ok() && is_intact(&link);
+            let is_linked = calls.make(|| fs::hard_link(self.disk.path(other, &blob), &link)).is_ok();
+            found = is_linked && is_intact(&link);
             if found {
                 calls.make(|| fs::rename(&link, &path))?;
+            } else if is_linked {
+                self.damaged.push((other, blob));
             }
             let _ = calls.make(|| fs::remove_file(link));
         }
@@ -214,6 +220,7 @@ impl Drop for PlacementGroupLock {
     fn drop(&mut self) {
         // Unfinished files go before anybody else can have the lock.
         self.batch.clear();
+        self.damaged.iter().for_each(|&(other, blob)| self.disk.report_shared_damage(other, blob));
         let mut index = self.disk.index.lock();
         if self.removed {
             index.placement_groups.remove(&self.placement_group);

@@ -269,7 +269,9 @@ impl Disk {
 
     /// Blocks.
     fn report_damage(&self, placement_group: PlacementGroupId, blob: Blob, error: io::Error) -> io::Error {
-        self.report_other_names(placement_group, blob);
+        self.other_names(placement_group, blob)
+            .into_iter()
+            .for_each(|it| self.report_shared_damage(it, blob));
         if self.index.lock().damaged.insert(placement_group) {
             tracing::warn!(dir = %self.dir(placement_group).display(), %error, "saved weights are damaged");
         }
@@ -277,19 +279,31 @@ impl Disk {
         error
     }
 
-    /// Mending gives a new file to one name. So the others must be checked too, but only once. Blocks.
-    fn report_other_names(&self, placement_group: PlacementGroupId, blob: Blob) {
+    /// The other placement groups whose file of `blob` is the same as that of `placement_group`. Blocks.
+    fn other_names(&self, placement_group: PlacementGroupId, blob: Blob) -> Vec<PlacementGroupId> {
         let inode = |it| Some(self.calls.make(|| fs::metadata(self.path(it, &blob))).ok()?.ino());
         let mut others = self.placement_groups_with(&blob);
         others.retain(|other| *other != placement_group);
-        let Some(damaged) = others.first().and_then(|_| inode(placement_group)) else { return };
-        for other in others.into_iter().filter(|&other| inode(other) == Some(damaged)) {
-            let mut index = self.index.lock();
-            if index.placement_groups.get_mut(&other).is_some_and(|it| it.shares_damage.insert(blob)) {
-                index.damaged.insert(other);
-                self.changed.notify_one();
-            }
+        let Some(own) = others.first().and_then(|_| inode(placement_group)) else { return Vec::new() };
+        others.into_iter().filter(|&other| inode(other) == Some(own)).collect()
+    }
+
+    /// Mending gives a new file to one name. So the others must be checked too, but only once.
+    fn report_shared_damage(&self, placement_group: PlacementGroupId, blob: Blob) {
+        let mut index = self.index.lock();
+        let entry = index.placement_groups.get_mut(&placement_group).filter(|it| it.blobs.contains(&blob));
+        if entry.is_some_and(|it| it.shares_damage.insert(blob)) {
+            index.damaged.insert(placement_group);
+            self.changed.notify_one();
         }
+    }
+
+    /// Whether there is a file of `blob`, and none is about to be replaced for damage that it shares.
+    fn has_sound(&self, blob: &Blob) -> bool {
+        let index = self.index.lock();
+        let is_damaged =
+            |id| index.placement_groups.get(id).is_some_and(|it| it.shares_damage.contains(blob));
+        index.blobs.get(blob).is_some_and(|all| !all.iter().any(is_damaged))
     }
 
     fn dir(&self, placement_group: PlacementGroupId) -> PathBuf {

@@ -61,11 +61,11 @@ pub(in crate::saves) enum Shortage {
 }
 
 impl Disk {
-    /// Claims space for those of `blobs` of which there is no file. The first is the manifest. Blocks.
+    /// Claims space for those of `blobs` of which there is no file, or a damaged one. The first is the manifest. Blocks.
     pub(in crate::saves) fn claim(&self, blobs: &[Blob], is_supplied: bool) -> Result<Claim, Shortage> {
         // An order that waits for the disk is not to blame, and the disk has a limit of its own.
         let patience = if self.is_stalled() { Duration::MAX } else { ORDER_STALL };
-        let missing = blobs.iter().copied().filter(|blob| !self.has(blob));
+        let missing = blobs.iter().copied().filter(|blob| !self.has_sound(blob));
         self.claims.claim(missing, blobs.first(), is_supplied, patience, || self.free_bytes())
     }
 

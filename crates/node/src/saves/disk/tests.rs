@@ -117,6 +117,23 @@ fn damage_is_reported_once_for_each_placement_group_that_shares_the_file() {
 }
 
 #[test]
+fn a_damaged_file_with_several_names_is_fetched_by_one_order_at_a_time() {
+    let ((_dir, disk), (_, blob)) = (saved(), contents());
+    assert!(lock(&disk, 2).adopt(blob, |_| Ok(())).unwrap());
+    let file = fs::File::options().write(true).open(disk.path(placement_group(1), &blob)).unwrap();
+    file.write_all_at(b"rot", CHUNK_BYTES as u64).unwrap();
+
+    // A new version finds it. That has claimed nothing, so the others must not begin before it has ended.
+    let mut publish = lock(&disk, 3);
+    assert!(!publish.adopt(blob, |_| Ok(())).unwrap() && disk.take_damaged().is_empty());
+    drop(publish);
+    assert_eq!(disk.take_damaged(), [1, 2].map(placement_group).into());
+
+    let _first = disk.claim(&[Blob::of(b"one"), blob], false).unwrap();
+    assert_eq!(disk.claim(&[Blob::of(b"two"), blob], false).err(), Some(Shortage::Contended));
+}
+
+#[test]
 fn a_damaged_file_does_not_hide_an_intact_one_beside_it() {
     let ((_dir, disk), (bytes, blob)) = (saved(), contents());
     let mut lock = lock(&disk, 2);
