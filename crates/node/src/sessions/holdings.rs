@@ -62,8 +62,8 @@ struct Users {
     count: usize,
     /// How many of them only copy it here.
     copying: usize,
-    /// The session was at home here, and a drain or a migration has removed the copy that said so.
-    has_left: bool,
+    /// This incarnation was at home here, and a drain or a migration has removed the copy that said so.
+    left: Option<Stamp>,
     tickets: Vec<Rc<SharedTicket>>,
 }
 
@@ -218,7 +218,9 @@ impl Holdings {
     /// Removes the copy of a session that has been handed over. Its views still count as use.
     pub(super) fn remove_handed_over(&self, session: &SessionId) {
         if let Some(users) = self.users.borrow_mut().get_mut(session) {
-            users.has_left |= self.with_copy(session, SessionCopy::has_been_home) == Some(true);
+            let left =
+                self.with_copy(session, |copy| copy.has_been_home().then(|| copy.handle().incarnation));
+            users.left = left.flatten().or(users.left);
         }
         self.remove(session);
     }
@@ -226,7 +228,18 @@ impl Holdings {
     /// Whether `session` may have a lifetime, and a home that does not see its uses here.
     pub(super) fn has_left(&self, session: &SessionId) -> bool {
         self.with_copy(session, SessionCopy::has_left_with_a_lifetime) == Some(true)
-            || self.users.borrow().get(session).is_some_and(|users| users.has_left)
+            || self.users.borrow().get(session).is_some_and(|users| users.left.is_some())
+    }
+
+    /// Whether the views of `session` that outlast its copy are those of another than `incarnation`.
+    pub(super) fn views_another(&self, session: &SessionId, incarnation: Stamp) -> bool {
+        self.with_copy(session, |copy| copy.handle().incarnation) != Some(incarnation)
+            && self
+                .users
+                .borrow()
+                .get(session)
+                .and_then(|users| users.left)
+                .is_some_and(|it| it != incarnation)
     }
 
     /// Returns once the copy no longer lists `chunk` at `index`.

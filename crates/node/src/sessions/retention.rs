@@ -77,6 +77,11 @@ impl Sessions {
         in_use.chain(self.holdings.viewed_after_a_move.take()).collect()
     }
 
+    /// Whether what is viewed here under that name is an earlier session than `incarnation`.
+    pub(crate) fn views_another(&self, session: &SessionId, incarnation: Stamp) -> bool {
+        self.holdings.views_another(session, incarnation)
+    }
+
     /// Begins the lifetime of `session` again, if it is at home here.
     pub(crate) fn prolong(&self, session: &SessionId) -> Result<()> {
         if self.role(session) != Some(Role::Home) {

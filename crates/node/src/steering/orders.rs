@@ -87,6 +87,7 @@ impl Orders {
                     let deadline = Instant::now() + HANDOVER_TIMEOUT;
                     // It may be moving on just now.
                     while let Ok(record) = this.sessions.peek_record(&session, deadline).await
+                        && !this.sessions.views_another(&session, record.incarnation)
                         && let Some(Err(Error::Moved(_))) =
                             this.report_view(&session, &record, deadline).await
                         && Instant::now() < deadline

@@ -212,6 +212,25 @@ async fn a_view_counts_as_use_after_a_drain_has_moved_a_session_that_is_partly_o
 }
 
 #[tokio::test]
+async fn a_view_of_a_freed_session_on_a_drained_host_is_no_use_of_the_next_of_its_name() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    let later = &cluster.caches[1];
+    for number in 0..4 {
+        append(&cluster, 0, "agent", number..number + 1).await?;
+    }
+    let session = cluster.caches[0].open("agent").await?;
+    push_out(&cluster, 0).await?;
+    let _view = session.resolve_first(1).await?;
+    assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
+
+    later.free("agent").await?;
+    later.open("agent").await?;
+    later.retain("agent", Retention::WhileUsed(Duration::from_secs(4))).await?;
+
+    eventually("it is freed", async || Ok(matches!(later.home("agent").await, Err(Error::Miss(_))))).await
+}
+
+#[tokio::test]
 async fn what_is_appended_while_every_host_is_being_drained_outlasts_a_stop() -> Result<()> {
     let cluster = start(with_disks(3)).await?;
     for host in ["host-0", "host-1"] {
