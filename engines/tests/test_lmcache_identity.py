@@ -180,8 +180,8 @@ def test_pages_that_a_failed_load_has_cost_a_request_are_not_stored(is_loaded):
     )
 
 
-@pytest.mark.parametrize("has_failed", [False, True])
-def test_no_hit_is_promised_that_would_never_be_loaded(has_failed):
+def request_with_a_hit():
+    """LMCache's connector, whose server has 64 tokens of a new request."""
     from lmcache.integration.vllm import lmcache_mp_connector as module
     from vllm.v1.request import RequestStatus
 
@@ -196,6 +196,24 @@ def test_no_hit_is_promised_that_would_never_be_loaded(has_failed):
     connector.request_trackers = {request.request_id: tracker}
     connector._get_request_tracker.return_value = tracker
     connector._get_or_create_request_tracker.return_value = tracker
+    return module, connector, request, tracker
+
+
+@pytest.mark.parametrize("is_chosen", [False, True])
+def test_a_hit_that_another_connector_s_displaces_does_not_count_as_computed(is_chosen):
+    module, connector, request, tracker = request_with_a_hit()
+    blocks = SimpleNamespace(get_block_ids=lambda: ([1, 2, 3, 4],))
+
+    count, _ = module.LMCacheMPConnector.get_num_new_matched_tokens(connector, request, 0)
+    module.LMCacheMPConnector.update_state_after_alloc(connector, request, blocks, count * is_chosen)
+
+    assert (count, tracker.num_lmcache_hit_tokens) == (64, 64 * is_chosen)
+    assert is_chosen or connector.scheduler_adapter.free_lookup_locks.call_args.kwargs["end"] == 64
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_no_hit_is_promised_that_would_never_be_loaded(has_failed):
+    module, connector, request, tracker = request_with_a_hit()
     blocks = SimpleNamespace(get_block_ids=lambda: ([1, 2, 3, 4],))
     if has_failed:
         module.LMCacheMPConnector.update_state_after_alloc(connector, request, blocks, 0)

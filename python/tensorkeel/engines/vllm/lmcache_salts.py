@@ -76,11 +76,10 @@ def _complete(module: Any) -> None:
     def get_num_new_matched_tokens(self: Any, request: Any, *arguments: Any, **options: Any) -> Any:
         begun = self.request_trackers.get(request.request_id)
         is_retried = begun and begun.allocated_block_ids and not request.num_computed_tokens
-        if is_retried and request.status.name != "PREEMPTED" and not begun.num_lmcache_hit_tokens:
-            return (
-                0,
-                False,
-            )  # Another connector's load has failed. LMCache would promise one, and never begin it.
+        had_hit = getattr(begun, "num_lmcache_hit_tokens", 0)  # vLLM's own copy of the connector has none.
+        if is_retried and request.status.name != "PREEMPTED" and not had_hit:
+            # Another connector's load has failed. LMCache would promise one, and never begin it.
+            return 0, False
         found = match(self, request, *arguments, **options)
         begun = self.request_trackers.get(request.request_id)
         if found[0] and begun and begun.tensorkeel_resets != resets:
@@ -95,7 +94,12 @@ def _complete(module: Any) -> None:
             begun.allocated_block_ids.clear()
             # Its counts of computed tokens are as old. vLLM's own copy of the connector heeds no limit.
             begun.max_offload_tokens, begun.cache_salt = 0, os.urandom(16).hex()
-        return allocate(self, request, *arguments, **options)
+        is_first = begun and begun.state.name == "PREFETCHING"
+        outcome = allocate(self, request, *arguments, **options)
+        if is_first and begun.state.name == "READY":
+            # It loads nothing, but would count its hit as computed, and so store pages before they are.
+            begun.num_lmcache_hit_tokens = begun.num_lmcache_hit_blocks = 0
+        return outcome
 
     module.LMCacheMPConnector.update_state_after_alloc = update_state_after_alloc
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
