@@ -12,4 +12,4 @@
 
 **Cost.** None. The format is the same.
 
-**Limits.** The tester's script had [a second cause](bug-moves-renew-sessions-on-disk.md). A session of which repair brings a chunk to a holder that had nothing of that chunk still counts as used there.
+**Limits.** The tester's script had [a second cause](bug-moves-renew-sessions-on-disk.md). A session of which repair brings a chunk to a holder that had nothing of that chunk still counted as used there, until [a later fix](bug-repairs-and-drains-lose-the-order-of-eviction.md).

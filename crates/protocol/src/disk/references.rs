@@ -29,14 +29,23 @@ pub struct References {
     unconfirmed: BTreeSet<SessionId>,
     /// When fragments were last read, or shared with one more session. They may belong to several, so none is renewed.
     read: BTreeMap<FragmentId, Age>,
-    /// The latest age that an earlier life has written down.
+    /// The age at which this life began. No earlier one has written down a later.
     inherited_age: Age,
     released: Released,
 }
 
-/// For how long a holder had been running, in all of its lives together. It orders uses across restarts.
+/// A holder's own time, which goes on from one of its lives to the next. It orders uses across restarts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Age(Duration);
+
+/// How long ago a holder saw the uses of a reference that it passes on. The default is for one that is being made.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Idle {
+    /// Since the session was used.
+    pub session: Duration,
+    /// Since the chunk was read, if it has been.
+    pub chunk: Option<Duration>,
+}
 
 /// A session's use of a chunk.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,23 +132,37 @@ impl Reference {
 }
 
 impl References {
+    /// For a life that begins so long after the Unix epoch.
+    ///
+    /// So the time between two lives counts, and a new holder has ages for uses before its start. No date is
+    /// compared with another host's, and one that has gone back yields to what is [recalled](Self::recall).
+    pub fn starting_at(date: Duration) -> Self {
+        Self { inherited_age: Age(date), ..Self::default() }
+    }
+
     /// `stored` has been written for `reference`, or was there already. Returns whether the reference is new.
     pub fn add(&mut self, now: Time, stored: Stored, reference: &Reference) -> bool {
+        self.add_idle(now, stored, reference, Idle::default())
+    }
+
+    /// The same for a reference that may come from another holder, and then keeps its place in the order of eviction.
+    pub fn add_idle(&mut self, now: Time, stored: Stored, reference: &Reference, idle: Idle) -> bool {
         // A repair that brings another fragment of the same chunk is no use of it.
         let (is_repair, now) = (self.refers_to(stored.id.chunk, reference), self.age(now));
+        let used = now.before(idle.session);
         let (held, is_new) = self.insert(stored, reference);
         held.is_confirmed |= is_new;
         if is_repair {
             // It may replace the fragments that have been read.
-            let read = self.of_chunk(stored.id.chunk).filter_map(|(id, _)| self.read.get(id)).max().copied();
+            let read = self.last_read(stored.id.chunk);
             self.read.extend(read.map(|read| (stored.id, read)));
             return is_new;
         }
-        if held.uses > 1 {
-            self.read.insert(stored.id, now);
-        }
+        let (shared, read) = ((held.uses > 1).then_some(used), idle.chunk.map(|it| now.before(it)));
+        let read = shared.max(read).max(self.read.get(&stored.id).copied());
+        self.read.extend(read.map(|read| (stored.id, read)));
         // The append that has brought it must not count once more, whenever the directory is next asked.
-        let renew = |referrer: &mut Referrer| (referrer.used, referrer.activity) = (now, None);
+        let renew = |it: &mut Referrer| (it.used, it.activity) = (it.used.max(used), None);
         self.sessions.get_mut(&reference.session).filter(|_| is_new).map(renew).is_some()
     }
 
@@ -170,10 +193,20 @@ impl References {
         self.sessions.get(session).map(|referrer| referrer.used)
     }
 
-    /// What [`Self::last_use`] will be once a fragment of `chunk` has been [added](Self::add) for `reference`.
-    pub fn use_after_adding(&self, now: Time, chunk: ChunkId, reference: &Reference) -> Age {
-        let unchanged = self.last_use(&reference.session).filter(|_| self.refers_to(chunk, reference));
-        unchanged.unwrap_or(self.age(now))
+    /// What [`Self::last_use`] will be once a fragment of `chunk` has been [added](Self::add_idle) for `reference`.
+    pub fn use_after_adding(&self, now: Time, chunk: ChunkId, reference: &Reference, idle: Idle) -> Age {
+        let brought = (!self.refers_to(chunk, reference)).then(|| self.age(now).before(idle.session));
+        self.last_use(&reference.session).max(brought).unwrap_or_default()
+    }
+
+    /// What to tell a holder that is given a reference of `session`, or with it a fragment of `chunk`.
+    pub fn idle(&self, now: Time, session: &SessionId, chunk: Option<ChunkId>) -> Idle {
+        let since = |age: Age| self.age(now).0.saturating_sub(age.0);
+        Idle {
+            // One that has just been evicted here is older than all.
+            session: since(self.last_use(session).unwrap_or_default()),
+            chunk: chunk.and_then(|chunk| self.last_read(chunk)).map(since),
+        }
     }
 
     /// When each session was last used, or its tail read.
@@ -340,6 +373,10 @@ impl References {
         std::mem::take(&mut self.released)
     }
 
+    fn last_read(&self, chunk: ChunkId) -> Option<Age> {
+        self.of_chunk(chunk).filter_map(|(id, _)| self.read.get(id)).max().copied()
+    }
+
     fn tail_age(&self, referrer: &Referrer) -> Age {
         let read = referrer.uses.last().and_then(|last| self.read.get(&last.id));
         read.map_or(referrer.used, |read| referrer.used.max(*read))
@@ -411,6 +448,12 @@ impl References {
         }
         self.namespaces.retain(|_, total| *total > 0);
         bytes
+    }
+}
+
+impl Age {
+    fn before(self, idle: Duration) -> Self {
+        Self(self.0.saturating_sub(idle))
     }
 }
 

@@ -597,6 +597,25 @@ mod holders {
     }
 
     #[test]
+    fn a_chunk_that_is_passed_on_still_counts_as_read_and_makes_no_session_older() {
+        let mut giver = References::default();
+        giver.add(at(0.0), stored(0), &reference("read", 1, 0));
+        giver.add(at(1.0), stored(1), &reference("appended", 1, 0));
+        giver.add(at(2.0), stored(2), &reference("idle", 1, 0));
+        giver.renew(at(3.0), &[stored(0).id.chunk]);
+        let mut heir = References::starting_at(std::time::Duration::from_secs(100));
+        heir.add(at(0.0), stored(3), &reference("appended", 2, 1));
+
+        for (number, name) in (0..).zip(["read", "appended", "idle"]) {
+            let idle = giver.idle(at(9.0), &session(name), Some(stored(number).id.chunk));
+            heir.add_idle(at(1.0), stored(number), &reference(name, 1, 0), idle);
+        }
+
+        assert_eq!((heir.evict(1, None), shown(&heir)), (10, vec![0, 1, 3]));
+        assert_eq!((heir.evict(1, None), shown(&heir)), (10, vec![1, 3]));
+    }
+
+    #[test]
     fn a_chunk_that_is_cut_anew_still_counts_as_read() {
         let mut references = References::default();
         references.add(at(0.0), stored(0), &reference("read", 1, 0));

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
 use foldhash::HashMap;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Stamp, Stripe, frame};
 use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
 use tensorkeel_protocol::Time;
-use tensorkeel_protocol::disk::{Age, Fill, FragmentId, Holdings, Reference, References, Stored};
+use tensorkeel_protocol::disk::{Age, Fill, FragmentId, Holdings, Idle, Reference, References, Stored};
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::{error, info, warn};
@@ -136,7 +136,9 @@ impl Holder {
             found
         };
         let drives = opened.ok().map(|(drives, found)| {
-            let mut state = State::default();
+            let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let references = References::starting_at(date.saturating_sub(self.clock.now().0));
+            let mut state = State { references, ..State::default() };
             state.recover(&drives, &with_notes(found));
             info!(fragments = state.references.fragment_count(), "opened the cache's drives");
             let mut own = self.state.lock();
@@ -194,6 +196,11 @@ impl Holder {
         look(&self.state.lock().references)
     }
 
+    /// See [`References::idle`].
+    pub(super) fn idle(&self, session: &SessionId, chunk: Option<ChunkId>) -> Idle {
+        self.look(|references| references.idle(self.clock.now(), session, chunk))
+    }
+
     /// Changes the references, and erases what that releases.
     pub(super) fn change<T>(&self, change: impl FnOnce(&mut References) -> T) -> T {
         let mut state = self.state.lock();
@@ -210,7 +217,13 @@ impl Holder {
     }
 
     /// What is here of `chunks`. That gains `references`, of which there are none or one for each.
-    pub(super) fn locate(&self, chunks: &[ChunkId], references: &[Reference], is_leaving: bool) -> Holdings {
+    pub(super) fn locate(
+        &self,
+        chunks: &[ChunkId],
+        references: &[Reference],
+        idle: Idle,
+        is_leaving: bool,
+    ) -> Holdings {
         if !self.is_open() {
             return Holdings { may_grow: true, ..Holdings::default() };
         }
@@ -221,7 +234,7 @@ impl Holder {
         }
         for (&chunk, reference) in chunks.iter().zip(references) {
             for stored in Vec::from_iter(state.references.stored(chunk)) {
-                state.refer(self.clock.now(), stored, reference);
+                state.refer(self.clock.now(), stored, reference, idle);
             }
         }
         let is_driveless = self.drives().is_none();
@@ -346,8 +359,9 @@ impl Holder {
         if drives.have_all_failed() && puts.iter().any(is_stuck) {
             return Err(Refusal::Unable);
         }
-        let label = |Put { stored, reference, .. }: &Put| {
-            let age = self.look(|it| it.use_after_adding(self.clock.now(), stored.id.chunk, reference));
+        let label = |Put { stored, reference, idle, .. }: &Put| {
+            let age =
+                self.look(|it| it.use_after_adding(self.clock.now(), stored.id.chunk, reference, *idle));
             Label::Fragment(stored.stripe, reference.clone()).encode(age)
         };
         let (labels, ids) =
@@ -382,7 +396,7 @@ impl Holder {
         let is_arrival = reason.is_handover()
             || matches!(reason, Reason::Upkeep | Reason::Precaution) && were_present.contains(&false);
         for (put, _) in puts.iter().zip(&were_present).filter(|(_, was_present)| **was_present) {
-            state.refer(self.clock.now(), put.stored, &put.reference);
+            state.refer(self.clock.now(), put.stored, &put.reference, put.idle);
         }
         drop(state);
 
@@ -391,19 +405,19 @@ impl Holder {
 
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
-        for (put @ Put { stored, reference, is_pinned }, was_present) in puts.iter().zip(were_present) {
+        for (put @ Put { stored, reference, is_pinned, idle }, was_present) in puts.iter().zip(were_present) {
             let had_rival = state.end_write(stored.id);
             if !is_present(put) {
                 continue;
             }
             if was_present || had_rival || state.references.has(stored.id) {
-                state.refer(self.clock.now(), *stored, reference);
+                state.refer(self.clock.now(), *stored, reference, *idle);
             } else {
                 // Its label has this reference.
-                state.references.add(self.clock.now(), *stored, reference);
+                state.references.add_idle(self.clock.now(), *stored, reference, *idle);
             }
             for reference in state.expected.of(stored.id.chunk) {
-                state.refer(self.clock.now(), *stored, &reference);
+                state.refer(self.clock.now(), *stored, &reference, Idle::default());
             }
             if *is_pinned {
                 state.references.pin(&reference.session);
@@ -678,8 +692,8 @@ impl State {
     }
 
     /// Adds a reference that the fragment's label lacks, and so needs a note.
-    fn refer(&mut self, now: Time, stored: Stored, reference: &Reference) {
-        if self.references.add(now, stored, reference) {
+    fn refer(&mut self, now: Time, stored: Stored, reference: &Reference, idle: Idle) {
+        if self.references.add_idle(now, stored, reference, idle) {
             let Reference { session, stamp, position } = reference;
             self.unnoted.entry(session.clone()).or_default().push((stored.id, *stamp, *position));
         }
@@ -729,6 +743,7 @@ mod tests {
             stored: Stored { id, stripe: stripe_of(NodeKey(1)), bytes: BYTES.len() as u32 },
             reference: Reference { session, stamp: Stamp::default(), position },
             is_pinned: false,
+            idle: Idle::default(),
         }
     }
 
@@ -802,7 +817,7 @@ mod tests {
 
     fn is_relied_on(holder: &Holder, put: &Put) -> bool {
         let references = std::slice::from_ref(&put.reference);
-        !holder.locate(&[put.stored.id.chunk], references, true).fragments.is_empty()
+        !holder.locate(&[put.stored.id.chunk], references, put.idle, true).fragments.is_empty()
     }
 
     fn is_noted(holder: &Holder, put: &Put) -> bool {
@@ -1006,6 +1021,35 @@ mod tests {
             let last_use = |put: &Put| holder.look(|it| it.last_use(&put.reference.session)).unwrap();
             assert!(last_use(&old) < last_use(&recent), "noted: {is_noted}");
         }
+    }
+
+    #[test]
+    fn a_new_holder_keeps_the_order_of_what_it_is_passed_also_across_a_restart() {
+        let hours = |count: u64| Duration::from_secs(3600 * count);
+        let idle = |session, position, count| Put {
+            idle: Idle { session: hours(count), chunk: None },
+            ..put(session, position)
+        };
+        let (recent, old, fork) = (idle("a", 0, 1), idle("b", 1, 2), idle("c", 1, 3));
+        let (dir, holder) = holder_of(&recent);
+        assert!(takes_over(&holder, &old) && is_relied_on(&holder, &fork));
+        let idle_hours = |holder: &Holder| {
+            [&recent, &old, &fork]
+                .map(|it| (holder.idle(&it.reference.session, None).session.as_secs() + 1800) / 3600)
+        };
+        assert_eq!(idle_hours(&holder), [1, 2, 3]);
+
+        holder.close();
+        while !holder.has_found_all() || Arc::strong_count(&holder) > 1 {
+            thread::yield_now();
+        }
+        drop(holder);
+        let dirs = vec![dir.path().into()];
+        let options = Options { dirs, capacity_bytes: 8 << 20, bytes_per_s: None, owner: [0; _] };
+        let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+        holder.opened_drives().unwrap();
+
+        assert_eq!(idle_hours(&holder), [1, 2, 3]);
     }
 
     #[test]

@@ -11,7 +11,8 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Fill, Goal, Holdings, Latecomers, Layout, Locations, Reference, Search, TICK, members, members_beyond,
+    Fill, Goal, Holdings, Idle, Latecomers, Layout, Locations, Reference, Search, TICK, members,
+    members_beyond,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
@@ -57,8 +58,8 @@ pub(super) enum Scope<'a> {
     Near,
     /// The same, to say that the session of the references has been pinned.
     Pinning,
-    /// Those of them that are not `away`. `is_leaving` is as in [`Message::Locate`].
-    Siblings { away: &'a [NodeId], is_leaving: bool },
+    /// Those of them that are not `away`. `is_leaving` and `idle` are as in [`Message::Locate`].
+    Siblings { away: &'a [NodeId], is_leaving: bool, idle: Idle },
 }
 
 /// What has been found of some chunks.
@@ -102,12 +103,21 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate { search, chunks, references, is_leaving, is_pinned, is_read, is_early } => {
+            Message::Locate {
+                search,
+                chunks,
+                references,
+                idle,
+                is_leaving,
+                is_pinned,
+                is_read,
+                is_early,
+            } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
                 if is_early {
                     holder.expect(chunks, &references);
                 }
-                let holdings = holder.locate(chunks, &references, is_leaving);
+                let holdings = holder.locate(chunks, &references, idle, is_leaving);
                 if is_read {
                     holder.change(|it| it.renew(clock.now(), chunks));
                 }
@@ -233,11 +243,20 @@ impl Locator {
 
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let (chunks, references, is_leaving, is_pinned, is_read, is_early) = Default::default();
+        let (chunks, references, idle, is_leaving, is_pinned, is_read, is_early) = Default::default();
         self.links.send(
             node,
             Channel::Fragments,
-            &Message::Locate { search: PING, chunks, references, is_leaving, is_pinned, is_read, is_early },
+            &Message::Locate {
+                search: PING,
+                chunks,
+                references,
+                idle,
+                is_leaving,
+                is_pinned,
+                is_read,
+                is_early,
+            },
         );
     }
 
@@ -295,10 +314,20 @@ impl Locator {
         let _close = Close(self, id);
         let mut search = self.begin(stripe, chunks.len(), goal, scope);
         let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
+        let idle = if let Scope::Siblings { idle, .. } = scope { idle } else { Idle::default() };
         let (is_pinned, is_read) = (matches!(scope, Scope::Pinning), matches!(scope, Scope::Reading));
         let is_early = matches!(scope, Scope::Near) && !references.is_empty();
         let (question, mut next_tick) = (
-            Message::Locate { search: id, chunks, references, is_leaving, is_pinned, is_read, is_early },
+            Message::Locate {
+                search: id,
+                chunks,
+                references,
+                idle,
+                is_leaving,
+                is_pinned,
+                is_read,
+                is_early,
+            },
             Instant::now() + TICK,
         );
         loop {

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stripe};
 use tensorkeel_protocol::disk::{
-    Fragment, FragmentId, Goal, Layout, Locations, Narrowing, Placement, Step, Stored, adds_a_holder,
+    Fragment, FragmentId, Goal, Idle, Layout, Locations, Narrowing, Placement, Step, Stored, adds_a_holder,
     writable,
 };
 use tensorkeel_transport::Urgency;
@@ -31,7 +31,7 @@ use super::locator::{Locator, Scope};
 use super::placer::Placer;
 use super::rounds::{Due, Rounds};
 use super::sweep::Sweep;
-use super::wire::{Put, Reason, Refusal};
+use super::wire::{Put, Reason, Receipt, Refusal};
 use crate::directory::{Directory, News};
 use crate::store::blocking::spawn_blocking;
 
@@ -180,7 +180,12 @@ impl Repair {
         let puts = || {
             let all = self.holder.look(|references| Vec::from_iter(references.of_session(session)));
             let is_pinned = self.holder.look(|references| references.is_pinned(session));
-            let all = all.into_iter().map(|(stored, reference)| Put { stored, reference, is_pinned });
+            let all = all.into_iter().map(|(stored, reference)| Put {
+                stored,
+                reference,
+                is_pinned,
+                idle: Idle::default(),
+            });
             Vec::from_iter(all.filter(|put| wanted(put.stored.stripe)))
         };
         if !puts().is_empty() {
@@ -190,7 +195,7 @@ impl Repair {
         puts()
     }
 
-    /// Who has what of the chunks of `puts`. `is_leaving` leaves out what other holders are about to erase.
+    /// Who has what of the chunks of `puts`, which are of one session. `is_leaving` leaves out what other holders are about to erase.
     async fn survey(&self, puts: Vec<Put>, goal: Goal, is_leaving: bool) -> Vec<Surveyed> {
         if puts.is_empty() {
             return Vec::new();
@@ -203,7 +208,8 @@ impl Repair {
             puts.iter().map(|it| (chunk(it.stored), it.reference.clone())).unzip();
         let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
         let away = Vec::from_iter(members.into_iter().filter(|it| self.rounds.siblings().is_away(*it)));
-        let scope = Scope::Siblings { away: &away, is_leaving };
+        let idle = self.holder.idle(&puts[0].reference.session, None);
+        let scope = Scope::Siblings { away: &away, is_leaving, idle };
         let found = self.locator.find(&chunks, &references, goal, scope).await;
         let unheard = Rc::<[_]>::from([away, found.unheard].concat());
         let surveyed = |(put, mut locations): (Put, Locations)| {
@@ -346,8 +352,7 @@ impl Repair {
             let id = FragmentId { fragment, ..put.stored.id };
             let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored }, ..put.clone() };
             let (stripe, reason) = (put.stored.stripe, first.take().unwrap_or(usual));
-            let receipt =
-                self.placer.give(Arc::new(OneFragment(put, bytes, reason)), to, Urgency::Background).await;
+            let receipt = self.give(put, bytes, reason, to).await;
             match receipt {
                 Ok(()) => round.written.update(|count| count + 1),
                 Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
@@ -463,10 +468,7 @@ impl Repair {
             // A drive that fails must not hold up its own replacement.
             return self.is_leaving().then_some(Fate::Unreadable);
         };
-        let give = |to, reason| {
-            let fragment = OneFragment(put.clone(), slice(&bytes).into(), reason);
-            self.placer.give(Arc::new(fragment), to, Urgency::Background)
-        };
+        let give = |to, reason| self.give(put.clone(), slice(&bytes).into(), reason, to);
         for tier in tiers {
             let mut full = Vec::new();
             for to in tier {
@@ -493,6 +495,13 @@ impl Repair {
             }
         }
         is_kept.then_some(Fate::Passed)
+    }
+
+    async fn give(&self, put: Put, bytes: Vec<u8>, reason: Reason, to: NodeId) -> Receipt {
+        // Only now, since whatever time passes until it arrives makes it seem more recent.
+        let idle = self.holder.idle(&put.reference.session, Some(put.stored.id.chunk));
+        let fragment = OneFragment(Put { idle, ..put }, bytes, reason);
+        self.placer.give(Arc::new(fragment), to, Urgency::Background).await
     }
 
     async fn read_all(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<(Fragment, Bytes)>> {

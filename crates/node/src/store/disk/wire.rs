@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, NodeId};
-use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Reference, Stored};
+use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Idle, Reference, Stored};
 use tensorkeel_transport::Urgency;
 
 /// The most chunks or fragments that one message names.
@@ -21,6 +21,8 @@ pub(super) enum Message {
         chunks: Vec<ChunkId>,
         /// None, or one for each chunk, which the holder adds to whatever it has of that.
         references: Vec<Reference>,
+        /// Of their session, if the asker only passes them on.
+        idle: Idle,
         /// The asker is about to erase its own, so what the holder is about to erase must be left out.
         is_leaving: bool,
         /// The session of the references has just been pinned.
@@ -90,6 +92,8 @@ pub(super) struct Put {
     pub(super) reference: Reference,
     /// The session of the reference is pinned. A holder to which it is new would otherwise hear of that only in its next sweep.
     pub(super) is_pinned: bool,
+    /// A repair or a handover is no use, also for a holder to which the chunk is new.
+    pub(super) idle: Idle,
 }
 
 /// Whether all of a write is on the holder's drives.

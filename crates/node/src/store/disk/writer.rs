@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Stripe};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::disk::{
-    Fragment, FragmentId, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
+    Fragment, FragmentId, Idle, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
 };
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_transport::Urgency;
@@ -404,7 +404,7 @@ impl Payload for BatchPart {
             let (id, parts) = (FragmentId { chunk: chunk.id, fragment: *fragment }, encoded.parts(*fragment));
             let bytes = parts.iter().map(|part| part.len() as u32).sum();
             let stored = Stored { id, stripe: *stripe, bytes };
-            (Put { stored, reference: reference.clone(), is_pinned }, parts)
+            (Put { stored, reference: reference.clone(), is_pinned, idle: Idle::default() }, parts)
         });
         fragments.unzip()
     }

@@ -246,3 +246,50 @@ async fn what_is_appended_while_every_host_is_being_drained_outlasts_a_stop() ->
     cluster.start_again().await?;
     eventually("it is read", async || Ok(read(&cluster, 2, "agent").await.is_ok_and(|it| it == [0, 1]))).await
 }
+
+#[tokio::test]
+async fn what_a_drain_hands_over_keeps_its_place_in_the_order_of_eviction() -> Result<()> {
+    for restarts in [false, true] {
+        let node_args = vec!["--cache-stripe=1+0".into()];
+        let options = ClusterOptions { node_args, disk_bytes: 10 << 20, ..with_disks(2) };
+        let cluster = Fixture::without_spares(options).await?;
+        append(&cluster, 0, "old", 0..4).await?;
+        push_out(&cluster, 0).await?;
+        // Far longer than a fragment is on its way.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        append(&cluster, 1, "recent", 4..6).await?;
+        if restarts {
+            cluster.stop().await?;
+            cluster.start_again().await?;
+            cluster.wait_ready().await?;
+        }
+
+        assert_eq!(cluster.command(1, &["drain", "host-0"]).await?["drained"], true);
+        append(&cluster, 1, "new", 6..11).await?;
+
+        push_out(&cluster, 1).await?;
+        assert_eq!([read(&cluster, 1, "recent").await?, read(&cluster, 1, "old").await?], [[4, 5], [0, 1]]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_a_repair_makes_again_keeps_its_place_in_the_order_of_eviction() -> Result<()> {
+    let node_args = vec!["--cache-stripe=2+1".into()];
+    let options = ClusterOptions { node_args, disk_bytes: 10 << 20, ..with_disks(3) };
+    let cluster = Fixture::without_spares(options).await?;
+    append(&cluster, 1, "z", 0..10).await?;
+    // Far longer than a fragment is on its way.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    append(&cluster, 1, "a", 10..12).await?;
+
+    cluster.terminate(0).await?;
+    cluster.restart(0, true).await?;
+    cluster.wait_ready().await?;
+    eventually("all is made again", async || Ok(fragments(&cluster, 0..3).await? == [12; 3])).await?;
+    append(&cluster, 1, "new", 12..24).await?;
+
+    assert!(fragments(&cluster, [0]).await?[0] < 22);
+    cluster.kill(1).await?;
+    eventually("it is read", async || Ok(read(&cluster, 2, "a").await.is_ok_and(|it| it == [10, 11]))).await
+}
