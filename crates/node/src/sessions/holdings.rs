@@ -378,6 +378,12 @@ impl Holdings {
         self.users.borrow().contains_key(session) || self.locks.is_busy(session)
     }
 
+    /// The same, without the copies that are being made for a move, a prefetch or a spare.
+    pub(super) fn is_used_by_engines(&self, session: &SessionId) -> bool {
+        self.users.borrow().get(session).is_some_and(|users| users.count > users.copying)
+            || self.locks.is_busy(session)
+    }
+
     /// The sessions that engines are using.
     pub(super) fn in_use(&self) -> Vec<SessionId> {
         let users = self.users.borrow();

@@ -59,11 +59,12 @@ impl Sessions {
 
     /// Whether this node has used `session`, or has started, within the last `lifetime`.
     pub(crate) fn has_used(&self, session: &SessionId, lifetime: Duration) -> bool {
-        let used = self.holdings.with_copy(session, SessionCopy::used).unwrap_or_default();
+        let unused = self.holdings.with_copy(session, |copy| copy.unused_for(self.now()));
         let viewed = self.holdings.viewed_orphans.borrow().get(session).map(|(at, _)| at.elapsed());
-        self.now().since(used) < lifetime
+        self.now().since(Time::default()) < lifetime
+            || unused.is_some_and(|it| it < lifetime)
             || viewed.is_some_and(|it| it < lifetime)
-            || self.holdings.is_in_use(session)
+            || self.holdings.is_used_by_engines(session)
     }
 
     /// Counts `session`, whose home was an earlier life of this node, as used here.

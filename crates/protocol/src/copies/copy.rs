@@ -210,6 +210,11 @@ impl<B> SessionCopy<B> {
         now.since(self.used) + Duration::from_millis(self.idle_before_ms.into())
     }
 
+    /// For how long no engine has used this copy, however often it has been copied to since.
+    pub fn unused_for(&self, now: Time) -> Duration {
+        now.since(self.used) + Duration::from_millis(self.unused_before_ms.into())
+    }
+
     /// Its former home says that the session has been `idle` for so long. A later use of this copy counts instead.
     pub fn carry_idleness(&mut self, now: Time, idle: Duration) {
         self.refresh(now);

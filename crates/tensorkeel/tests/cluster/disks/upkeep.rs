@@ -391,3 +391,19 @@ async fn a_view_counts_as_use_across_a_restart_and_a_move_in_either_order() -> R
     drop(views);
     eventually("both are freed", async || Ok(cache.sessions().await?.is_empty())).await
 }
+
+#[tokio::test]
+async fn prefetches_to_a_restarted_home_lengthen_no_lifetime() -> Result<()> {
+    let cluster = start(with_disks(3)).await?;
+    append(&cluster, 0, "brief", 0..1).await?;
+    cluster.caches[0].retain("brief", Retention::WhileUsed(Duration::from_secs(5))).await?;
+    cluster.restart(0, false).await?;
+    cluster.wait_ready().await?;
+
+    let cache = &cluster.caches[1];
+    eventually("it is freed", async || {
+        drop(cache.prefetch("brief", "host-0").await);
+        Ok(matches!(cache.home("brief").await, Err(Error::Miss(_))))
+    })
+    .await
+}
