@@ -1,11 +1,13 @@
 """No request waits long for the scheduler's half of the connector, whatever the others wait for."""
 
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 from tensorkeel.engines.vllm import connector, scheduler
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.outputs import KVConnectorOutput
 
 TIMEOUT_S = 5
 DECODE = {"do_remote_prefill": True}
@@ -77,3 +79,26 @@ def test_ranks_that_each_have_a_scheduler_are_refused():
 
     with pytest.raises(ValueError, match="tensorkeel cannot share the cache under the external launcher"):
         connect("external_launcher", ranks=2)
+
+
+@pytest.mark.parametrize("order", [("sending", "recving"), ("recving", "sending")])
+def test_only_the_end_of_our_load_frees_the_pages_of_a_request_that_ended_during_it(order):
+    engine, loading, computing = connect(), MagicMock(request_id="loading"), MagicMock(request_id="computing")
+    engine._scheduler = MagicMock()
+
+    def freed_by(report, names):
+        output = KVConnectorOutput(**{f"finished_{report}": set(names)})
+        engine.update_connector_output(output)
+        return getattr(output, f"finished_{report}")
+
+    engine.update_state_after_alloc(loading, MagicMock(), 32)
+    engine.update_state_after_alloc(computing, MagicMock(), 32)
+    freed_by("recving", ["computing"])
+    for one in (loading, computing):
+        engine.request_finished(one, [])
+
+    # Another child of a MultiConnector, such as LMCache's, reports every request that has ended.
+    reports = {"sending": ["loading", "computing"], "recving": ["loading"]}
+    freed = {report: freed_by(report, reports[report]) for report in order}
+
+    assert freed == {"sending": {"computing"}, "recving": {"loading"}}

@@ -26,6 +26,9 @@ from tensorkeel.engines.vllm.worker import Worker
 # Only loggers under vLLM's name show in its log.
 logger = init_logger("vllm.tensorkeel")
 
+# Another connector reports a request within a few steps of its end, if at all.
+_MAX_ABORTED = 4096
+
 
 class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     """Shares the KV cache through the layer. Its options are ``socket``, ``timeout`` and ``weights``."""
@@ -50,6 +53,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._kv_transfer_config.kv_load_failure_policy = "recompute"
         self.loaded: WeakSet[Any] = WeakSet()
         """The requests whose latest pages were allocated for a load of ours."""
+        self._loading: set[str] = set()
+        self._aborted: dict[str, None] = {}
+        """The latest requests that ended during a load of ours. Only that load's end may free their pages."""
         self._announcer: Announcer | None = None
         self._worker: Worker | None = None
         self._greeting: Greeting | None = None
@@ -90,6 +96,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
             self._announcer.start(layer, str(metadata[0, 0].namespace), kind)
 
     def on_new_request(self, request: Any) -> None:
+        self._aborted.pop(request.request_id, None)
         self._scheduler.queued(request)
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
@@ -99,6 +106,8 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
         self._scheduler.allocated(request, blocks.get_block_ids(), num_external_tokens)
         (self.loaded.add if num_external_tokens else self.loaded.discard)(request)
+        if num_external_tokens:
+            self._loading.add(request.request_id)
         if self._announcer:
             self._announcer.request_began(request)
 
@@ -106,12 +115,20 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.orders(scheduler_output.num_scheduled_tokens)
 
     def update_connector_output(self, connector_output: Any) -> None:
+        self._loading -= connector_output.finished_recving or set()
+        if sent := connector_output.finished_sending:
+            # LMCache reports each request that has ended. vLLM would give away pages that we still write to.
+            connector_output.finished_sending = sent - self._aborted.keys()
         if reports := connector_output.kv_connector_worker_meta:
             self._scheduler.hear(reports)
 
     def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, bool] | None]:
         """After a prefill for another engine, the answer tells that one whether to wait for the blocks."""
         coming = self._scheduler.finished(request)
+        if request.request_id in self._loading:
+            self._aborted[request.request_id] = None
+            if len(self._aborted) > _MAX_ABORTED:
+                del self._aborted[next(iter(self._aborted))]
         if self._announcer:
             self._announcer.request_ended(request)
         asked = (request.kv_transfer_params or {}).get("do_remote_decode")
