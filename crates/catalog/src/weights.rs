@@ -73,12 +73,6 @@ impl Catalog {
         }))
     }
 
-    /// Whether the upload `id` was begun in this generation, so that no backup of an earlier one has its tombstone.
-    pub async fn is_begun_since_the_restore(&self, id: UploadId) -> Result<bool> {
-        let reply = self.transact(vec![Op::get(self.keys.cluster()), Op::get(self.keys.upload(id))]).await?;
-        Ok(matches!(&reply.records[..], [founding, upload] if upload.create_revision > founding.mod_revision))
-    }
-
     /// Replaces a model's record and writes `uploads`, if the record is still `before` and each of `holders` was
     /// still that very process at some one moment during the call. A tombstone takes its placement groups with it.
     ///

@@ -158,42 +158,17 @@ impl Saves {
                 placement_groups.filter(|it| held.contains(&it.id) && self.may_be_needed(it, &hosts));
             shards += needed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
         }
-        let lost = self.lost_by_a_restore(unrecorded, deadline).await?;
+        // No other version with the same files releases them. That may be deleted, now or in a newer backup.
+        let shards_of = |id| (id, self.disk().blobs_of(id).len().saturating_sub(1) as u64);
+        let lost = Vec::from_iter(unrecorded.into_iter().map(shards_of).filter(|(_, shards)| *shards > 0));
         let advice = |(id, _): &(PlacementGroupId, u64)| {
             format!(
                 "etcd has no record of the upload {}, which may be a version's only copy: restore a backup that \
-                 lists it, publish it again, or remove its files as the runbook says",
+                 lists it, or remove its files as the runbook says",
                 id.upload
             )
         };
         Ok((shards + lost.iter().map(|(_, shards)| shards).sum::<u64>(), lost.first().map(advice)))
-    }
-
-    /// Those of the `unrecorded` placement groups whose contents have not been published again, each with its number of shards.
-    async fn lost_by_a_restore(
-        &self,
-        unrecorded: Vec<PlacementGroupId>,
-        deadline: Instant,
-    ) -> Result<Vec<(PlacementGroupId, u64)>> {
-        if unrecorded.is_empty() {
-            return Ok(Vec::new());
-        }
-        let catalog = within(deadline, self.models.catalog.models()).await?.map_err(failed)?;
-        let versions = catalog.values().flat_map(|model| model.versions.values());
-        let blobs = BTreeSet::from_iter(unrecorded.iter().flat_map(|&id| self.disk().blobs_of(id)));
-        let mut manifests = BTreeSet::new();
-        for upload in versions.filter(|it| it.state == UploadState::Saved && blobs.contains(&it.manifest)) {
-            // One that came out of the backup may be deleted in a newer one, and its holders would then delete the files.
-            let is_new = self.models.catalog.is_begun_since_the_restore(upload.id);
-            manifests.extend(within(deadline, is_new).await?.map_err(failed)?.then_some(upload.manifest));
-        }
-        let lost = |id| {
-            // One of them is its manifest.
-            let blobs = self.disk().blobs_of(id);
-            (blobs.len() > 1 && !blobs.iter().any(|blob| manifests.contains(blob)))
-                .then(|| (id, blobs.len() as u64 - 1))
-        };
-        Ok(unrecorded.into_iter().filter_map(lost).collect())
     }
 
     /// Whether this node's files of a saved `placement_group` may matter. Those that its record does not list may be

@@ -58,7 +58,7 @@ async fn a_listed_version_is_repaired_from_the_files_of_an_upload_that_is_not() 
 }
 
 #[tokio::test]
-async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_it_is_published_again() -> Result<()> {
+async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_its_files_are_removed() -> Result<()> {
     let cluster = Fixture::start(2).await?;
     let file = back_up(&cluster).await?;
     publish(&cluster, "1").await?;
@@ -78,15 +78,26 @@ async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_it_is_publish
         Ok(remains.obstacle.is_some_and(|it| it.contains(&upload)))
     })
     .await?;
-    client.publish(MODEL, "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
-    eventually("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await
+    eventually("its status counts them", async || {
+        let status = cluster.connect(0).await?.status().await?;
+        Ok((status.saved_shards, status.unsettled_shards) == (1, 0))
+    })
+    .await?;
+    // This one may be deleted before a newer backup is restored.
+    client.publish("twin", "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
+    assert!(client.remains(&name).await?.obstacle.is_some_and(|it| it.contains(&upload)));
+
+    cluster.kill(0).await?;
+    fs::remove_dir_all(cluster.data_dir(0)?.join(format!("weights-1/{upload}-0")))?;
+    cluster.restart(0, Disk::Same).await?;
+    eventually("it is drained", async || Ok(client.remains(&name).await.is_ok_and(|it| it.is_drained())))
+        .await
 }
 
 #[tokio::test]
 async fn a_drain_does_not_rely_on_a_restored_version_that_a_newer_backup_may_have_deleted() -> Result<()> {
     let cluster = Fixture::start(2).await?;
-    let source = || Source::Buffers(vec![("shard".into(), weights("1"))]);
-    cluster.clients[0].publish("staging", "1", source()).await?;
+    cluster.clients[0].publish("staging", "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
     let file = back_up(&cluster).await?;
     publish(&cluster, "1").await?;
     let upload = cluster.clients[0].locate(MODEL, "1").await?.upload.id.to_string();
@@ -104,7 +115,5 @@ async fn a_drain_does_not_rely_on_a_restored_version_that_a_newer_backup_may_hav
         assert!(!remains.is_drained(), "the others have these files only as those of staging");
         Ok(remains.obstacle.is_some_and(|it| it.contains(&upload)))
     })
-    .await?;
-    client.publish(MODEL, "1", source()).await?;
-    eventually("it is drained", async || Ok(client.remains(&name).await?.is_drained())).await
+    .await
 }
