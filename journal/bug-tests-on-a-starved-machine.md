@@ -25,5 +25,6 @@ Repeats of unanswered requests add to that: at 3% the test cost etcd 1.8 s of CP
 
 Its 300 appends then last some seconds, and the `sessions` policy moves their session off the busy host. With pauses among the appends it failed so in 12 of 20 runs, and the log showed that decision.
 The test was wrong, since a session may be moved at any time. It now turns that policy off, and passed 20 of 20 with those pauses. Its workload and assertions are the same.
+The set-up that the tests of disks share says that no session moves, so it now turns that policy off for all of them.
 
 **Cost.** None.

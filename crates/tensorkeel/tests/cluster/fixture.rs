@@ -46,7 +46,7 @@ impl Fixture {
         self.switch_everywhere("memory", on).await
     }
 
-    async fn switch_everywhere(&self, policy: &str, on: bool) -> Result<()> {
+    pub(crate) async fn switch_everywhere(&self, policy: &str, on: bool) -> Result<()> {
         for client in &self.clients {
             client.switch_policy(policy, on).await?;
         }

@@ -35,6 +35,8 @@ fn with_disks(hosts: usize) -> ClusterOptions {
 async fn start(options: ClusterOptions) -> Result<Fixture> {
     let cluster = Fixture::with(options).await?;
     cluster.switch_migration(false).await?;
+    // It would take appends that last a few seconds for a busy host.
+    cluster.switch_everywhere("sessions", false).await?;
     Ok(cluster)
 }
 
@@ -120,8 +122,6 @@ async fn an_evicted_session_comes_back_on_any_host_and_is_written_only_once() ->
 #[tokio::test]
 async fn a_new_watch_lists_what_is_only_on_disk_and_brings_nothing_into_memory() -> Result<()> {
     let cluster = start(with_disks(4)).await?;
-    // It would take appends that last a few seconds for a busy host.
-    cluster.clients[0].switch_policy("sessions", false).await?;
     let session = cluster.caches[0].open("agent").await?;
     // They are more than a watch asks about at once.
     for number in 0..300 {
