@@ -7,9 +7,12 @@
 **Cause.** A holder refused every fragment that it had on such a drive, although its other drive worked. No other host could stand in, and stripes narrow only if all of a host's drives are out.
 
 **Fix.** The fragment is written to a drive that works, and then takes the old copy's place, as when a file shrinks. Its references stay. If the write fails, the old copy stays.
+Nothing is evicted for it: without room the holder refuses as before, and another host stands in.
+At first it did evict. The tester found that this took the parity from other chunks, even beside empty hosts, and that a failed drive passed its probes once it had no record left. A probe now reads the file's first page then.
 
-**Test.** `a_fragment_on_a_failed_drive_is_written_anew_to_one_that_works`.
+**Test.** `a_fragment_on_a_failed_drive_is_written_anew_to_one_that_works` and `nothing_is_evicted_to_replace_a_fragment_on_a_failed_drive`.
 
-**Cost.** The host's remaining drives take the repair, also where another host could have stood in. If they are full they evict for it.
+**Cost.** The host's remaining drives fill up with the repair first, also where another host could have stood in.
 
-**What is left.** The new label names one session, and notes on the failed drive are not written again. After a restart the holder learns of the other sessions from its siblings.
+**What is left.** If no host can stand in, what does not fit on the remaining drives has no parity until the failed one works again.
+The new label names one session, and notes on the failed drive are not written again. After a restart the holder learns of the other sessions from its siblings.

@@ -166,12 +166,13 @@ impl Drive {
     }
 
     /// Reads a page of a record, each time of another, so that one bad place does not condemn the drive.
+    /// Without records it reads the first page.
     pub(crate) fn probe(&self) {
         let last = *self.last_probed.lock();
         let next = self.index.lock().after(last);
         *self.last_probed.lock() = next.map(|(id, _)| id);
-        let is_readable = |(_, offset)| self.device.read_range(pages_around(offset..offset + 1)).is_ok();
-        self.device.probed(next.is_none_or(is_readable));
+        let offset = next.map_or(0, |(_, offset)| offset);
+        self.device.probed(self.device.read_range(pages_around(offset..offset + 1)).is_ok());
     }
 
     pub(crate) fn remove(self: &Arc<Self>, ids: &[RecordId]) {

@@ -207,7 +207,13 @@ impl Drives {
         self.all().all(|drive| drive.device.condition() == Condition::Failed)
     }
 
-    /// Whether a record is on such a drive. This is cheap.
+    /// The free space on the drives that take writes. This is cheap.
+    pub fn usable_bytes(&self) -> u64 {
+        let working = self.all().filter(|drive| drive.device.condition() != Condition::Failed);
+        working.map(|drive| drive.capacity_bytes.saturating_sub(drive.index.lock().used_bytes)).sum()
+    }
+
+    /// Whether a record is on a drive that [is hung](Self::hung_drives). This is cheap.
     pub fn is_stuck(&self, id: RecordId) -> bool {
         self.all().any(|drive| drive.device.is_out() && drive.index.lock().get(id).is_some())
     }

@@ -354,9 +354,10 @@ impl Holder {
         reason: Reason,
     ) -> Receipt {
         let drives = self.opened_drives()?;
-        // Such a copy is replaced, if another drive works.
+        // Such a copy is replaced, if another drive has room. What was evicted for it would lose its parity instead.
         let is_stuck = |put: &Put| drives.is_stuck(record_id(put.stored.id));
-        if drives.have_all_failed() && puts.iter().any(is_stuck) {
+        let (replaces, bytes) = (puts.iter().any(is_stuck), puts.iter().map(|it| u64::from(it.stored.bytes)));
+        if replaces && bytes.sum::<u64>() + drives.usage().capacity_bytes / HEADROOM > drives.usable_bytes() {
             return Err(Refusal::Unable);
         }
         let label = |Put { stored, reference, idle, .. }: &Put| {
@@ -401,7 +402,9 @@ impl Holder {
         drop(state);
 
         let _precedence = (urgency == Urgency::Turn).then(|| drives.precedence());
-        let written = self.write_records(drives, &records.collect::<Vec<_>>(), reason);
+        let write = |reason| self.write_records(drives, &records.collect::<Vec<_>>(), reason);
+        // After any other refusal, no other host would be asked to stand in.
+        let written = if replaces { write(Reason::Upkeep).or(Err(Refusal::Unable)) } else { write(reason) };
 
         let mut state = self.state.lock();
         state.quotas.end_write(growth, written.is_ok());
@@ -1100,6 +1103,32 @@ mod tests {
             assert!(holder.read(put.stored.id, Urgency::Turn).is_some() && is_relied_on(&holder, put));
         }
         assert!(holder.look(|it| it.refers_to(fork.stored.id.chunk, &fork.reference)));
+        drives.probe();
+        assert_eq!(drives.hung_drives(), 1, "a drive that has no record left has not been mended by that");
+    }
+
+    #[test]
+    fn nothing_is_evicted_to_replace_a_fragment_on_a_failed_drive() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let dirs = Vec::from_iter(["a", "b"].map(|it| dir.path().join(it)));
+        let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _] };
+        let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+        let (drives, puts) =
+            (holder.opened_drives().unwrap(), Vec::from_iter((0..90).map(|at| put("agent", at))));
+        assert!(puts.iter().all(|put| takes_over(&holder, put)));
+        drives.inject(Some(0), Some(Fault::Errors));
+        puts.iter().for_each(|put| drop(holder.read(put.stored.id, Urgency::Turn)));
+        while drives.hung_drives() == 0 {
+            drives.probe();
+        }
+
+        let write =
+            |put| holder.write(std::slice::from_ref(put), &[vec![&BYTES[..]]], Urgency::Turn, Reason::New);
+        let receipts = Vec::from_iter(puts.iter().map(write));
+
+        drives.inject(None, None);
+        assert!(receipts.contains(&Err(Refusal::Unable)));
+        assert!(puts.iter().all(|put| holder.read(put.stored.id, Urgency::Turn).is_some()));
     }
 
     #[test]
