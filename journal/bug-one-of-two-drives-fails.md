@@ -14,5 +14,5 @@ At first it did evict. The tester found that this took the parity from other chu
 
 **Cost.** The host's remaining drives fill up with the repair first, also where another host could have stood in.
 
-**What is left.** If no host can stand in, what does not fit on the remaining drives has no parity until the failed one works again.
+**What is left.** If no host can stand in, what does not fit on the remaining drives has no parity until the failed one works again: `known_issues/failed-drive-without-room.py`, which is expected to fail.
 The new label names one session, and notes on the failed drive are not written again. After a restart the holder learns of the other sessions from its siblings.
