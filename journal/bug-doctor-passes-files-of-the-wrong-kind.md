@@ -11,3 +11,5 @@
 **Test.** `the_doctor_fails_a_node_whose_files_are_of_the_wrong_kind` and `the_doctor_fails_a_node_whose_socket_is_another_s`.
 
 **Cost.** None.
+
+**Limits.** Each was seen once: it still passes a socket or `lock` that is a link to nowhere, a socket that is `lock` or `watermark`, and another node's socket if only a file gives the name.

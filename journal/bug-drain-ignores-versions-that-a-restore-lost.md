@@ -12,4 +12,5 @@
 
 **Cost.** After a restore, such a node cannot be drained until those files are removed. That includes the files of a publish that had not ended by the time of the backup.
 
-`saved_shards` in a node's status left them out at first, and now counts them too.
+**What is left.** `saved_shards` in a node's status counts only shards of versions that the catalog has. The drain's own count is the one to go by after a restore: `known_issues/status-omits-what-a-restore-lost.py`.
+Counting them there was tried and undone. A drain then no longer named the upload that held it up, and a test of restores relies on the present count.

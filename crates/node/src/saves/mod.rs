@@ -40,7 +40,7 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 pub(crate) use self::disk::{BlobFile, Disk};
-use self::models::{Models, failed, within};
+use self::models::{Models, within};
 use self::order::{Asker, Keep, Refusal};
 use self::repairer::Repairer;
 pub(crate) use self::repairer::Tally;

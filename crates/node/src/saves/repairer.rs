@@ -493,12 +493,6 @@ impl Repairer {
                 if is_first { &mut forwards } else { &mut backwards }.push(id);
             }
         }
-        for id in self.saves.disk().placement_groups() {
-            // After a restore, a newer backup may list it. One of its files is the manifest.
-            if self.uploads.get(&id.upload).is_some_and(|it| it.shipment.is_none()) {
-                tally.saved_shards += self.saves.disk().blobs_of(id).len().saturating_sub(1) as u64;
-            }
-        }
         self.partners.note_needs(&short, &others);
         if self.uploads.values().all(|followed| followed.shipment.is_some() || !followed.outdated)
             && self.unsearched().next().is_none()

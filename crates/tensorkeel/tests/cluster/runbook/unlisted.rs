@@ -78,11 +78,6 @@ async fn a_drain_waits_for_a_version_that_a_restore_has_lost_until_its_files_are
         Ok(remains.obstacle.is_some_and(|it| it.contains(&upload)))
     })
     .await?;
-    eventually("its status counts them", async || {
-        let status = cluster.connect(0).await?.status().await?;
-        Ok((status.saved_shards, status.unsettled_shards) == (1, 0))
-    })
-    .await?;
     // This one may be deleted before a newer backup is restored.
     client.publish("twin", "1", Source::Buffers(vec![("shard".into(), weights("1"))])).await?;
     assert!(client.remains(&name).await?.obstacle.is_some_and(|it| it.contains(&upload)));
