@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Limits.** Each was seen once: it still passes a socket or `lock` that is a link to nowhere, a socket that is `lock` or `watermark`, and another node's socket if only a file gives the name.
+A second tester found that a socket could also be a link to nowhere, or one of the node's own files. Those fail too.

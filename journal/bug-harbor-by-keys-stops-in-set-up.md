@@ -21,3 +21,5 @@ The run on the quiet machine left no logs, so it is not known to have had the sa
 **What might fix it.** A lease that grows while deposed owners turn out to be alive. That would change how soon every failover begins. Until then, give `--lease` more where processors are short.
 
 **Test.** `known_issues` has `harbor-by-keys-stops-in-set-up`.
+
+**Cost.** None, since nothing was changed.

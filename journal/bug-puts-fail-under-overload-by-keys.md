@@ -53,3 +53,5 @@ These runs of `workday --load 2 --by-keys` shared 32 cores with other work, each
 | | after | 202 | 0 | 2.8% |
 | `--shrink 8` | before, two runs | 378, 366 | 9,271, 269 | 21%, 12% |
 | | after | 249 | 410 | 13% |
+
+**Another way, seen once** in seven runs of an independent check, at a load of 178. A put that had been admitted got `Full` after 1.8 s. By reading, its reservation was refused because other puts and writes to disk do not count as pins that will soon end.

@@ -30,3 +30,5 @@ A long timeout does not show a wish to wait, since 30 s is the default. So every
 - A node could wait only while it has no other read. A second caller would then bring the miss back, and readers on several nodes would still wait in vain.
 
 **Test.** `known_issues/slow-drive-is-missed.py`.
+
+**Cost.** None, since nothing was kept.

@@ -13,3 +13,5 @@ This is open.
 **Test.** `known_issues/snug-memory-misses-when-starved.py`, which is expected to fail on a starved machine.
 
 **Cost.** None.
+
+**Also without starvation, once.** In an independent check, sessions took four fifths of the remaining hosts' memory, and put blocks came on top. A drain then cost 43 misses. The longest append took 1.08 s as they began, which fits the wait of 1 s for room on another node. That cause is inferred, and it is not known whether any host had room.

@@ -38,16 +38,20 @@ pub(super) fn examine(config: &Config, is_running: bool) -> Vec<Finding> {
     // Each is kept until all have been tried, since the node needs them at once.
     let listeners = Vec::from_iter(ports.filter(|_| !is_running).map(port));
     findings.extend(listeners.into_iter().filter_map(Result::err));
+    let own_files = ["lock", "watermark"].map(|it| config.data_dir.join(it));
+    let leads_nowhere = |path: &Path| path.is_symlink() && !path.exists();
     for socket in [config.socket.clone(), socket_beside(&config.socket)] {
         if config.data_dir.starts_with(&socket)
+            || own_files.contains(&socket)
+            || leads_nowhere(&socket)
             || socket.metadata().is_ok_and(|it| !it.file_type().is_socket())
         {
-            let problem = format!("{} is taken by a file or a directory", socket.display());
+            let problem = format!("{} is taken by something that is no socket", socket.display());
             findings.push(Finding::new("files", problem).fail_if(true, "give --socket a name of its own"));
         }
     }
-    for file in ["lock", "watermark"].map(|it| config.data_dir.join(it)).iter().filter(|it| it.is_dir()) {
-        let problem = format!("{} is a directory", file.display());
+    for file in own_files.iter().filter(|it| it.is_dir() || it.ends_with("lock") && leads_nowhere(it)) {
+        let problem = format!("{} is no file", file.display());
         findings.push(Finding::new("files", problem).fail_if(true, "remove it, or give another --data-dir"));
     }
     if !is_running && is_locked(&config.data_dir.join("lock")) {

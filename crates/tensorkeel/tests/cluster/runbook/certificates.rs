@@ -144,9 +144,11 @@ async fn the_doctor_fails_a_node_whose_data_directory_is_locked() -> Result<()> 
 #[tokio::test]
 async fn the_doctor_fails_a_node_whose_files_are_of_the_wrong_kind() -> Result<()> {
     type Spoil = fn(&std::path::Path) -> std::io::Result<()>;
-    let cases: [(&str, Spoil, bool); 7] = [
+    let cases: [(&str, Spoil, bool); 9] = [
         ("socket", |_| Ok(()), false),
         ("data", |_| Ok(()), true),
+        ("data/lock", |_| Ok(()), true),
+        ("socket", |dir| std::os::unix::fs::symlink("not/mounted", dir.join("socket")), true),
         ("socket", |dir| std::fs::write(dir.join("socket"), ""), true),
         ("socket", |dir| std::fs::write(dir.join("socket.pub"), ""), true),
         ("socket", |dir| std::os::unix::fs::symlink("not/mounted", dir.join("data")), true),
