@@ -281,6 +281,11 @@ impl References {
         })
     }
 
+    /// Whether the fragment has several references.
+    pub fn is_shared(&self, id: FragmentId) -> bool {
+        self.fragments.get(&id).is_some_and(|held| held.uses > 1)
+    }
+
     /// How many fragments there are.
     pub fn fragment_count(&self) -> usize {
         self.fragments.len()

@@ -69,6 +69,8 @@ struct State {
     expected: Expected,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
+    /// Shared fragments that have been written anew. Their old labels, and notes on the failed drive, are gone.
+    relabelled: BTreeSet<FragmentId>,
     /// A tree, since a hash table doubles some time after its size has settled, as sessions come and go.
     notes: BTreeMap<SessionId, Vec<RecordId>>,
     /// The last notes have been taken, so the next life may not know of a reference that is added now.
@@ -419,6 +421,9 @@ impl Holder {
                 // Its label has this reference.
                 state.references.add_idle(self.clock.now(), *stored, reference, *idle);
             }
+            if replaces && state.references.is_shared(stored.id) {
+                state.relabelled.insert(stored.id);
+            }
             for reference in state.expected.of(stored.id.chunk) {
                 state.refer(self.clock.now(), *stored, &reference, Idle::default());
             }
@@ -440,13 +445,15 @@ impl Holder {
 
     /// Whether [`Self::write_notes`] has anything to do.
     pub(super) fn has_unnoted(&self) -> bool {
-        !self.state.lock().unnoted.is_empty()
+        let state = self.state.lock();
+        !state.unnoted.is_empty() || !state.relabelled.is_empty()
     }
 
     /// It blocks. A note that cannot be written is left for the next call.
     pub(super) fn write_notes(&self) {
         let _noting = self.noting.lock();
         let Some(drives) = self.drives().filter(|drives| !drives.have_all_failed()) else { return };
+        self.state.lock().unnote_relabelled();
         let (unnoted, mut notes) = (std::mem::take(&mut self.state.lock().unnoted), Vec::new());
         for (session, uses) in &unnoted {
             // Repairs add references too, and are no use.
@@ -692,6 +699,20 @@ impl State {
         let (count, had_rival) = self.writing.remove(&id).expect("it has begun");
         self.writing.extend((count > 1).then_some((id, (count - 1, had_rival))));
         had_rival
+    }
+
+    /// It goes through all references, since nothing leads from a fragment to its sessions.
+    fn unnote_relabelled(&mut self) {
+        let relabelled = std::mem::take(&mut self.relabelled);
+        if relabelled.is_empty() {
+            return;
+        }
+        let all = self.references.sessions(None).flat_map(|session| self.references.of_session(session));
+        for (stored, Reference { session, stamp, position }) in
+            all.filter(|(it, _)| relabelled.contains(&it.id))
+        {
+            self.unnoted.entry(session).or_default().push((stored.id, stamp, position));
+        }
     }
 
     /// Adds a reference that the fragment's label lacks, and so needs a note.
@@ -1105,6 +1126,30 @@ mod tests {
         assert!(holder.look(|it| it.refers_to(fork.stored.id.chunk, &fork.reference)));
         drives.probe();
         assert_eq!(drives.hung_drives(), 1, "a drive that has no record left has not been mended by that");
+    }
+
+    #[test]
+    fn a_fragment_that_is_written_anew_for_another_session_is_still_noted_for_its_first() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let dirs = Vec::from_iter(["a", "b"].map(|it| dir.path().join(it)));
+        let options = Options { dirs, capacity_bytes: 16 << 20, bytes_per_s: None, owner: [0; _] };
+        let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+        let (drives, first, second) = (holder.opened_drives().unwrap(), put("first", 0), put("second", 0));
+        drives.inject(Some(1), Some(Fault::Full));
+        assert!(takes_over(&holder, &first));
+        drives.inject(Some(1), None);
+        drives.inject(Some(0), Some(Fault::Errors));
+        assert!(holder.read(first.stored.id, Urgency::Turn).is_none());
+        while drives.hung_drives() == 0 {
+            drives.probe();
+        }
+
+        assert_eq!(holder.write(&[second], &[vec![&BYTES[..]]], Urgency::Turn, Reason::New), Ok(()));
+        while holder.has_unnoted() {
+            holder.write_notes();
+        }
+
+        assert!(is_noted(&holder, &first));
     }
 
     #[test]
