@@ -224,6 +224,7 @@ impl Holder {
         chunks: &[ChunkId],
         references: &[Reference],
         idle: Idle,
+        is_pinned: bool,
         is_leaving: bool,
     ) -> Holdings {
         if !self.is_open() {
@@ -239,6 +240,8 @@ impl Holder {
                 state.refer(self.clock.now(), stored, reference, idle);
             }
         }
+        // At once, since a pinned session is often the idlest, and the next write would evict it.
+        references.first().filter(|_| is_pinned).inspect(|it| state.references.pin(&it.session));
         let is_driveless = self.drives().is_none();
         let mut holdings = Holdings { has_unread_drive, is_driveless, ..state.references.holdings(chunks) };
         // What is on a hung drive is made again, but its chunk is not taken for lost.
@@ -841,7 +844,7 @@ mod tests {
 
     fn is_relied_on(holder: &Holder, put: &Put) -> bool {
         let references = std::slice::from_ref(&put.reference);
-        !holder.locate(&[put.stored.id.chunk], references, put.idle, true).fragments.is_empty()
+        !holder.locate(&[put.stored.id.chunk], references, put.idle, false, true).fragments.is_empty()
     }
 
     fn is_noted(holder: &Holder, put: &Put) -> bool {

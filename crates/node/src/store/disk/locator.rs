@@ -58,8 +58,8 @@ pub(super) enum Scope<'a> {
     Near,
     /// The same, to say that the session of the references has been pinned.
     Pinning,
-    /// Those of them that are not `away`. `is_leaving` and `idle` are as in [`Message::Locate`].
-    Siblings { away: &'a [NodeId], is_leaving: bool, idle: Idle },
+    /// Those of them that are not `away`. The others are as in [`Message::Locate`].
+    Siblings { away: &'a [NodeId], is_leaving: bool, idle: Idle, is_pinned: bool },
 }
 
 /// What has been found of some chunks.
@@ -117,12 +117,9 @@ impl Locator {
                 if is_early {
                     holder.expect(chunks, &references);
                 }
-                let holdings = holder.locate(chunks, &references, idle, is_leaving);
+                let holdings = holder.locate(chunks, &references, idle, is_pinned, is_leaving);
                 if is_read {
                     holder.change(|it| it.renew(clock.now(), chunks));
-                }
-                if let Some(pinned) = references.first().filter(|_| is_pinned) {
-                    holder.change(|it| it.pin(&pinned.session));
                 }
                 let fill = (search == PING).then(|| holder.fill()).flatten();
                 locator.links.send(
@@ -315,7 +312,10 @@ impl Locator {
         let mut search = self.begin(stripe, chunks.len(), goal, scope);
         let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
         let idle = if let Scope::Siblings { idle, .. } = scope { idle } else { Idle::default() };
-        let (is_pinned, is_read) = (matches!(scope, Scope::Pinning), matches!(scope, Scope::Reading));
+        let (is_pinned, is_read) = (
+            matches!(scope, Scope::Pinning | Scope::Siblings { is_pinned: true, .. }),
+            matches!(scope, Scope::Reading),
+        );
         let is_early = matches!(scope, Scope::Near) && !references.is_empty();
         let (question, mut next_tick) = (
             Message::Locate {

@@ -209,7 +209,7 @@ impl Repair {
         let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
         let away = Vec::from_iter(members.into_iter().filter(|it| self.rounds.siblings().is_away(*it)));
         let idle = self.holder.idle(&puts[0].reference.session, None);
-        let scope = Scope::Siblings { away: &away, is_leaving, idle };
+        let scope = Scope::Siblings { away: &away, is_leaving, idle, is_pinned: puts[0].is_pinned };
         let found = self.locator.find(&chunks, &references, goal, scope).await;
         let unheard = Rc::<[_]>::from([away, found.unheard].concat());
         let surveyed = |(put, mut locations): (Put, Locations)| {

@@ -293,3 +293,38 @@ async fn what_a_repair_makes_again_keeps_its_place_in_the_order_of_eviction() ->
     cluster.kill(1).await?;
     eventually("it is read", async || Ok(read(&cluster, 2, "a").await.is_ok_and(|it| it == [10, 11]))).await
 }
+
+#[tokio::test]
+async fn a_repair_onto_a_drive_that_is_too_small_keeps_pinned_forks() -> Result<()> {
+    let options = ClusterOptions { node_args: vec!["--cache-stripe=2+1".into()], ..with_disks(3) };
+    let cluster = Fixture::without_spares(options).await?;
+    let (cache, names) = (&cluster.caches[1], Vec::from_iter((0..8).map(|it| format!("{it}"))));
+    // Repair goes by name. So each fork gains its fragment from its parent, and the last sessions evict.
+    for (number, name) in (0..).zip(&names) {
+        append(&cluster, 1, name, number..number + 1).await?;
+        cache.fork(name, &format!("{name}-fork"), None).await?;
+        cache.retain(&format!("{name}-fork"), Retention::Pinned).await?;
+    }
+    let others = Vec::from_iter((100..140).map(|it| format!("z{it}")));
+    for (number, name) in (100..).zip(&others) {
+        append(&cluster, 1, name, number..number + 1).await?;
+    }
+    let (smaller, binary) = (cluster.dir().join("smaller"), env!("CARGO_BIN_EXE_tensorkeel"));
+    let script = format!("#!/bin/bash\nexec '{binary}' \"${{@/#--cache-disk=*/--cache-disk=10MiB}}\"\n");
+    // A file that this process had written could still be open in a child of another test, and so not be run.
+    let write = ["-c", r#"printf %s "$1" >"$0" && chmod +x "$0""#];
+    assert!(std::process::Command::new("sh").args(write).arg(&smaller).arg(script).status()?.success());
+
+    cluster.terminate(0).await?;
+    cluster.set_binary(&smaller);
+    cluster.restart(0, true).await?;
+    cluster.wait_ready().await?;
+    eventually("it is nearly full", async || Ok(fragments(&cluster, [0]).await?[0] >= 14)).await?;
+    // Time for a wrong eviction. A test that waits in vain passes.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    for name in names.iter().chain(&others) {
+        cache.free(name).await?;
+    }
+    eventually("the forks are whole", async || Ok(fragments(&cluster, 0..3).await? == [8; 3])).await
+}
