@@ -352,7 +352,10 @@ impl Repair {
             let id = FragmentId { fragment, ..put.stored.id };
             let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored }, ..put.clone() };
             let (stripe, reason) = (put.stored.stripe, first.take().unwrap_or(usual));
-            let receipt = self.give(put, bytes, reason, to).await;
+            let receipt = match is_loss && self.place_in_room(surveyed, &put, &bytes, to, round).await {
+                true => Ok(()),
+                false => self.give(put, bytes, reason, to).await,
+            };
             match receipt {
                 Ok(()) => round.written.update(|count| count + 1),
                 Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
@@ -368,6 +371,34 @@ impl Repair {
             }
         }
         true
+    }
+
+    /// Gives a fragment that was lost to `holder` or to a stand-in, if one of them has room. Returns whether it has.
+    ///
+    /// An eviction could take the last fragment that another chunk can spare, before the round has come to that.
+    async fn place_in_room(
+        &self,
+        surveyed: &Surveyed,
+        put: &Put,
+        bytes: &[u8],
+        holder: NodeId,
+        round: &Round,
+    ) -> bool {
+        let siblings = Vec::from_iter(surveyed.locations.0.iter().map(|(node, _)| *node));
+        let mut stand_ins = self.placer.stand_ins(put.stored.stripe, holder, &siblings);
+        stand_ins.retain(|it| !surveyed.unheard.contains(it) && !round.full.borrow().contains(it));
+        if stand_ins.is_empty() {
+            return false;
+        }
+        let offers = [(holder, Reason::Offer)].into_iter().filter(|_| !round.full.borrow().contains(&holder));
+        for (to, reason) in offers.chain(stand_ins.into_iter().map(|it| (it, Reason::Overflow))) {
+            match self.give(put.clone(), bytes.to_vec(), reason, to).await {
+                Ok(()) => return true,
+                Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
+                Err(_) => {}
+            }
+        }
+        false
     }
 
     async fn drop_surplus(&self, session: &SessionId, puts: Vec<Put>, round: &Round) {
