@@ -11,3 +11,5 @@
 **Test.** `a_view_of_a_freed_session_on_a_drained_host_is_no_use_of_the_next_of_its_name`.
 
 **Cost.** None. The end of such a view can still count as one use.
+
+**What is left.** Views are counted by name, so a host remembers only the latest incarnation that was drained from under one. An older view then counts for that: `known_issues/two-old-views-prolong-a-session.py`. No fix was tried.
