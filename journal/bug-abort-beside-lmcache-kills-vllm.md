@@ -11,5 +11,3 @@
 **Test.** `test_only_the_end_of_our_load_frees_the_pages_of_a_request_that_ended_during_it`.
 
 **Cost.** It remembers the ids of up to 4,096 such requests.
-
-**Not ours.** A client that hangs up during LMCache's own load ends vLLM in the same way, also without our connector and plugin. That is left to LMCache.

@@ -123,9 +123,9 @@ def salts_of_an_engine(prefix_caching=True, processor_cache_gb=4, hashes_picture
             if hashes_pictures:
                 self.mm_adjusted_prompt_ids = []
 
-    methods = dict.fromkeys(
-        ("__init__", "update_state_after_alloc", "reset_cache", "get_num_new_matched_tokens"), lambda *_: None
-    )
+    wrapped = ("__init__", "update_state_after_alloc", "reset_cache", "get_num_new_matched_tokens")
+    wrapped += ("on_new_request", "request_finished", "update_connector_output")
+    methods = dict.fromkeys(wrapped, lambda *_: None)
     module = ModuleType("connector")
     module.LMCacheMPRequestTracker, module.LMCacheMPConnector = Tracker, type("Connector", (), methods)
     lmcache_salts._complete(module)
@@ -222,6 +222,24 @@ def test_no_hit_is_promised_that_would_never_be_loaded(has_failed):
     module.LMCacheMPConnector.update_state_after_alloc(connector, request, blocks, count)
 
     assert waits == (tracker.state == module.LMCacheMPRequestState.WAITING_FOR_LOAD) == (not has_failed)
+
+
+@pytest.mark.parametrize("ends_during_the_load", [False, True])
+def test_a_request_that_ends_during_lmcache_s_load_is_reported_only_once(ends_during_the_load):
+    from vllm.v1.outputs import KVConnectorOutput
+
+    module, connector, request, _ = request_with_a_hit()
+    methods, blocks = module.LMCacheMPConnector, SimpleNamespace(get_block_ids=lambda: ([1, 2, 3, 4],))
+    count, _ = methods.get_num_new_matched_tokens(connector, request, 0)
+    methods.update_state_after_alloc(connector, request, blocks, count)
+    if not ends_during_the_load:
+        methods.update_connector_output(connector, KVConnectorOutput(finished_recving={request.request_id}))
+
+    methods.request_finished(connector, request, [])
+    output = KVConnectorOutput(finished_sending={request.request_id})
+    methods.update_connector_output(connector, output)
+
+    assert bool(output.finished_sending) != ends_during_the_load
 
 
 def test_what_the_connector_does_not_hash_is_in_the_salt():

@@ -17,6 +17,8 @@ from tensorkeel.engines import identity
 
 _LMCACHES = "lmcache.integration.vllm.lmcache_mp_connector"
 _VLLMS = "vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector"
+# LMCache reports a request within a few steps of its end.
+_MAX_ABORTED = 4096
 
 
 def install() -> None:
@@ -105,8 +107,42 @@ def _complete(module: Any) -> None:
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
     module.LMCacheMPConnector.__init__ = make_connector
     module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
+    _report_once(module.LMCacheMPConnector)
     if name := getattr(module, "get_dcp_decorated_model_name", None):
         module.get_dcp_decorated_model_name = lambda config, *rest: name(config, *rest) + _mark(config)
+
+
+def _report_once(connector: Any) -> None:
+    """LMCache reports a request that ends during its load twice, and vLLM then fails an assertion."""
+    allocate, finish = connector.update_state_after_alloc, connector.request_finished
+    hear, begin = connector.update_connector_output, connector.on_new_request
+    loading: set[str] = set()
+    aborted: dict[str, None] = {}
+
+    def on_new_request(self: Any, request: Any) -> Any:
+        aborted.pop(request.request_id, None)
+        return begin(self, request)
+
+    def update_state_after_alloc(self: Any, request: Any, blocks: Any, num_external_tokens: int) -> Any:
+        if num_external_tokens:
+            loading.add(request.request_id)
+        return allocate(self, request, blocks, num_external_tokens)
+
+    def request_finished(self: Any, request: Any, *arguments: Any, **options: Any) -> Any:
+        if request.request_id in loading:
+            aborted[request.request_id] = None
+            if len(aborted) > _MAX_ABORTED:
+                del aborted[next(iter(aborted))]
+        return finish(self, request, *arguments, **options)
+
+    def update_connector_output(self: Any, connector_output: Any) -> Any:
+        loading.difference_update(connector_output.finished_recving or ())
+        if sent := connector_output.finished_sending:
+            connector_output.finished_sending = sent - aborted.keys()
+        return hear(self, connector_output)
+
+    for wrapper in (on_new_request, update_state_after_alloc, request_finished, update_connector_output):
+        setattr(connector, wrapper.__name__, wrapper)
 
 
 def _numbers_media(config: Any) -> bool:
