@@ -21,4 +21,6 @@ So `turns` is about 7% slower. Which fix costs that was not traced. One pair of 
 
 The median tail is 11% longer, though the ranges just overlap. `workday` was not measured again. Searches by keys have [a cost of their own](bug-crowded-key-hides-sessions.md).
 
+Neither was measured after 94b8a52c, so the speed that later fixes have cost is not known.
+
 On this machine f5a7baf itself takes 50 ms, where [the benchmarks](../docs/benchmarks.md) have about 30 from another. Compare only within the table.
