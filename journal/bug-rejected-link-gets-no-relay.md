@@ -18,3 +18,6 @@ A node that goes on sending to a dead peer makes up to seven connections every 4
 seems dead until the search has ended, which can cost a takeover or a miss.
 
 **Still wrong.** `refused-peer-seems-dead` shows that miss. To wait for every helper would delay the news of each real death for as long as the slowest takes.
+
+Its control, which drops packets, also misses: in 7 of 30 reads on a loaded machine. Each time the cluster had taken that host's shards, since it was cut from three of four others.
+A reader then waits only [a tenth of a second](../docs/semantics.md), which ends before a helper is sought. That rule is in f5a7baf too.
