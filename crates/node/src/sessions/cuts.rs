@@ -23,10 +23,17 @@ impl Sessions {
             let (index, part) = copy.prefix(at).enumerate().last()?;
             (part.stripe.is_some() && part.blocks < copy.chunks()[index].chunk.blocks).then_some(index)
         })??;
-        let gathered = self.holdings.fetch(session, at, |it, _| it == index, Purpose::Turn, Tiers::All);
-        let fetched = gathered.wait_for_any(session, halfway_to(deadline)).await.ok()?;
-        let (part, chunk) = fetched.chunks.first()?;
-        self.copy_part(session, *part, chunk, deadline).await
+        // One that has rotted here is fetched anew.
+        for _ in 0..2 {
+            let gathered = self.holdings.fetch(session, at, |it, _| it == index, Purpose::Turn, Tiers::All);
+            let fetched = gathered.wait_for_any(session, halfway_to(deadline)).await.ok()?;
+            let (part, chunk) = fetched.chunks.first()?;
+            let kept = self.copy_part(session, *part, chunk, deadline).await;
+            if kept.is_some() || !chunk.is_damaged() {
+                return kept;
+            }
+        }
+        None
     }
 
     /// A chunk with only the blocks that `part` uses, if it uses some of one that is meant for the drives.

@@ -254,6 +254,7 @@ impl Writer {
         let resident =
             |it: &Queued<Unwritten>| Some((it.bytes.cached.get()?, it.chunk, it.reference.clone()));
         let (batch, references): (Vec<_>, _) = (batch.iter().filter_map(resident).collect(), batch);
+        let batch = self.without_rotten(batch).await;
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {
                 let outcome = self.attempt(stripe, batch.clone()).await;
@@ -279,6 +280,20 @@ impl Writer {
         self.queue.borrow_mut().done(bytes);
         self.has_progressed.notify_waiters();
         self.changed.notify_one();
+    }
+
+    /// The drives skip a chunk that they have, so a rotten one would keep a sound one out.
+    async fn without_rotten(
+        &self,
+        mut batch: Vec<(Chunk, ChunkRef, Reference)>,
+    ) -> Vec<(Chunk, ChunkRef, Reference)> {
+        let chunks = Vec::from_iter(batch.iter().map(|(chunk, ..)| chunk.clone()));
+        let fails = |chunk: &Chunk| !chunk.is_damaged() && !chunk.verify();
+        let rotten =
+            spawn_blocking(move || Vec::from_iter(chunks.into_iter().filter(fails).map(|it| it.id())));
+        rotten.await.into_iter().flatten().for_each(|chunk| self.memory.note_damaged(chunk));
+        batch.retain(|(chunk, ..)| !chunk.is_damaged());
+        batch
     }
 
     async fn attempt(&self, stripe: Stripe, batch: Vec<(Chunk, ChunkRef, Reference)>) -> Outcome {

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use tensorkeel_core::{BlockInfo, Error, Namespace, Result};
+use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result};
 use tensorkeel_memory::{Chunk, Draft};
 
 use super::{Memory, Need};
@@ -40,7 +40,7 @@ impl Memory {
         }
     }
 
-    /// A chunk of the first `blocks` blocks of `chunk`.
+    /// A chunk of the first `blocks` blocks of `chunk`. It fails if that has rotted, which is then quarantined.
     pub(crate) async fn copy_front(
         self: &Rc<Self>,
         chunk: &Chunk,
@@ -55,9 +55,14 @@ impl Memory {
         let mut draft = self.reserve(&lens, need).await?;
         let copy = move || {
             draft.blocks_mut().zip(source.blocks()).for_each(|(to, from)| to.copy_from_slice(from));
-            draft
+            (draft, source.verify())
         };
-        self.seal(reading(bytes, copy).await?, namespace, infos).await
+        let (draft, is_sound) = reading(chunk.bytes(), copy).await?;
+        if !is_sound {
+            self.note_damaged(chunk.id());
+            return Err(Error::Miss("the chunk has rotted".into()));
+        }
+        self.seal(draft, namespace, infos).await
     }
 
     /// As [`Chunk::verify`], for one chunk at a time.
@@ -68,13 +73,18 @@ impl Memory {
         }
         let is_sound = reading(chunk.bytes(), move || chunk.verify()).await?;
         if !is_sound {
-            tracing::error!(chunk = ?id, "a chunk does not match its versions and is quarantined");
-            self.damaged_chunks.update(|chunks| chunks + 1);
+            self.note_damaged(id);
         }
         Ok(is_sound)
     }
 
-    /// How many chunks [`Self::verify`] has quarantined.
+    /// Reports a chunk that has failed [`Chunk::verify`].
+    pub(crate) fn note_damaged(&self, chunk: ChunkId) {
+        tracing::error!(?chunk, "a chunk does not match its versions and is quarantined");
+        self.damaged_chunks.update(|chunks| chunks + 1);
+    }
+
+    /// How many chunks have been quarantined.
     pub(crate) fn damaged_chunks(&self) -> u64 {
         self.damaged_chunks.get()
     }

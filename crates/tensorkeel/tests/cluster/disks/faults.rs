@@ -140,6 +140,41 @@ async fn flipped_bits_on_one_host_cost_nothing_and_on_two_a_miss() -> Result<()>
     Ok(())
 }
 
+#[tokio::test]
+async fn a_cut_inside_a_chunk_that_has_rotted_in_memory_keeps_the_blocks_of_the_drives() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    for (name, first) in [("truncated", 0), ("forked", 10)] {
+        let session = cluster.caches[0].open(name).await?;
+        session.append(blocks(first..first + 3, 4096)).await?;
+        written(&cluster, 0).await?;
+        cluster.damage_memory(0, &blocks(first + 1..first + 2, 4096)[0].1)?;
+
+        let cut = match name {
+            "truncated" => session.truncate(2).await.map(|_| name)?,
+            _ => cluster.caches[0].fork(name, "child", Some(2)).await.map(|_| "child")?,
+        };
+
+        assert_eq!(read(&cluster, 1, cut).await?, [first, first + 1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_chunk_that_rots_before_it_is_written_does_not_keep_a_sound_one_from_the_drives() -> Result<()> {
+    let cluster = start(with_disks(4)).await?;
+    let session = cluster.caches[0].open("rotten").await?;
+    session.append(blocks(0..3, 4096)).await?;
+    cluster.damage_memory(0, &blocks(1..2, 4096)[0].1)?;
+    written(&cluster, 0).await?;
+
+    cluster.caches[0].open("sound").await?.append(blocks(0..3, 4096)).await?;
+    written(&cluster, 0).await?;
+    push_out(&cluster, 0).await?;
+
+    assert_eq!(read(&cluster, 1, "sound").await?, [0, 1, 2]);
+    Ok(())
+}
+
 /// Has a stand-in give up its copies, by a drain or not, once the first holder is back with copies that have rotted.
 async fn give_way_to_rotten_copies(by_drain: bool) -> Result<()> {
     let node_args = vec!["--cache-stripe=1+1".into(), "--repair-after=6s".into()];
