@@ -120,7 +120,9 @@ impl Exchange {
 
 fn session_in(headers: &HttpHeaders) -> Option<String> {
     let header = headers.headers.as_ref()?.headers.iter().find(|header| header.key == SESSION_HEADER)?;
-    String::from_utf8(header.raw_value.clone()).ok().filter(|session| !session.is_empty())
+    // vLLM reads headers as Latin-1.
+    Some(String::from_iter(header.raw_value.iter().copied().map(char::from)))
+        .filter(|session| !session.is_empty())
 }
 
 /// Gateways give a list, or one text with commas.
@@ -151,4 +153,21 @@ fn plain(answer: Answer) -> ProcessingResponse {
 
 fn field(name: &str, kind: Kind) -> Struct {
     Struct { fields: [(name.into(), Value { kind: Some(kind) })].into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ext_proc::HeaderMap;
+
+    #[test]
+    fn the_header_names_the_session_that_the_engine_takes_it_for() {
+        for (bytes, name) in [(&b"jos\xe9"[..], "josé"), ("josé".as_bytes(), "josÃ©")] {
+            let header = HeaderValue { key: SESSION_HEADER.into(), raw_value: bytes.into() };
+            let headers =
+                HttpHeaders { headers: Some(HeaderMap { headers: vec![header] }), end_of_stream: true };
+
+            assert_eq!(session_in(&headers).as_deref(), Some(name));
+        }
+    }
 }
