@@ -69,8 +69,12 @@ impl Relay {
         let Wish { topic, express, parts } = stream.receive(URGENCY)?;
         stream.set_express(express);
         for part in parts {
+            // Whoever has got a wrong chunk asks for that one first next time.
+            let is_sound = |it: &Resident| part.chunks.first().is_none_or(|&first| !it.is_rotten(first));
             let sent = match self.cache.get(&part.blob) {
-                Some(resident) if resident.is_complete() || !self.disk.has(&part.blob) => {
+                Some(resident)
+                    if resident.is_complete() && is_sound(&resident) || !self.disk.has(&part.blob) =>
+                {
                     send_from_memory(stream, topic, &resident, &part)?
                 }
                 _ => self.send_from_disk(stream, &part, &mut buffer)?,

@@ -313,6 +313,17 @@ pub(crate) async fn a_replica_whose_memory_is_damaged_passes_on_no_wrong_byte() 
 }
 
 #[tokio::test]
+async fn the_last_holder_serves_its_file_if_its_memory_has_rotted() -> Result<()> {
+    let (fleet, model) = (Fleet::start(4, None).await?, files(&[3 * MIB]));
+    let (holders, others) = fleet.publish("1", &model).await?;
+    let _pinned = fleet.load(holders[0], "1", &model).await?;
+    fleet.damage_memory(holders[0], &model[0].1[MIB + 7..])?;
+    fleet.kill(holders[1]).await?;
+
+    fleet.load(others[0], "1", &model).await.map(drop)
+}
+
+#[tokio::test]
 async fn weights_that_rot_in_memory_are_mended_under_their_reader() -> Result<()> {
     let node_args = vec!["--scrub-interval=100ms".into()];
     let fleet = Fleet(
