@@ -70,6 +70,7 @@ impl SessionTarget {
 pub(crate) struct EtcdTarget {
     /// The members of etcd, separated by commas [default: those of `tensorkeel up`, or else 127.0.0.1:2379]
     #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(hide_env_values = true)]
     etcd_endpoints: Option<Vec<String>>,
     /// A directory of certificates for etcd, such as the operator's from `tensorkeel certs`
     #[arg(long, env = "TENSORKEEL_ETCD_CERTS", value_name = "DIR")]

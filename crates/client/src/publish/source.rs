@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, RetryConfig};
 use tensorkeel_core::weights::{MAX_SHARDS, ShardName};
 use tensorkeel_core::{Error, Result};
@@ -167,6 +167,10 @@ async fn list_url(url: &str) -> Result<Vec<Entry>> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
     let prefix = object_store::path::Path::parse(prefix).map_err(|_| invalid())?;
     let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+    let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+    if endpoints.iter().filter_map(|key| builder.get_config_value(key)).any(|it| it.contains('@')) {
+        return Err(Error::Invalid("S3's endpoint must not hold a user or a password".into()));
+    }
     let builder = builder.with_retry(RetryConfig { max_retries: S3_RETRIES, ..RetryConfig::default() });
     // It fails only if the program has already chosen its cryptography.
     #[allow(deprecated, reason = "ring is far smaller to build than aws-lc, and only downloads use it")]

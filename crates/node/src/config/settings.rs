@@ -64,6 +64,7 @@ pub struct Settings {
     /// The members of etcd, separated by commas [default: 127.0.0.1:2379]
     #[arg(help_heading = "The cluster")]
     #[arg(long, env = "TENSORKEEL_ETCD_ENDPOINTS", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(hide_env_values = true)]
     pub etcd_endpoints: Option<Vec<String>>,
     /// The prefix of this cluster's keys in etcd [default: /tensorkeel]
     #[arg(help_heading = "The cluster")]
@@ -409,7 +410,14 @@ impl Settings {
     fn read(path: &Path) -> Result<Self, ConfigError> {
         let error = |reason: String| ConfigError::File { path: path.to_owned(), reason };
         let text = std::fs::read_to_string(path).map_err(|cause| error(cause.to_string()))?;
-        toml::from_str(&text).map_err(|cause| error(cause.to_string()))
+        toml::from_str(&text).map_err(|cause| match cause.to_string() {
+            reason if !reason.contains('@') => error(reason),
+            _ => {
+                let before = &text.as_bytes()[..cause.span().map_or(0, |span| span.start).min(text.len())];
+                let line = before.split(|byte| *byte == b'\n').count();
+                error(format!("line {line} is wrong, and is not repeated since it may hold a password"))
+            }
+        })
     }
 }
 

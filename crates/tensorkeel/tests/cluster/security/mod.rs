@@ -95,6 +95,29 @@ async fn a_node_without_certificates_stays_off_the_network_unless_told_otherwise
     Ok(())
 }
 
+#[tokio::test]
+async fn a_password_in_an_endpoint_is_repeated_by_no_error_and_no_help() -> Result<()> {
+    let (dir, endpoint) = (tempfile::tempdir()?, "http://root:hunter2@127.0.0.1:1");
+    let (settings, cluster) = (dir.path().join("node.toml"), Fixture::start(1).await?);
+    fs::write(&settings, format!("\netcd_endpoints = ['{endpoint}'"))?;
+    let mut repeated = Vec::new();
+    for (args, variable, expected) in [
+        (&["node", "--config", text(&settings)][..], "UNUSED", "line 2"),
+        (&["node", "--help"], "TENSORKEEL_ETCD_ENDPOINTS", "--etcd-endpoints"),
+        (&["forget", "--help"], "TENSORKEEL_ETCD_ENDPOINTS", "--etcd-endpoints"),
+        (&["publish", "model", "1", "s3://bucket/model"], "AWS_ENDPOINT_URL", "endpoint"),
+    ] {
+        let mut command = tensorkeel(args);
+        command.envs([(variable, endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")]);
+        let output = command.env("TENSORKEEL_SOCKET", cluster.socket(0)?).output().await?;
+        let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+        repeated
+            .extend((said.contains("hunter2") || !said.contains(expected)).then_some(args[..2].join(" ")));
+    }
+    assert_eq!(repeated, [""; 0]);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn certificates_are_renewed_one_node_at_a_time_and_no_key_reaches_a_log_or_a_command_line() -> Result<()>
 {
