@@ -5,6 +5,7 @@ from array import array
 from contextlib import nullcontext
 from types import SimpleNamespace
 
+import pytest
 from harness.process import until
 from support import cluster_of
 from tensorkeel.engines.layer import Layer
@@ -73,6 +74,28 @@ def test_another_host_finds_the_tokens_of_keys_that_came_before_their_turn_had_e
 
         until(lambda: found.update(there.find()) or len(found) == 3000)
     assert found[b"key 2999"] == (2999, b"key 2998", array("I", [5998, 5999]).tobytes(), None)
+
+
+@pytest.mark.parametrize(
+    "kind", [{"mm_features": [SimpleNamespace(mm_position=SimpleNamespace(offset=9))]}, {"resumable": True}]
+)
+def test_a_request_that_is_not_announced_does_not_silence_the_text_that_it_begins_with(kind):
+    silent, plain, found = SimpleNamespace(**vars(request_of(6)) | kind), request_of(4), {}
+    with cluster_of(2) as cluster:
+        here, there = (Tokens(Layer(cluster.socket(host)), "model", 2) for host in range(2))
+
+        def run(request):
+            here.begin(request)
+            here.end(request)
+            here.want(request.block_hashes)
+            return here.find()
+
+        assert not any(record.tokens for record in run(silent).values())
+        assert [bool(record.tokens) for record in run(plain).values()] == [True] * 4
+
+        there.want(plain.block_hashes)
+        until(lambda: run(plain) and (found.update(there.find()) or len(found) == 4))
+    assert all(record.tokens for record in found.values())
 
 
 def test_keys_that_can_wait_are_looked_up_after_the_others():

@@ -93,6 +93,15 @@ def test_an_engine_with_other_settings_gets_no_object_from_another_host(site):
     assert (other.cached_tokens, other.tokens != plain.tokens) == (0, True)
 
 
+def test_an_engine_with_larger_blocks_gets_no_object_whose_pages_are_arranged_otherwise(site):
+    tokens = prompt("blocks")
+    plain = generate_and_store(site, site.first, tokens)
+
+    flags = [*site.servers[site.old].vllm_flags, "--block-size", 128]
+    with running(Vllm(TINY_RETRAINED, flags=flags)) as (larger,):
+        assert larger.generate(tokens).tokens == plain.tokens
+
+
 def test_embeddings_get_no_object_of_other_embeddings(site):
     def ask(engine, seed, **options):
         torch.save(torch.randn(600, 128, generator=torch.manual_seed(seed)), file := io.BytesIO())

@@ -150,6 +150,11 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         self._retire()
         return True
 
+    def leave_shared_cache(self) -> None:
+        """The weights are about to change."""
+        logger.warning("tensorkeel: the weights are updated, so this engine no longer uses the shared cache")
+        self._retire()
+
     def settle(self, on_workers: Callable[[list[Save]], list[Reports | None]]) -> None:
         """Lets go of every page. ``on_workers`` must call each one's `settle_worker`."""
         self._scheduler.settle(on_workers)

@@ -7,6 +7,7 @@ no other engine or adapter has.
 
 import hashlib
 import os
+import platform
 import sys
 from functools import cache, wraps
 from typing import Any
@@ -44,11 +45,16 @@ def _complete(module: Any) -> None:
     begin, reset = tracker.__init__, module.LMCacheMPConnector.reset_cache
     match = module.LMCacheMPConnector.get_num_new_matched_tokens
     connect, allocate = module.LMCacheMPConnector.__init__, module.LMCacheMPConnector.update_state_after_alloc
+    # Where vLLM's module names LMCache's class, that is completed twice.
+    leave = getattr(module.LMCacheMPConnector, "leave_shared_cache", lambda _: None)
     engine, resets, numbers_media = os.urandom(16).hex(), 0, False
 
     @wraps(connect)
     def make_connector(self: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
+        from tensorkeel.engines.vllm.resets import install as watch_updates
+
         nonlocal numbers_media
+        watch_updates()
         numbers_media |= _numbers_media(vllm_config)
         connect(self, vllm_config, *arguments, **options)
 
@@ -66,12 +72,19 @@ def _complete(module: Any) -> None:
             adapter = lora and [lora.adapter_id, lora.name, lora.path]
             self.cache_salt = identity.digest([engine, resets, adapter, inputs, request.cache_salt])
 
-    @wraps(reset)
-    def reset_cache(self: Any) -> Any:
+    def leave_shared_cache(self: Any) -> None:
         nonlocal resets
-        resets += 1  # vLLM asks for it when its weights may change.
+        resets += 1
         for begun in self.request_trackers.values():
             begun.max_offload_tokens = 0  # It keeps the old salt, and will run on the new weights.
+
+    def leave_and_pass_on(self: Any) -> None:
+        leave_shared_cache(self)
+        leave(self)
+
+    @wraps(reset)
+    def reset_cache(self: Any) -> Any:
+        leave_shared_cache(self)  # vLLM asks for it when its weights may change.
         return reset(self)
 
     @wraps(match)
@@ -104,12 +117,13 @@ def _complete(module: Any) -> None:
         return outcome
 
     module.LMCacheMPConnector.update_state_after_alloc = update_state_after_alloc
+    module.LMCacheMPConnector.leave_shared_cache = leave_and_pass_on
     tracker.__init__, module.LMCacheMPConnector.reset_cache = __init__, reset_cache
     module.LMCacheMPConnector.__init__ = make_connector
     module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
     _report_once(module.LMCacheMPConnector)
     if name := getattr(module, "get_dcp_decorated_model_name", None):
-        module.get_dcp_decorated_model_name = lambda config, *rest: name(config, *rest) + _mark(config)
+        module.get_dcp_decorated_model_name = lambda *configs: name(*configs) + _mark(*configs)
 
 
 def _report_once(connector: Any) -> None:
@@ -159,7 +173,16 @@ def _embeddings(request: Any) -> list[object]:
     return [hashlib.sha256(data).hexdigest(), embeddings.dtype, request.prompt_is_token_ids]
 
 
-def _mark(config: Any) -> str:
+def _arrangement(config: Any, cache_config: Any) -> list[object]:
+    """The CPU's kernels arrange a page by its size and by the instruction set. LMCache copies it as it is."""
+    if config.device_config.device_type != "cpu":
+        return []
+    groups = cache_config.kv_cache_groups if cache_config else ()
+    sizes = sorted({group.kv_cache_spec.block_size for group in groups})
+    return [sizes, platform.machine(), torch.cpu._is_amx_tile_supported()]
+
+
+def _mark(config: Any, cache_config: Any = None) -> str:
     from tensorkeel.engines.vllm import layout, stamps
 
     try:
@@ -167,5 +190,5 @@ def _mark(config: Any) -> str:
         weights = layout.weights(config)
     except (OSError, ValueError):
         return identity.LMCACHE_MARK
-    settings = [stamps.settings(config), media]
+    settings = [stamps.settings(config), media, *_arrangement(config, cache_config)]
     return identity.LMCACHE_MARK + (identity.digest([weights, settings]) if weights else "")

@@ -3,6 +3,8 @@
 vLLM refuses a reset while any page is held, and asks a connector only afterwards. Its own cache would then
 keep the blocks of the old weights. Our pages are freed by the reports of later steps, and an engine in its
 caller's process makes none. So the reset is wrapped, and asks the workers itself.
+
+vLLM does not tell a connector when it changes its weights, so the calls that do are wrapped too.
 """
 
 from functools import cache, partial, wraps
@@ -12,6 +14,8 @@ from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.v1.request import RequestStatus
 
 from tensorkeel.engines.vllm.messages import Reports, Save
+
+_UPDATES = ("reload_weights", "start_weight_update", "update_weights")
 
 
 @cache
@@ -44,7 +48,26 @@ def install() -> None:
         finally:
             scheduler.defer_block_free = defers
 
+    call, name = EngineCore.collective_rpc, EngineCore.set_weight_version
+
+    @wraps(call)
+    def collective_rpc(core: Any, method: Any, *arguments: Any, **options: Any) -> Any:
+        if method in _UPDATES:
+            _before_update(core)
+        return call(core, method, *arguments, **options)
+
+    @wraps(name)
+    def set_weight_version(core: Any, *arguments: Any, **options: Any) -> Any:
+        _before_update(core)
+        return name(core, *arguments, **options)
+
     EngineCore.reset_prefix_cache = reset_prefix_cache
+    EngineCore.collective_rpc, EngineCore.set_weight_version = collective_rpc, set_weight_version
+
+
+def _before_update(core: Any) -> None:
+    for connector in _ours(core.scheduler.connector, "leave_shared_cache"):
+        connector.leave_shared_cache()
 
 
 def _undo_loads(scheduler: Any, connectors: list[Any]) -> None:
@@ -70,6 +93,6 @@ def _in_worker(worker: Any, index: int, saves: list[Save]) -> Any:
     return _ours(get_kv_transfer_group())[index].settle_worker(saves)
 
 
-def _ours(connector: Any) -> list[Any]:
+def _ours(connector: Any, method: str = "settle_worker") -> list[Any]:
     """vLLM's `MultiConnector` holds several."""
-    return [one for one in getattr(connector, "_connectors", [connector]) if hasattr(one, "settle_worker")]
+    return [one for one in getattr(connector, "_connectors", [connector]) if hasattr(one, method)]

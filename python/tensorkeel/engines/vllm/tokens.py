@@ -5,6 +5,7 @@ engine on another host can announce a session that has moved there, before it ha
 """
 
 import heapq
+import sys
 import time
 from array import array
 from collections import OrderedDict, deque
@@ -94,20 +95,22 @@ class Tokens:
         return found
 
     def _learn(self, request: Any, first: int) -> int:
+        first = max(first, self._first_recorded(request))
         keys = request.block_hashes[first:]
         for position, key in enumerate(keys, first):
             if key not in self._records:
                 self._remember(key, self._record(request, position))
         return first + len(keys)
 
+    def _first_recorded(self, request: Any) -> int:
+        """The blocks before it have the keys of plain text. An empty record would silence those for all."""
+        if request.resumable:
+            return sys.maxsize  # Its tokens may be replaced while we read them.
+        pictures = request.mm_features or ()
+        return min((one.mm_position.offset for one in pictures), default=0) // self._block_tokens
+
     def _record(self, request: Any, position: int) -> Record:
-        # The tokens of a resumable request may be replaced while we read them.
-        if (
-            request.prompt_embeds is not None
-            or request.mm_features
-            or request.cache_salt
-            or request.resumable
-        ):
+        if request.prompt_embeds is not None or request.mm_features or request.cache_salt:
             return Record(position, None, b"", None)
         start, lora = position * self._block_tokens, request.lora_request
         tokens = array("I", request.all_token_ids[start : start + self._block_tokens])
@@ -123,13 +126,14 @@ class Tokens:
             self._found[key] = record
 
     def _save(self, request: Any) -> bool:
-        keys = list(request.block_hashes)
+        start = self._first_recorded(request)
+        keys = request.block_hashes[start:]
         session = (self._namespace_of_blocks, request.session_id) if request.session_id else None
 
         def save(cache: tk.Cache) -> bool:
             first = cache.prefix_len(keys, timeout=_TIMEOUT_S)
             if records := [
-                msgspec.msgpack.encode(self._record(request, at)) for at in range(first, len(keys))
+                msgspec.msgpack.encode(self._record(request, start + at)) for at in range(first, len(keys))
             ]:
                 after = keys[first - 1] if first else None
                 cache.put(keys[first:], records, after=after, freed_with=session, timeout=_TIMEOUT_S)

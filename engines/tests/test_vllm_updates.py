@@ -1,0 +1,36 @@
+"""vLLM tells no connector when it changes its weights. Neither engine may meet the other weights' blocks."""
+
+from contextlib import ExitStack
+
+import pytest
+from harness.lmcache_server import Lmcache, adapter
+from harness.models import TINY, TINY_RETRAINED
+from harness.process import running, until
+from harness.vllm_server import Vllm, connector
+from support import cluster_of, prompt
+from test_lmcache import stored_bytes
+
+
+@pytest.mark.parametrize("has_lmcache", [False, True])
+def test_an_engine_whose_weights_are_reloaded_shares_nothing_after_a_plain_reset(has_lmcache):
+    with cluster_of(1) as cluster, ExitStack() as stack:
+        flags = connector()
+        if has_lmcache:
+            (server,) = stack.enter_context(running(Lmcache(adapter(cluster.socket(0)))))
+            flags = server.vllm_flags
+        updated, other = stack.enter_context(running(*(Vllm(TINY, cluster.socket(0), flags) for _ in "ab")))
+        before, after = prompt("before"), prompt("after")
+        old = updated.generate(before)
+        updated.forget()
+        until(lambda: not has_lmcache or stored_bytes(server) >= 512 * 4096)
+        assert other.generate(before).cached_tokens
+
+        reload = {"method": "reload_weights", "kwargs": {"weights_path": str(TINY_RETRAINED)}}
+        updated.open("/collective_rpc", reload).close()
+        until(lambda: updated.call("/reset_prefix_cache", {})["success"])
+        new = updated.generate(before)
+        updated.generate(after)
+        updated.forget()
+
+        assert (new.cached_tokens, new.tokens != old.tokens) == (0, True)
+        assert other.generate(after).cached_tokens == 0

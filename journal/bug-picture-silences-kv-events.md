@@ -1,0 +1,13 @@
+# One request with a picture kept other conversations out of the KV events
+
+**How it showed.** If the first request with some system prompt had a picture after it, no text conversation with that prompt was announced, on any host.
+
+**Found by.** An independent tester of the clients and connectors, who also wrote the fix.
+
+**Cause.** The blocks before a picture have the keys of plain text. They got empty records, and the first record of a key wins.
+
+**Fix.** Nothing is recorded for them, nor for a resumable request.
+
+**Test.** `test_a_request_that_is_not_announced_does_not_silence_the_text_that_it_begins_with`.
+
+**Cost.** None.
