@@ -10,4 +10,4 @@
 
 **Test.** `the_last_holder_serves_its_file_if_its_memory_has_rotted`.
 
-**Cost.** One hash of 1 MiB for each shard in a request. The rot itself is still mended only by the scrubber.
+**Cost.** One hash of 256 KiB for each shard in a request. The rot itself is still mended only by the scrubber.
