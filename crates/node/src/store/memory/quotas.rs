@@ -12,7 +12,7 @@ use tensorkeel_core::{Error, Namespace, Result};
 use tensorkeel_protocol::residency::{Claim, Excess, Shed};
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Memory, Need};
 
@@ -20,6 +20,8 @@ use super::{Memory, Need};
 const POLL: Duration = Duration::from_millis(2);
 /// A look may pass over all other namespaces, so the pause is at least this many times as long.
 const PAUSE_FACTOR: u32 = 4;
+/// How often a namespace that views or pins keep over a new quota is trimmed again.
+const TRIM_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) struct Quota {
@@ -28,6 +30,8 @@ pub(super) struct Quota {
     allowed: Arc<AtomicU64>,
     /// Of the calls that wait for writes, only the one that holds this looks.
     waiting: Rc<Mutex<()>>,
+    /// Its trim ends once this has been dropped.
+    in_force: Rc<()>,
 }
 
 /// Counts bytes against a quota until it is dropped, which should be once they are sealed or given up.
@@ -40,14 +44,19 @@ impl Memory {
         let quota = |(namespace, &bytes): (&Namespace, &u64)| {
             let (allowed, waiting) =
                 old.get(namespace).map(|it| (it.allowed.clone(), it.waiting.clone())).unwrap_or_default();
-            (namespace.clone(), Quota { bytes, allowed, waiting })
+            (namespace.clone(), Quota { bytes, allowed, waiting, in_force: Rc::default() })
         };
         self.quotas.replace(quotas.iter().map(quota).collect());
         for namespace in quotas.keys() {
             let (this, namespace) = (self.clone(), namespace.clone());
             let need = Need { is_urgent: true, ..Need::default() };
-            // What cannot be evicted stays, and keeps new blocks out.
-            let mut trim = Box::pin(async move { this.make_room(&namespace, None, &need).await });
+            let in_force = Rc::downgrade(&self.quotas.borrow()[&namespace].in_force);
+            // What cannot be evicted yet stays until it can, and keeps new blocks out.
+            let mut trim = Box::pin(async move {
+                while in_force.strong_count() > 0 && this.make_room(&namespace, None, &need).await.is_some() {
+                    sleep(TRIM_PAUSE).await;
+                }
+            });
             if trim.as_mut().now_or_never().is_none() {
                 spawn_local(trim);
             }
@@ -158,7 +167,6 @@ mod tests {
     use tensorkeel_memory::Arena;
     use tensorkeel_protocol::residency::Class;
     use tokio::task::LocalSet;
-    use tokio::time::sleep;
 
     use super::*;
     use crate::store::Cached;
@@ -260,6 +268,24 @@ mod tests {
         LocalSet::new().run_until(lower).await;
 
         assert_eq!(resident(&blocks), [false, false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quota_that_is_lowered_evicts_what_was_viewed_or_pinned_once_it_no_longer_is() {
+        let (memory, blocks) = at_quota([Class::Primary, Class::Pinned]);
+        let lower = async {
+            let view = blocks[0].get();
+            memory.set_quotas(&[(namespace(), 1)].into());
+            sleep(10 * SECOND).await;
+            assert_eq!(resident(&blocks), [true; 2]);
+            drop(view);
+            blocks[1].set_class(Class::Primary);
+            sleep(2 * SECOND).await;
+        };
+
+        LocalSet::new().run_until(lower).await;
+
+        assert_eq!(resident(&blocks), [false; 2]);
     }
 
     #[tokio::test(start_paused = true)]
