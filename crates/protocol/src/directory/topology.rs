@@ -115,7 +115,7 @@ impl Topology {
         }
     }
 
-    pub(super) fn forget_member(&mut self, key: NodeKey) {
+    pub(crate) fn forget_member(&mut self, key: NodeKey) {
         if let Some(member) = self.members.remove(&key) {
             self.forget(member.id);
         }

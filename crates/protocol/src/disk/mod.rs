@@ -41,7 +41,7 @@ pub use placement::{Placement, Step};
 pub use queue::{Queued, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
 pub use references::{Age, Idle, Listing, Reference, References, Released, Stored};
-pub use repair::{Siblings, adds_a_holder, to_rebuild};
+pub use repair::{Review, Siblings, adds_a_holder, to_rebuild};
 pub use search::{Goal, Holdings, Locations, Search};
 pub use stripe::{Fragment, FragmentId, Layout, members, members_beyond, stripe_of, writable};
 

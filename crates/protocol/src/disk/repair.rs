@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tensorkeel_core::{Member, NodeId, NodeKey, Stripe};
 
-use super::{Fragment, Layout, Locations, members, writable};
+use super::{Fragment, Layout, Locations, members, members_beyond, writable};
 use crate::Time;
 use crate::directory::Topology;
 
-/// So many members beyond a layout's may hold fragments in place of others.
+/// So many members beyond a layout's are taken to hold fragments in place of others. Any further one may say that it does.
 const SUBSTITUTES: usize = 2;
 /// A member that went without a word gets one part in this many of the grace. Few come back that soon, a second
 /// loss meanwhile costs whole sessions, and a repair that was not needed costs only what it has written by then.
@@ -22,6 +22,17 @@ const SILENCE_DIVISOR: u32 = 6;
 #[derive(Debug, Clone, Default)]
 pub struct Siblings {
     members: BTreeMap<NodeKey, Seen>,
+    /// Those of which each member has last said that it has fragments.
+    stripes: BTreeMap<NodeKey, Vec<Stripe>>,
+}
+
+/// The stripes that may lack fragments after a change among the members.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Review {
+    /// They [depend on](Siblings::depends_on) such a member.
+    pub hit: Vec<Stripe>,
+    /// It may have begun to stand in for these since it was last heard. That is too unlikely to evict for.
+    pub in_doubt: Vec<Stripe>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -51,7 +62,7 @@ impl Siblings {
         layout: Layout,
         grace: Duration,
         is_silent: impl Fn(NodeId) -> bool,
-    ) -> Vec<Stripe> {
+    ) -> Review {
         let is_first = self.members.is_empty();
         let forgotten = self.members.extract_if(.., |key, _| topology.member(*key).is_none());
         let mut changed: Vec<_> = forgotten.map(|(key, _)| key).collect();
@@ -71,19 +82,43 @@ impl Siblings {
             changed.extend((is_news || has_joined || is_undone || seen.id != id).then_some(id.key));
             *seen = Seen { id, is_leaving, presence };
         }
-        let is_hit = |stripe: &Stripe| {
+        let mut review = Review::default();
+        for stripe in stripes.into_iter().filter(|_| !changed.is_empty()) {
             let distance = |key: NodeKey| key.0.wrapping_sub(u64::from(stripe.0.get()) << u32::BITS);
-            let nearest = self.nearest(topology, *stripe, layout);
+            let nearest = self.nearest(topology, stripe, layout);
             let is_all = nearest.len() == topology.members().len()
                 || nearest.len() < layout.fragments().len() + SUBSTITUTES;
             let reach = nearest.iter().map(|it| distance(it.key)).max().filter(|_| !is_all);
-            changed.iter().any(|key| reach.is_none_or(|reach| distance(*key) <= reach))
-        };
-        stripes.into_iter().filter(|_| !changed.is_empty()).filter(is_hit).collect()
+            let horizon = members_beyond(topology, stripe).next().map(|it| distance(it.id.key));
+            let is_near = |key| reach.is_none_or(|reach| distance(key) <= reach);
+            if changed.iter().any(|key| is_near(*key) || self.holds(*key, stripe)) {
+                review.hit.push(stripe);
+            } else if changed.iter().any(|key| horizon.is_none_or(|it| distance(*key) < it)) {
+                review.in_doubt.push(stripe);
+            }
+        }
+        self.stripes.retain(|key, _| self.members.contains_key(key));
+        review
     }
 
-    /// The members that should have fragments of `stripe` or may stand in, and all that come before them.
-    pub fn nearest(&self, topology: &Topology, stripe: Stripe, layout: Layout) -> Vec<NodeId> {
+    /// `node` has said that it has fragments of `stripes`. Call it after a review, which needs to know what an earlier life had.
+    pub fn heard(&mut self, node: NodeId, stripes: Vec<Stripe>) {
+        if self.members.get(&node.key).is_some_and(|seen| seen.id == node) {
+            self.stripes.insert(node.key, stripes);
+        }
+    }
+
+    /// Whether `member` is among the nearest for `stripe`, or has said that it has fragments of it.
+    pub fn depends_on(&self, topology: &Topology, stripe: Stripe, layout: Layout, member: NodeKey) -> bool {
+        self.holds(member, stripe) || self.nearest(topology, stripe, layout).iter().any(|it| it.key == member)
+    }
+
+    fn holds(&self, member: NodeKey, stripe: Stripe) -> bool {
+        self.stripes.get(&member).is_some_and(|all| all.contains(&stripe))
+    }
+
+    /// The members that should have fragments of `stripe` or are the first to stand in, and all that come before them.
+    fn nearest(&self, topology: &Topology, stripe: Stripe, layout: Layout) -> Vec<NodeId> {
         let usable = writable(topology, stripe, &[], |node| !self.is_given_up(node));
         let last = usable.get(..layout.fragments().len() + SUBSTITUTES);
         let mut nearest = Vec::from_iter(members(topology, stripe).iter().map(|it| it.id));

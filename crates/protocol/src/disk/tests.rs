@@ -115,6 +115,7 @@ mod stripes {
                     .review(at(it.into()), topology, stripes, Layout::default(), grace, |node| {
                         topology.is_deposed(node)
                     })
+                    .hit
                     .is_empty()
             })
         };
@@ -142,8 +143,9 @@ mod stripes {
         let (mut topology, mut siblings) =
             (ring(&["a", "b", "c", "d"].map(|it| (it, None))), Siblings::default());
         let (stripe, grace) = (stripe_of(node(0).key), Duration::from_secs(60));
-        let mut review =
-            |topology: &_| siblings.review(at(1.0), topology, [stripe], Layout::default(), grace, |_| false);
+        let mut review = |topology: &_| {
+            siblings.review(at(1.0), topology, [stripe], Layout::default(), grace, |_| false).hit
+        };
         assert_eq!(review(&topology), []);
 
         topology.learn_member(member(NodeId { incarnation: Incarnation(2), ..node(0) }, "a", None));
@@ -152,6 +154,34 @@ mod stripes {
         let rebuilds = |me, left: &[u64]| to_rebuild(node(me), &on(left)).map(|(lost, _)| lost);
         assert_eq!([1, 2, 3].map(|me| rebuilds(me, &[1, 2, 3])), [Some(fragment(0)), None, None]);
         assert_eq!([rebuilds(0, &[0, 1, 2, 3]), rebuilds(0, &[0, 1])], [None, None]);
+    }
+
+    #[test]
+    fn a_repair_may_evict_for_a_far_member_only_if_that_has_said_that_it_stands_in() {
+        let (hosts, stripe) = (Vec::from_iter((0..18).map(|it| format!("h{it}"))), stripe_of(node(0).key));
+        let after_loss = |number: u64, said: &[_], is_forgotten: bool| {
+            let mut topology = ring(&Vec::from_iter(hosts.iter().map(|it| (it.as_str(), None))));
+            let (mut siblings, next) =
+                (Siblings::default(), NodeId { incarnation: Incarnation(2), ..node(number) });
+            let review = |siblings: &mut Siblings, topology: &_| {
+                siblings.review(at(1.0), topology, [stripe], Layout::default(), Duration::MAX, |_| false)
+            };
+            review(&mut siblings, &topology);
+            siblings.heard(node(number), said.into());
+            siblings.heard(next, Vec::new());
+            match is_forgotten {
+                true => topology.forget_member(next.key),
+                false => topology.learn_member(member(next, &hosts[number as usize], None)),
+            }
+            let Review { hit, in_doubt } = review(&mut siblings, &topology);
+            (hit.len(), in_doubt.len())
+        };
+
+        for is_forgotten in [false, true] {
+            assert_eq!([5, 6, 15].map(|it| after_loss(it, &[stripe], is_forgotten)), [(1, 0); 3]);
+            let of_another = [5, 6, 15, 17].map(|it| after_loss(it, &[stripe_of(node(1).key)], is_forgotten));
+            assert_eq!(of_another, [(1, 0), (0, 1), (0, 1), (0, 0)]);
+        }
     }
 
     #[test]

@@ -140,6 +140,7 @@ impl Tasks {
             .review(context.now, context.topology(), held.stripes(), self.layout, REPAIR_AFTER, |node| {
                 context.topology().is_deposed(node)
             })
+            .hit
             .is_empty()
         {
             for session in held.sessions(None) {

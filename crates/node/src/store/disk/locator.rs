@@ -42,7 +42,7 @@ pub(super) struct Locator {
     searches: RefCell<HashMap<u64, Inbox>>,
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
-    heard: RefCell<BTreeMap<NodeId, (u32, Fill)>>,
+    heard: RefCell<BTreeMap<NodeId, Pong>>,
     /// See [`Message::Uninformed`].
     uninformed: RefCell<BTreeSet<NodeKey>>,
 }
@@ -60,6 +60,13 @@ pub(super) enum Scope<'a> {
     Pinning,
     /// Those of them that are not `away`. The others are as in [`Message::Locate`].
     Siblings { away: &'a [NodeId], is_leaving: bool, idle: Idle, is_pinned: bool },
+}
+
+/// The answer to a ping. See [`Message::Located`].
+pub(super) struct Pong {
+    pub(super) losses: u32,
+    pub(super) fill: Fill,
+    pub(super) stripes: Vec<Stripe>,
 }
 
 /// What has been found of some chunks.
@@ -122,20 +129,23 @@ impl Locator {
                     holder.change(|it| it.renew(clock.now(), chunks));
                 }
                 let fill = (search == PING).then(|| holder.fill()).flatten();
+                let stripes = fill
+                    .map(|_| holder.look(|it| it.stripes().take(MAX_ITEMS).collect()))
+                    .unwrap_or_default();
                 locator.links.send(
                     from,
                     Channel::Fragments,
-                    &Message::Located { search, holdings, losses: holder.losses(), fill },
+                    &Message::Located { search, holdings, losses: holder.losses(), fill, stripes },
                 );
             }
-            Message::Located { search, holdings, losses, fill } => {
+            Message::Located { search, holdings, losses, fill, stripes } => {
                 if let Some(latecomers) =
                     locator.latecomers.borrow_mut().as_mut().filter(|_| !holdings.may_grow)
                 {
                     latecomers.heard(clock.now(), from.key);
                 }
                 if let Some(fill) = fill.filter(|_| !holdings.may_grow) {
-                    locator.heard.borrow_mut().insert(from, (losses, fill));
+                    locator.heard.borrow_mut().insert(from, Pong { losses, fill, stripes });
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
@@ -267,8 +277,8 @@ impl Locator {
         self.links.pulse(node)
     }
 
-    /// Those that have answered a ping since the last call, with their drives open, each with its [`Holder::losses`] and its fill.
-    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, (u32, Fill)> {
+    /// Those that have answered a ping since the last call, with their drives open.
+    pub(super) fn take_heard(&self) -> BTreeMap<NodeId, Pong> {
         self.heard.take()
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::directory::Topology;
-use tensorkeel_protocol::disk::{Layout, Narrowing, Outages, Siblings};
+use tensorkeel_protocol::disk::{Layout, Narrowing, Outages, Siblings, members};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
@@ -67,6 +67,8 @@ struct Pings {
     unanswered: BTreeMap<NodeKey, u32>,
     /// The last [`Holder::losses`] of each.
     losses: BTreeMap<NodeKey, u32>,
+    /// Of which stripes those that have just answered have fragments.
+    stripes: Vec<(NodeId, Vec<Stripe>)>,
     /// As of the last look.
     members: BTreeSet<NodeId>,
     /// Those that have started since this node, and have not answered yet.
@@ -121,8 +123,10 @@ impl Rounds {
                     pings.note_starts(directory.topology());
                     rounds.expects_drives.set(pings.starting.values().any(Starter::is_expected));
                     let (topology, is_silent) = (directory.topology(), |node| pings.is_silent(node));
-                    let hit = siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
-                    rounds.add(hit, true);
+                    let review =
+                        siblings.review(clock.now(), topology, all.clone(), layout, grace, is_silent);
+                    rounds.add(review.hit, true);
+                    rounds.add(review.in_doubt, false);
                     outages.review(clock.now(), topology, grace, |node| siblings.is_away(node));
                     let narrowing = |stripe| Some((stripe, outages.narrowing(topology, stripe, layout)?));
                     rounds.set_narrowings(all.clone().filter_map(narrowing).collect());
@@ -140,16 +144,20 @@ impl Rounds {
                         rounds
                             .unanswered_at
                             .set((!pings.unanswered.is_empty()).then(|| pings.next - INTERVAL));
-                        let nearest = |stripe: Stripe| siblings.nearest(topology, stripe, layout);
-                        let is_hit =
-                            |it: &Stripe| nearest(*it).iter().any(|node| troubled.contains(&node.key));
+                        let is_hit = |it: &Stripe| {
+                            troubled.iter().any(|key| siblings.depends_on(topology, *it, layout, *key))
+                        };
                         rounds.add(all.clone().filter(is_hit), true);
-                        // These may not be among the nearest. A silent one would seem to be back if it were not asked.
+                        // Only now, since the trouble may have cost a member its last fragment of a stripe.
+                        pings.stripes.drain(..).for_each(|(node, stripes)| siblings.heard(node, stripes));
+                        // These may be beyond the horizon. A silent one would seem to be back if it were not asked.
                         let passed_over = topology
                             .members()
                             .filter(|it| it.draining && !it.stopping || pings.is_silent(it.id));
                         let passed_over = passed_over.map(|it| it.id).filter(|_| !stripes.is_empty());
-                        let nodes = all.flat_map(nearest).chain(passed_over).collect();
+                        // Any member of a stripe may stand in, for one that is full or has no drives.
+                        let within = all.flat_map(|stripe| members(topology, stripe)).map(|it| it.id);
+                        let nodes = within.chain(passed_over).collect();
                         pings.send(&locator, nodes);
                     }
                 }
@@ -244,6 +252,7 @@ impl Pings {
             awaited: BTreeSet::new(),
             unanswered: BTreeMap::new(),
             losses: BTreeMap::new(),
+            stripes: Vec::new(),
             members: BTreeSet::new(),
             starting: BTreeMap::new(),
         }
@@ -277,13 +286,14 @@ impl Pings {
             .keys()
             .filter(|node| self.unanswered.contains_key(&node.key))
             .for_each(|node| placer.readmit(*node));
-        heard.iter().for_each(|(node, (_, fill))| outages.heard(*node, *fill));
-        let heard = BTreeMap::from_iter(heard.into_iter().map(|(node, (losses, _))| (node.key, losses)));
+        heard.iter().for_each(|(node, pong)| outages.heard(*node, pong.fill));
+        let losses = BTreeMap::from_iter(heard.iter().map(|(node, pong)| (node.key, pong.losses)));
+        self.stripes = heard.into_iter().map(|(node, pong)| (node, pong.stripes)).collect();
         let count = |node: &NodeKey| (*node, self.unanswered.get(node).map_or(1, |it| it.saturating_add(1)));
-        self.unanswered = self.awaited.iter().filter(|node| !heard.contains_key(node)).map(count).collect();
+        self.unanswered = self.awaited.iter().filter(|node| !losses.contains_key(node)).map(count).collect();
         let has_changed =
             |&(node, losses): &(_, u32)| self.losses.insert(node, losses).unwrap_or(0) != losses;
-        Some(heard.into_iter().filter(has_changed).map(|(node, _)| node).collect())
+        Some(losses.into_iter().filter(has_changed).map(|(node, _)| node).collect())
     }
 
     fn send(&mut self, locator: &Locator, nodes: BTreeSet<NodeId>) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, NodeId};
+use tensorkeel_core::{ChunkId, NodeId, Stripe};
 use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Idle, Reference, Stored};
 use tensorkeel_transport::Urgency;
 
@@ -39,6 +39,8 @@ pub(super) enum Message {
         losses: u32,
         /// Only for a ping, and once the drives have been opened.
         fill: Option<Fill>,
+        /// Only for a ping: those of which it has fragments.
+        stripes: Vec<Stripe>,
     },
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),

@@ -1,6 +1,7 @@
 //! Fragments find their way to the hosts that should have them.
 
 use futures::future::try_join_all;
+use tensorkeel_core::{Name, NodeKey};
 
 use super::*;
 
@@ -107,6 +108,31 @@ async fn the_fragments_of_a_dead_host_that_owned_no_shard_are_made_again() -> Re
     cluster.kill(late).await?;
 
     come_to(&cluster, 0..4, &[4; 4]).await
+}
+
+#[tokio::test]
+async fn the_fragments_of_a_dead_host_far_along_the_ring_are_made_again() -> Result<()> {
+    let key = |host: usize| NodeKey::of(&Name::new(&format!("host-{host}")).expect("it is a name")).0;
+    let mut ring: [usize; 6] = std::array::from_fn(|host| host);
+    ring.sort_by_key(|host| key(*host).wrapping_sub(key(0)));
+    let [_, a, b, c, far, last] = ring;
+    let (dir, binary) =
+        (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?, env!("CARGO_BIN_EXE_tensorkeel"));
+    let wrapper = dir.path().join("tensorkeel");
+    // The three hosts after the writer have no drives.
+    let script = format!(
+        "#!/bin/bash\n[[ $3 = host-[{a}{b}{c}] ]] && set -- \"${{@/#--cache-disk=*/--cache-disk=0}}\"\nexec '{binary}' \"$@\"\n"
+    );
+    // A file that this process had written could still be open in a child of another test, and so not be run.
+    let write = ["-c", r#"printf %s "$1" >"$0" && chmod +x "$0""#];
+    assert!(std::process::Command::new("sh").args(write).arg(&wrapper).arg(script).status()?.success());
+    let node_args = vec!["--repair-after=6s".into(), "--cache-stripe=1+1".into()];
+    let cluster = start(ClusterOptions { node_args, binary: Some(wrapper), ..with_disks(6) }).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
+
+    cluster.kill(far).await?;
+
+    come_to(&cluster, [0, a, b, c, last], &[3, 0, 0, 0, 3]).await
 }
 
 #[tokio::test]
