@@ -4,12 +4,11 @@
 
 **Found by.** An independent tester of [the fix that caused it](bug-drain-ends-lifetime-under-a-view.md).
 
-**Cause.** The host remembered the view by name alone.
+**Cause.** A host counted views by name alone.
 
-**Fix.** It remembers the incarnation too.
+**Fix.** At first it remembered the incarnation that a drain had taken from under a view. That left the bug wherever the next session had been on the same host: after a second drain, after a move, or simply at its home.
+Now each view has the incarnation whose blocks it took. A home leaves views of earlier ones out, and a former home reports a view only to the incarnation that it is of.
 
-**Test.** `a_view_of_a_freed_session_on_a_drained_host_is_no_use_of_the_next_of_its_name`.
+**Tests.** `a_view_of_a_freed_session_on_a_drained_host_is_no_use_of_the_next_of_its_name`, `a_view_of_a_freed_session_is_no_use_of_the_next_of_its_name_at_its_home` and `…_on_its_former_home`.
 
-**Cost.** None. The end of such a view can still count as one use.
-
-**What is left.** Views are counted by name, so a host remembers only the latest incarnation that was drained from under one. An older view then counts for that: `known_issues/two-old-views-prolong-a-session.py`. No fix was tried.
+**Cost.** One more lookup of the local copy for each use. A former home looks a session up once for each incarnation that is viewed there.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
@@ -28,6 +29,8 @@ pub(super) const MAX_SOURCES: usize = 8;
 
 /// A chunk of a copy, with its index.
 type Listed = (usize, ChunkId);
+/// A session that is used, and which incarnation of it if that is known.
+pub(crate) type Used = (SessionId, Option<Stamp>);
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
 /// Every local copy of a session.
@@ -51,7 +54,7 @@ pub(crate) struct Holdings {
     /// The sessions with stripes that have become at home here and are being fetched, each with its former homes.
     pub(super) gained: RefCell<HashMap<SessionId, Vec<NodeId>>>,
     /// The sessions with lifetimes whose views have ended after they had moved away. Their homes have yet to be told.
-    pub(super) viewed_after_a_move: RefCell<HashSet<SessionId>>,
+    pub(super) viewed_after_a_move: RefCell<HashSet<Used>>,
     /// The sessions of this host's earlier lives that former homes have viewed, each with when and with its lifetime.
     pub(super) viewed_orphans: RefCell<HashMap<SessionId, (tokio::time::Instant, std::time::Duration)>>,
 }
@@ -62,6 +65,8 @@ struct Users {
     count: usize,
     /// How many of them only copy it here.
     copying: usize,
+    /// How many of them are views of each incarnation. A view may outlast its session, whose name may be used again.
+    views: SmallVec<[(Stamp, usize); 1]>,
     /// This incarnation was at home here, and a drain or a migration has removed the copy that said so.
     left: Option<Stamp>,
     tickets: Vec<Rc<SharedTicket>>,
@@ -85,6 +90,8 @@ pub(crate) enum Tiers {
 pub(crate) struct InUse {
     holdings: Rc<Holdings>,
     pub(super) session: SessionId,
+    /// The one whose blocks it has taken.
+    pub(super) incarnation: Option<Stamp>,
     /// An engine holds it, so the session has been idle only since its end.
     is_view: bool,
     /// It is for a move, a prefetch or a spare.
@@ -231,17 +238,6 @@ impl Holdings {
             || self.users.borrow().get(session).is_some_and(|users| users.left.is_some())
     }
 
-    /// Whether the views of `session` that outlast its copy are those of another than `incarnation`.
-    pub(super) fn views_another(&self, session: &SessionId, incarnation: Stamp) -> bool {
-        self.with_copy(session, |copy| copy.handle().incarnation) != Some(incarnation)
-            && self
-                .users
-                .borrow()
-                .get(session)
-                .and_then(|users| users.left)
-                .is_some_and(|it| it != incarnation)
-    }
-
     /// Returns once the copy no longer lists `chunk` at `index`.
     pub(super) async fn unlisted(&self, session: &SessionId, (index, chunk): (usize, ChunkId)) {
         let listed = || self.with_copy(session, |copy| Some(copy.chunks().get(index)?.chunk.id)).flatten();
@@ -375,19 +371,35 @@ impl Holdings {
     }
 
     pub(super) fn is_in_use(&self, session: &SessionId) -> bool {
-        self.users.borrow().contains_key(session) || self.locks.is_busy(session)
+        self.users.borrow().get(session).is_some_and(|users| users.count > self.earlier_views(session, users))
+            || self.locks.is_busy(session)
     }
 
     /// The same, without the copies that are being made for a move, a prefetch or a spare.
     pub(super) fn is_used_by_engines(&self, session: &SessionId) -> bool {
-        self.users.borrow().get(session).is_some_and(|users| users.count > users.copying)
-            || self.locks.is_busy(session)
+        let is_used = |users: &Users| users.count > users.copying + self.earlier_views(session, users);
+        self.users.borrow().get(session).is_some_and(is_used) || self.locks.is_busy(session)
+    }
+
+    /// How many of `users` are views of earlier sessions than the one whose copy is here.
+    fn earlier_views(&self, session: &SessionId, users: &Users) -> usize {
+        let current = self.incarnation(session);
+        users.views.iter().filter(|(viewed, _)| Some(*viewed) < current).map(|(_, count)| count).sum()
+    }
+
+    fn incarnation(&self, session: &SessionId) -> Option<Stamp> {
+        self.with_copy(session, |copy| copy.handle().incarnation)
     }
 
     /// The sessions that engines are using.
-    pub(super) fn in_use(&self) -> Vec<SessionId> {
-        let users = self.users.borrow();
-        users.iter().filter(|(_, users)| users.count > users.copying).map(|(id, _)| id.clone()).collect()
+    pub(super) fn in_use(&self) -> Vec<Used> {
+        let mut used = Vec::new();
+        for (id, users) in self.users.borrow().iter() {
+            let views: usize = users.views.iter().map(|(_, count)| count).sum();
+            used.extend(users.views.iter().map(|(viewed, _)| (id.clone(), Some(*viewed))));
+            used.extend((users.count > users.copying + views).then(|| (id.clone(), None)));
+        }
+        used
     }
 
     /// Whether a chunk is here or on its way.
@@ -421,12 +433,23 @@ impl Holdings {
 
 impl InUse {
     pub(super) fn new(holdings: &Rc<Holdings>, session: &SessionId) -> Self {
-        holdings.users.borrow_mut().entry(session.clone()).or_default().count += 1;
-        Self { holdings: holdings.clone(), session: session.clone(), is_view: false, only_copies: false }
+        let mut users = holdings.users.borrow_mut();
+        let users = users.entry(session.clone()).or_default();
+        users.count += 1;
+        let (holdings, incarnation) = (holdings.clone(), holdings.incarnation(session).or(users.left));
+        Self { holdings, session: session.clone(), incarnation, is_view: false, only_copies: false }
     }
 
     /// The same, to last as long as an engine's view.
     pub(super) fn for_view(mut self) -> Self {
+        if let Some(incarnation) = self.incarnation {
+            let mut users = self.holdings.users.borrow_mut();
+            let Users { views, .. } = users.get_mut(&self.session).expect("a use has its entry");
+            match views.iter_mut().find(|(viewed, _)| *viewed == incarnation) {
+                Some((_, count)) => *count += 1,
+                None => views.push((incarnation, 1)),
+            }
+        }
         self.is_view = true;
         self
     }
@@ -453,19 +476,27 @@ impl InUse {
 impl Drop for InUse {
     fn drop(&mut self) {
         if self.is_view {
-            self.holdings
-                .copies
-                .borrow_mut()
-                .edit(&self.session, |copy| copy.touch(self.holdings.clock.now()));
+            self.holdings.copies.borrow_mut().edit(&self.session, |copy| {
+                if self.incarnation.is_none_or(|viewed| viewed >= copy.handle().incarnation) {
+                    copy.touch(self.holdings.clock.now());
+                }
+            });
             if self.holdings.has_left(&self.session) {
-                self.holdings.viewed_after_a_move.borrow_mut().insert(self.session.clone());
+                self.holdings
+                    .viewed_after_a_move
+                    .borrow_mut()
+                    .insert((self.session.clone(), self.incarnation));
             }
         }
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some(Users { count: count @ 2.., copying, .. }) => {
+            Some(Users { count: count @ 2.., copying, views, .. }) => {
                 *count -= 1;
                 *copying -= usize::from(self.only_copies);
+                views.retain(|(viewed, count)| {
+                    *count -= usize::from(self.is_view && self.incarnation == Some(*viewed));
+                    *count > 0
+                });
             }
             _ => drop(users.remove(&self.session)),
         }

@@ -86,7 +86,8 @@ impl Sessions {
         let mut coming = || Bytes::Coming(arrivals.next().expect("each absent chunk was wanted"));
         let parts =
             parts.into_iter().map(|(chunk, here)| (chunk, here.map_or_else(&mut coming, Bytes::Here)));
-        let in_use = InUse::new(&self.holdings, session);
+        let mut in_use = InUse::new(&self.holdings, session);
+        in_use.incarnation = Some(handle.incarnation);
         let gathered = Gathered { start: 0, parts: parts.collect(), sources: Vec::new(), in_use };
         // No copy would keep what arrives later.
         gathered.wait_showing(session, u32::MAX, deadline, arrived).await.map(Some)

@@ -15,7 +15,7 @@ use tensorkeel_protocol::state::{SessionOp, Verdict};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Sessions;
-use super::holdings::{MAX_SOURCES, resident};
+use super::holdings::{MAX_SOURCES, Used, resident};
 use crate::store::Cached;
 
 /// How much later than its lifetime says a session may be freed.
@@ -73,14 +73,9 @@ impl Sessions {
     }
 
     /// The sessions with lifetimes that are in use here although they have moved away, or have been since the last call.
-    pub(crate) fn used_after_a_move(&self) -> BTreeSet<SessionId> {
-        let in_use = self.holdings.in_use().into_iter().filter(|id| self.holdings.has_left(id));
+    pub(crate) fn used_after_a_move(&self) -> BTreeSet<Used> {
+        let in_use = self.holdings.in_use().into_iter().filter(|(id, _)| self.holdings.has_left(id));
         in_use.chain(self.holdings.viewed_after_a_move.take()).collect()
-    }
-
-    /// Whether what is viewed here under that name is an earlier session than `incarnation`.
-    pub(crate) fn views_another(&self, session: &SessionId, incarnation: Stamp) -> bool {
-        self.holdings.views_another(session, incarnation)
     }
 
     /// Begins the lifetime of `session` again, if it is at home here.

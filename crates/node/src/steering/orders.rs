@@ -81,20 +81,20 @@ impl Orders {
             sleep(VIEW_REPORT_INTERVAL).await;
             let ended = std::mem::replace(&mut before, self.sessions.used_after_a_move());
             // Each has a task of its own, so that a shard which is down holds up no other.
-            for session in before.union(&ended).filter(|it| reporting.borrow_mut().insert((*it).clone())) {
-                let (this, reporting, session) = (self.clone(), reporting.clone(), session.clone());
+            for used in before.union(&ended).filter(|it| reporting.borrow_mut().insert((*it).clone())) {
+                let (this, reporting, (session, viewed)) = (self.clone(), reporting.clone(), used.clone());
                 spawn_local(async move {
                     let deadline = Instant::now() + HANDOVER_TIMEOUT;
                     // It may be moving on just now.
                     while let Ok(record) = this.sessions.peek_record(&session, deadline).await
-                        && !this.sessions.views_another(&session, record.incarnation)
+                        && viewed.is_none_or(|viewed| viewed == record.incarnation)
                         && let Some(Err(Error::Moved(_))) =
                             this.report_view(&session, &record, deadline).await
                         && Instant::now() < deadline
                     {
                         sleep(POLL).await;
                     }
-                    reporting.borrow_mut().remove(&session);
+                    reporting.borrow_mut().remove(&(session, viewed));
                 });
             }
         }

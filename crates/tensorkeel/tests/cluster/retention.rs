@@ -66,6 +66,37 @@ async fn an_idle_session_is_freed_at_its_latest_home_and_one_in_use_is_not() -> 
 }
 
 #[tokio::test]
+async fn a_view_of_a_freed_session_is_no_use_of_the_next_of_its_name_at_its_home() -> Result<()> {
+    the_next_session_ends_beside_an_old_view(0).await
+}
+
+#[tokio::test]
+async fn a_view_of_a_freed_session_is_no_use_of_the_next_of_its_name_on_its_former_home() -> Result<()> {
+    the_next_session_ends_beside_an_old_view(1).await
+}
+
+async fn the_next_session_ends_beside_an_old_view(last_home: usize) -> Result<()> {
+    let cluster = small(2).await?;
+    let (cache, last) = (&cluster.caches[0], &cluster.caches[last_home]);
+    let view = async |numbers| {
+        let session = cache.open("agent").await?;
+        session.append(blocks(numbers, MIB)).await?;
+        session.resolve().await
+    };
+    let old = view(0..2).await?;
+    cache.free("agent").await?;
+    let new = view(2..4).await?;
+    last.open("agent").await?;
+
+    last.retain("agent", Retention::WhileUsed(Duration::from_secs(3))).await?;
+    drop(new);
+
+    eventually("it is freed", async || Ok(matches!(last.home("agent").await, Err(Error::Miss(_))))).await?;
+    assert_eq!(numbers(&old), [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_namespace_at_its_quota_evicts_only_its_own_blocks() -> Result<()> {
     let cluster = small(1).await?;
     let (limited, other) = (&cluster.caches[0], cluster.clients[0].cache("other")?);
