@@ -12,4 +12,4 @@
 
 **Cost.** A ping a second from each node to each such member. One that has stopped cleanly looks the same, so a rolling restart may search twice for each session that a host has handed over.
 
-**What is left.** It takes two to four seconds. A node that is stopping itself does not look, nor does one without drives that has never searched the others'.
+**What is left.** It takes two to four seconds. A node that is stopping itself does not look, nor does one without drives that has never searched the others' or had a chain.

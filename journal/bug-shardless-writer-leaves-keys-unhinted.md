@@ -12,4 +12,6 @@
 
 **Cost.** One more slow round of hints for its chains after each such event.
 
-**What is left.** Without drives nobody pings such a member. If it falls silent and no link breaks, its keys wait until it restarts or is forgotten.
+**Without drives** nobody pinged such a member. If it stalled and no link broke, 31 of its last 32 keys were still missed after 15 s, 3 of 3 times.
+Now a node also pings once it has had a copy of any chain: `the_keys_of_a_put_are_found_alone_if_its_host_owned_no_shard_and_stalls_at_once`.
+That costs it a ping a second to each member without shards. The keys are missed for the two to four seconds in which the pings go unanswered.

@@ -47,6 +47,8 @@ pub(crate) struct Directory {
     refusals: Refusals,
     /// Members without shards that answer no pings. No takeover tells of their deaths.
     silent: RefCell<BTreeSet<NodeId>>,
+    /// Somebody here needs to know of them, also without drives.
+    pub(crate) is_silence_wanted: Cell<bool>,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
@@ -77,6 +79,7 @@ impl Directory {
             listeners: RefCell::default(),
             refusals: Refusals::default(),
             silent: RefCell::default(),
+            is_silence_wanted: Cell::new(false),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             hedge_at: Cell::new(None),

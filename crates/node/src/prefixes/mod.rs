@@ -154,14 +154,20 @@ impl Prefixes {
         let prefixes = this.clone();
         this.peers.serve(move |from, question| prefixes.clone().answer(from, question));
         let prefixes = this.clone();
-        this.sessions.watch(move |session, copy| prefixes.index(session, copy));
+        this.sessions.watch(move |session, copy| {
+            // The chain's writer may fall silent with hints unsent.
+            if session.as_chain().is_some() {
+                prefixes.directory.is_silence_wanted.set(true);
+            }
+            prefixes.index(session, copy)
+        });
         let prefixes = this.clone();
         this.directory.listen(move |news| prefixes.hear(news));
         let (prefixes, watched, pulses) =
             (this.clone(), Rc::downgrade(&links), RefCell::new(BTreeMap::new()));
         links.on_down(move |peer, _| {
             prefixes.prefix_index.borrow_mut().forget_nodes(|node| node == peer);
-            // Without drives, nobody pings those that own no shard. A dial that fails again is no news.
+            // Pings take seconds to miss one that owns no shard. A dial that fails again is no news.
             let pulse = watched.upgrade().map_or(0, |links| links.pulse(peer));
             if pulses.borrow_mut().insert(peer.key, (peer, pulse)) != Some((peer, pulse))
                 && prefixes.directory.machine().topology().shards().all(|shard| shard.owner != peer)

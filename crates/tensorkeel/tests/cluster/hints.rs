@@ -124,6 +124,26 @@ async fn a_reader_says_again_what_died_with_the_home() -> Result<()> {
     each_is_found_alone(&cluster.caches[2], 0..200).await
 }
 
+#[tokio::test]
+async fn the_keys_of_a_put_are_found_alone_if_its_host_owned_no_shard_and_stalls_at_once() -> Result<()> {
+    let cluster = without_takeovers(4).await?;
+    cluster.switch_everywhere("shards", false).await?;
+    cluster.kill(0).await?;
+    cluster.restart(0, Disk::Same).await?;
+    cluster.wait_ready().await?;
+    // By then the hosts have said all that they say after a start.
+    for numbers in [1000..1016, 1100..1116, 1200..1216] {
+        cluster.caches[1].put(blocks(numbers.clone(), 64)).await?;
+        each_is_found_alone(&cluster.caches[2], numbers).await?;
+    }
+    cluster.connect(0).await?.cache(NAMESPACE)?.put(blocks(0..8, 64)).await?;
+    eventually("it is copied", async || Ok(cluster.caches[1].resolve(&keys(0..8)).await?.len() == 8)).await?;
+
+    cluster.pause(0)?;
+
+    each_is_found_alone(&cluster.caches[2], 0..8).await
+}
+
 /// Has `writer` put 40 keys from `first` on, and `rewinder` go on from the tenth with the key `next`.
 async fn rewind(
     cluster: &Fixture,

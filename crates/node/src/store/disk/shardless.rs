@@ -1,6 +1,6 @@
 //! Pings the members that own no shard, because they have just started, are being drained or are stopping.
 //!
-//! The death of any other shows as a takeover. These may owe the drives as much, which others then make up for.
+//! The death of any other shows as a takeover. These may owe the drives or the key index as much, which others then make up for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -47,7 +47,9 @@ impl Shardless {
         let topology = directory.topology();
         // In a stop of the whole cluster, it would write again all that lies on those that have exited first.
         let is_stopping = topology.member(self.me.key).is_some_and(|it| it.stopping);
-        if is_stopping || !self.has_drives && !self.locator.has_searched() {
+        let is_wanted =
+            self.has_drives || self.locator.has_searched() || self.directory.is_silence_wanted.get();
+        if is_stopping || !is_wanted {
             return Vec::new();
         }
         let owners = BTreeSet::from_iter(topology.shards().map(|shard| shard.owner));
