@@ -16,4 +16,7 @@ The chain could name the session's incarnation instead. But a turn that has fall
 **Tests.** `a_free_that_is_still_under_way_leaves_what_has_been_put_for_its_name_again`. `a_free_removes_what_was_put_again_by_a_host_that_died_before_it_could_say_so` guards the second step. No test shows the third way.
 
 **Cost.** A stamp in each record, and a changed request. A put that repeats keys for its session commits a write where it committed a read, so it is `Unconfirmed` while the chain's shard is down.
-If such a put made no link, and the name is opened again during the free, the chain stays until the next free.
+
+**What is left.** If such a put made no link, and the name is opened again during the free, the chain stays until the next free. `known_issues/held-up-free-leaves-renewed-blocks.py` showed that in 3 of 3 runs.
+The free sees a renewed chain, no link for that renewal, and a session. A put for the new session whose link is still owed looks the same, and to remove its blocks is the bug above.
+Only the session's incarnation would tell them apart, which the put cannot learn while that shard is down. So no fix was made.
