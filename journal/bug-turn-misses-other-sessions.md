@@ -6,7 +6,19 @@
 
 **Cause.** A turn asks by key only for what follows its session's part. Sessions are found only from their first block, so that search finds nothing but put blocks.
 
-**No fix was tried.** The search would have to carry the whole prompt and a position to start from. Every ordinary turn has keys that nobody has yet, so each would then send its whole context and ask every host that shares its first key.
+**A fix was tried, and not kept.** The search carried the whole prompt and a position to start from. A turn then counted, resolved and streamed all 100 blocks, on that host and on another.
+But every ordinary turn has keys that nobody has yet. So each sent its whole context, and asked the hosts that share its first key.
+These are resolves at home, of 2,000 local blocks and two new keys. Each other host had a session with the same first 32 blocks.
+
+| | as it is | with the fix |
+|---|---|---|
+| 4 hosts, median | 0.6 ms | 2.1 to 2.9 ms |
+| 12 hosts, median | 1.0 to 1.1 ms | 8 to 10 ms |
+| 12 hosts, after another has stalled and lost its shards, median | 1.0 to 1.2 ms | 30 ms |
+| the slowest of those 20 | 2 ms | 511 to 522 ms |
+
+So turns that need nothing from elsewhere waited for a host that had nothing to do with them. That is worse than the miss.
+A caller who expects another session to go further can use `cache.resolve`, or a fork.
 
 **Test.** `known_issues/turn-misses-other-sessions.py`.
 
