@@ -5,6 +5,7 @@
 use std::convert::identity;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use tensorkeel_core::engine::{Attachment, Put};
@@ -12,9 +13,9 @@ use tensorkeel_core::{
     BlockInfo, ChunkRef, Error, Key, KeyHash, KeyId, Namespace, Result, SessionId, Version,
 };
 use tensorkeel_memory::Chunk;
-use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting};
+use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
 use tensorkeel_protocol::state::{Command, Verdict};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Prefixes;
 use super::message::Question;
@@ -26,11 +27,15 @@ use crate::store::Need;
 
 /// A put that has met so many listings of its shard inherits nothing.
 const MAX_FENCES: u32 = 3;
+/// How long a put asks for the rest of one that has won its first keys. It is long enough for a shard to change hands.
+const WINNER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Consecutive blocks of one call. Those that are stored together have no key that is repeated, or that is in memory here.
 struct Piece<'a> {
     namespace: &'a Namespace,
     after: Option<&'a Key>,
+    /// The first key of its call, if others have won all that come before this piece.
+    lost_from: Option<&'a Key>,
     blocks: &'a [BlockInfo],
     attachment: Option<&'a Attachment>,
     deadline: Instant,
@@ -53,6 +58,7 @@ impl Prefixes {
             let rest = Piece {
                 namespace: &namespace,
                 after,
+                lost_from: (start > 0 && !has_stored).then(|| &blocks[0].key),
                 blocks: &blocks[start..],
                 attachment: attachment.as_ref(),
                 deadline,
@@ -143,8 +149,13 @@ impl Prefixes {
         let &Piece { namespace, deadline, .. } = piece;
         let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
         let key = first_key.within(namespace);
-        let Lineage { predecessor, chunks: mut before, chain: origin, home } =
-            self.lineage(piece, key, &new[0]);
+        let mut lineage = self.lineage(piece, key, &new[0]);
+        if let Some(lost) = piece.lost_from.filter(|_| !matches!(lineage.predecessor, Predecessor::Rival(_)))
+            && let Some(head) = Box::pin(self.winner_that_goes_on(piece, lost, first_key)).await
+        {
+            lineage = Lineage { predecessor: Predecessor::Rival(head), ..no_lineage() };
+        }
+        let Lineage { predecessor, chunks: mut before, chain: origin, home } = lineage;
         let (mut putting, mut step) = Putting::new(self.peers.me(), namespace, first_key, predecessor);
         let chain = |head| SessionId::chain(namespace, head);
         let generation =
@@ -257,12 +268,19 @@ impl Prefixes {
             let last = *chunks.last()?;
             self.sessions.lineage(&*memory.last_user(last)?, (last, last_block), &chunks, first)
         });
-        lineage.unwrap_or(Lineage {
-            predecessor: Predecessor::None,
-            chunks: Vec::new(),
-            chain: None,
-            home: None,
-        })
+        lineage.unwrap_or_else(no_lineage)
+    }
+
+    /// The chain of the put that began at `lost`, if one of its chunks begins at `next`.
+    ///
+    /// That chunk has no link, and this host may have the ones before it only from a branch or a session.
+    async fn winner_that_goes_on(&self, piece: &Piece<'_>, lost: &Key, next: KeyHash) -> Option<KeyId> {
+        let (now, key) = (Instant::now(), KeyId::of(piece.namespace, lost.as_bytes()));
+        let until = now + WINNER_TIMEOUT.min(piece.deadline.saturating_duration_since(now) / 4);
+        let head = timeout_at(until, self.look_up(piece.namespace, &[key])).await.ok()?.pop()?.chain?;
+        let record = self.sessions.peek_record(&SessionId::chain(piece.namespace, head), until).await.ok()?;
+        let own = first_own(piece.namespace, head, record.chunks.iter());
+        record.chunks.iter().skip(own).any(|chunk| chunk.first_key == next).then_some(head)
     }
 
     /// The versions that `chain` can give for the first of `blocks`.
@@ -322,6 +340,10 @@ impl Piece<'_> {
     fn session(&self) -> Option<KeyId> {
         self.attachment.map(|it| it.session.hash_key())
     }
+}
+
+fn no_lineage() -> Lineage {
+    Lineage { predecessor: Predecessor::None, chunks: Vec::new(), chain: None, home: None }
 }
 
 /// For each block, the last place before it with the same key.

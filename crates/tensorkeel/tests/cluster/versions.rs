@@ -34,6 +34,20 @@ async fn a_put_that_loses_does_not_make_a_sessions_blocks_its_keys_versions() ->
 }
 
 #[tokio::test]
+async fn a_put_loses_all_its_keys_although_its_host_has_the_first_ones_from_a_branch() -> Result<()> {
+    let cluster = Fixture::without_spares(options(3)).await?;
+    // They are two chunks.
+    let first = cluster.caches[0].put(signed(0..80, 0)).await?;
+    let _view = cluster.caches[1].resolve(&keys(0..4)).await?;
+    cluster.caches[1].put_after(keys(3..4).pop(), signed(100..101, 1)).await?;
+
+    assert_eq!(cluster.caches[1].put(signed(0..80, 1)).await?, first);
+
+    assert_eq!(served(&cluster.caches[1], 0..80).await?, first);
+    Ok(())
+}
+
+#[tokio::test]
 async fn dropped_blocks_are_not_served_while_they_wait_for_the_drives() -> Result<()> {
     let shape = ClusterOptions { disk_bytes: 64 << 20, disk_bytes_per_s: Some(2_000_000), ..options(3) };
     let cluster = Fixture::without_spares(shape).await?;
