@@ -14,4 +14,4 @@ Asking the siblings before every erasure was not chosen: each question has them 
 
 **Cost.** A new message. A round over the stripes near such a member, which may evict, at most every 5 s. Overload can cause those too, if forks inherit chunks that a full drive has evicted in part.
 
-**What is left.** The chunk has no parity for the seconds until that round. A forker that stalls before it asks anybody, while another host frees the parent, finds nobody late: a fragment that is erased meanwhile waits for the next round.
+**What is left.** The chunk has no parity for the seconds until that round. A forker that stalls before it asks anybody, while another host frees the parent, found nobody late until [a later fix](bug-late-fork-lacks-a-fragment.md).

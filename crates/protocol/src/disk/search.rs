@@ -58,6 +58,8 @@ pub struct Holdings {
     pub has_unread_drive: bool,
     /// It has no drives, so no chunk was cut with it in mind.
     pub is_driveless: bool,
+    /// It has erased a fragment before it heard of the references in the question.
+    pub has_swept: bool,
 }
 
 /// Who holds which fragments of one chunk.
@@ -137,6 +139,7 @@ impl Search {
         member.silent_ticks = 0;
         member.has_unread_drive = holdings.has_unread_drive;
         member.is_driveless = holdings.is_driveless;
+        member.is_late |= holdings.has_swept;
         if !holdings.may_grow {
             member.state = State::Answered;
         }
@@ -205,7 +208,7 @@ impl Search {
         members.iter().filter(|member| member.state != State::Answered).map(|member| member.node)
     }
 
-    /// The members that had to be asked again or were given up for their silence, unless the others had enough.
+    /// The members that had to be asked again, were given up for their silence or were asked too late, unless the others had enough.
     pub fn late_members(&self) -> impl Iterator<Item = NodeId> {
         let members = if self.has_reached_goal() { &[] } else { &self.members[..] };
         members.iter().filter(|member| member.is_late).map(|member| member.node)

@@ -706,6 +706,17 @@ mod searches {
     }
 
     #[test]
+    fn a_member_that_has_swept_its_fragment_is_late_although_it_answers_at_once() {
+        let mut search = Search::new(Goal::Whole, Layout::default(), (0..5).map(node), 1);
+
+        (0..3).for_each(|from| answer(&mut search, from, Some(from as usize)));
+        search.answered(node(3), Holdings { has_swept: true, ..Holdings::default() });
+        answer(&mut search, 4, None);
+
+        assert_eq!(Vec::from_iter(search.late_members()), [node(3)]);
+    }
+
+    #[test]
     fn a_silent_member_costs_one_tick_if_the_others_have_enough() {
         let mut search = search();
         assert_eq!(asked(&mut search), [0, 1, 2, 3].map(node));

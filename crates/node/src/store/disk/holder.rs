@@ -25,6 +25,7 @@ use tracing::{error, info, warn};
 
 use super::expected::Expected;
 use super::quotas::{Quotas, Sizes};
+use super::swept::Swept;
 use super::wire::{Put, Reason, Receipt, Refusal};
 use crate::clock::Clock;
 
@@ -67,6 +68,7 @@ struct State {
     references: References,
     quotas: Quotas,
     expected: Expected,
+    swept: Swept,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
     /// Shared fragments that have been written anew. Their old labels, and notes on the failed drive, are gone.
@@ -205,9 +207,21 @@ impl Holder {
 
     /// Changes the references, and erases what that releases.
     pub(super) fn change<T>(&self, change: impl FnOnce(&mut References) -> T) -> T {
+        self.release(change, false)
+    }
+
+    /// The same for what the directory no longer lists. See [`Swept`].
+    pub(super) fn sweep(&self, change: impl FnOnce(&mut References)) {
+        self.release(change, true);
+    }
+
+    fn release<T>(&self, change: impl FnOnce(&mut References) -> T, is_sweep: bool) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state.references);
         let released = state.references.take_released();
+        if is_sweep {
+            released.fragments.iter().for_each(|id| state.swept.add(self.clock.now(), id.chunk));
+        }
         let mut records: Vec<_> = released.fragments.into_iter().map(record_id).collect();
         for session in &released.sessions {
             state.unnoted.remove(session);
@@ -255,18 +269,27 @@ impl Holder {
     }
 
     /// Those of `chunks` of which nothing is here gain their `references` if a fragment comes soon. Call it before [`Self::locate`].
-    pub(super) fn expect(&self, chunks: &[ChunkId], references: &[Reference]) {
+    ///
+    /// Returns whether the references come too late for one of them, which has been [`Swept`].
+    pub(super) fn expect(&self, chunks: &[ChunkId], references: &[Reference]) -> bool {
+        let mut has_swept = false;
         if self.drives().is_some() {
-            let (State { references: known, expected, .. }, now) =
+            let (State { references: known, expected, swept, .. }, now) =
                 (&mut *self.state.lock(), self.clock.now());
             let absent = chunks.iter().zip(references).filter(|(it, _)| known.stored(**it).next().is_none());
-            absent.for_each(|(chunk, reference)| expected.add(now, *chunk, reference));
+            for (chunk, reference) in absent {
+                expected.add(now, *chunk, reference);
+                has_swept |= swept.take(*chunk);
+            }
         }
+        has_swept
     }
 
-    /// See [`Expected::expire`].
+    /// See [`Expected::expire`] and [`Swept::expire`].
     pub(super) fn expire_expected(&self) {
-        self.state.lock().expected.expire(self.clock.now());
+        let (mut state, now) = (self.state.lock(), self.clock.now());
+        state.expected.expire(now);
+        state.swept.expire(now);
     }
 
     /// A sibling keeps `chunk` for `reference`. If that is new here, it counts once the directory has confirmed it.
@@ -850,6 +873,19 @@ mod tests {
     fn is_noted(holder: &Holder, put: &Put) -> bool {
         let notes = holder.state.lock().notes.get(&put.reference.session).cloned().unwrap_or_default();
         notes.iter().any(|id| holder.drives().unwrap().len_of(*id).is_some())
+    }
+
+    #[test]
+    fn a_fork_hears_once_that_it_comes_too_late_for_what_was_swept_and_never_of_an_eviction() {
+        let (parent, fork) = (put("parent", 0), put("fork", 0));
+        let is_late =
+            |holder: &Holder| holder.expect(&[fork.stored.id.chunk], std::slice::from_ref(&fork.reference));
+        let [(_one, swept), (_other, evicted)] = [(); 2].map(|()| holder_of(&parent));
+
+        swept.sweep(|it| it.judge(Time::default(), &parent.reference.session, Stamp::default(), None));
+        assert!(evicted.change(|it| it.evict(1, None)) > 0);
+
+        assert_eq!([is_late(&swept), is_late(&swept), is_late(&evicted)], [true, false, false]);
     }
 
     #[test]

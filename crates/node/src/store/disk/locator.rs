@@ -121,10 +121,9 @@ impl Locator {
                 is_early,
             } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
-                if is_early {
-                    holder.expect(chunks, &references);
-                }
+                let has_swept = is_early && holder.expect(chunks, &references);
                 let holdings = holder.locate(chunks, &references, idle, is_pinned, is_leaving);
+                let holdings = Holdings { has_swept, ..holdings };
                 if is_read {
                     holder.change(|it| it.renew(clock.now(), chunks));
                 }

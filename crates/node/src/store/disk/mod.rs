@@ -28,6 +28,7 @@ mod repair;
 mod rounds;
 mod shardless;
 mod sweep;
+mod swept;
 mod wire;
 mod writer;
 

@@ -174,7 +174,7 @@ impl Sweep {
         for (session, (as_of, status)) in sessions.iter().zip(answers).filter_map(|(id, it)| Some((id, it?)))
         {
             let unlisted: BTreeSet<_> = status.iter().flat_map(|status| &status.unlisted).collect();
-            self.holder.change(|references| {
+            self.holder.sweep(|references| {
                 if let Some(deferred) = deferred.as_mut().filter(|_| references.is_unconfirmed(session)) {
                     let mut ended = Vec::from_iter(references.of_session(session).map(|(stored, _)| stored));
                     ended.retain(|it| status.is_none() || unlisted.contains(&fingerprint(it.id.chunk)));
