@@ -40,6 +40,7 @@ pub struct Drives {
 impl Drives {
     /// Opens or creates the files, and returns the records that an earlier life left in them. That may include those
     /// that were removed and not yet erased. Fails only if no drive can be used.
+    /// A record that is on several drives stays on one, and is returned with each of its labels.
     ///
     /// It goes on without a drive that hangs. That counts as failed until [`Self::open_late`] has taken it.
     pub fn open(options: Options) -> io::Result<(Self, Vec<Found>)> {
@@ -91,12 +92,12 @@ impl Drives {
     }
 
     fn adopt(&self, (folder, result): Opened) -> io::Result<Vec<Found>> {
-        let (drive, mut found) = result.inspect_err(|error| {
+        let (drive, found) = result.inspect_err(|error| {
             tracing::warn!(%error, "cannot use a drive for the cache");
             self.drives[folder].get_or_init(|| None);
         })?;
-        let known = found.extract_if(.., |(id, _)| self.len_of(*id).is_some());
-        drive.remove(&known.map(|(id, _)| id).collect::<Vec<_>>());
+        let known = found.iter().map(|(id, _)| *id).filter(|id| self.len_of(*id).is_some());
+        drive.remove(&Vec::from_iter(known));
         self.drives[folder].get_or_init(|| Some(drive));
         Ok(found)
     }

@@ -71,7 +71,7 @@ struct State {
     swept: Swept,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
-    /// Shared fragments that have been written anew. Their old labels, and notes on the failed drive, are gone.
+    /// Shared fragments that have been written anew, or found twice. A label of each is gone, as are notes on a failed drive.
     relabelled: BTreeSet<FragmentId>,
     /// A tree, since a hash table doubles some time after its size has settled, as sessions come and go.
     notes: BTreeMap<SessionId, Vec<RecordId>>,
@@ -674,7 +674,13 @@ impl State {
             match (Label::decode(label), id.fragment.try_into(), drives.len_of(id)) {
                 (Some((Label::Fragment(stripe, reference), age)), Ok(fragment), Some(bytes)) => {
                     let id = FragmentId { chunk: id.chunk, fragment };
+                    // If another drive has it too, this copy is being erased with its label.
+                    let other = self.references.stored(id.chunk).find(|stored| stored.id == id);
+                    let stripe = other.map_or(stripe, |other| other.stripe);
                     self.references.found(Stored { id, stripe, bytes }, &reference);
+                    if self.references.is_shared(id) || self.writing.contains_key(&id) {
+                        self.relabelled.insert(id);
+                    }
                     self.references.recall(&reference.session, age);
                     self.found.insert(stripe);
                     self.uncopied.extend((id.fragment.needed() == 1).then_some(stripe));
@@ -1189,6 +1195,38 @@ mod tests {
         }
 
         assert!(is_noted(&holder, &first));
+    }
+
+    #[test]
+    fn a_fragment_that_is_found_on_two_drives_keeps_the_sessions_of_both_labels() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let start = |folders: &[&str]| {
+            let dirs = Vec::from_iter(folders.iter().map(|it| dir.path().join(it)));
+            let capacity_bytes = (dirs.len() as u64) << 23;
+            let options = Options { dirs, capacity_bytes, bytes_per_s: None, owner: [0; _] };
+            let holder = Holder::start(Clock::start(), Some(options)).unwrap();
+            while !holder.has_found_all() || Arc::strong_count(&holder) > 1 {
+                thread::yield_now();
+            }
+            holder
+        };
+        let puts = [put("first", 0), put("second", 0)];
+        for (folder, put) in ["a", "b"].into_iter().zip(&puts) {
+            assert!(takes_over(&start(&[folder]), put));
+        }
+
+        // By the second start, one of the labels has been erased.
+        for _ in 0..2 {
+            let holder = start(&["a", "b"]);
+
+            assert!(
+                puts.iter().all(|put| holder.look(|it| it.refers_to(put.stored.id.chunk, &put.reference)))
+            );
+            assert!(holder.read(puts[0].stored.id, Urgency::Turn).is_some());
+            while holder.has_unnoted() {
+                holder.write_notes();
+            }
+        }
     }
 
     #[test]
