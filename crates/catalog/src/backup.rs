@@ -70,6 +70,11 @@ impl Backup {
         own.version <= known.version && own != known
     }
 
+    /// Whether both have the same versions, aliases, quotas and switches, with the same history.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.models == other.models && self.rules == other.rules
+    }
+
     /// The contents of a file: a magic line, the format, a digest and the records.
     pub fn encode(&self) -> Vec<u8> {
         let body = encode(self);

@@ -122,20 +122,31 @@ fn protect(file: &Path, backup: &Backup) -> anyhow::Result<Option<PathBuf>> {
         new == old || new.succeeds(old),
         "{shown} is of another cluster than etcd holds: name a new file"
     );
+    if new != old {
+        // An operator may have restored an older backup by mistake. Writes since then would hide what that has lost.
+        let name = format!("generation-{}", old.generation());
+        return (!backup.agrees_with(&earlier)).then(|| keep(file, &name, &bytes)).transpose();
+    }
     let lost = match backup.forgets(&earlier) {
         Some(model) => model.to_string(),
         None if backup.forgets_rules(&earlier) => "a quota or a switch".into(),
         None => return Ok(None),
     };
-    ensure!(
-        new != old,
+    bail!(
         "etcd has gone backwards: {shown} has a change of {lost} that etcd has lost. Restore it, or name a new file"
-    );
-    // An operator has restored an older backup, perhaps by mistake.
-    let kept = file.with_added_extension(format!("generation-{}", old.generation()));
-    let keep = || File::create(&kept).and_then(|mut out| out.write_all(&bytes).and(out.sync_all()));
-    keep().with_context(|| format!("cannot write {}", kept.display()))?;
-    Ok(Some(kept))
+    )
+}
+
+/// Writes `bytes` beside `file`, with the extension `name`. A number is added if that would replace other bytes.
+fn keep(file: &Path, name: &str, bytes: &[u8]) -> anyhow::Result<PathBuf> {
+    let (mut kept, mut number) = (file.with_added_extension(name), 1);
+    while fs::read(&kept).is_ok_and(|other| other != bytes) {
+        number += 1;
+        kept = file.with_added_extension(format!("{name}.{number}"));
+    }
+    let write = File::create(&kept).and_then(|mut out| out.write_all(bytes).and(out.sync_all()));
+    write.with_context(|| format!("cannot write {}", kept.display()))?;
+    Ok(kept)
 }
 
 pub(super) async fn restore(args: RestoreArgs, output: Output) -> anyhow::Result<()> {
@@ -169,7 +180,7 @@ pub(super) async fn restore(args: RestoreArgs, output: Output) -> anyhow::Result
 struct Saved {
     file: PathBuf,
     versions: usize,
-    /// The earlier file, if it knew what the restored catalog does not.
+    /// The earlier file, if it may know what the restored catalog does not.
     #[serde(skip_serializing_if = "Option::is_none")]
     kept: Option<PathBuf>,
 }
@@ -182,7 +193,7 @@ impl fmt::Display for Saved {
             counted(self.versions, "version"),
             self.file.display()
         )?;
-        let note = "The earlier backup has changes that the restored catalog lacks. It is kept as";
+        let note = "The earlier backup may have changes that the restored catalog lacks. It is kept as";
         self.kept.iter().try_for_each(|kept| writeln!(f, "{note} {}.", kept.display()))
     }
 }

@@ -292,6 +292,33 @@ async fn a_backup_is_not_lost_to_that_of_a_catalog_that_has_gone_backwards() -> 
 }
 
 #[tokio::test]
+async fn a_backup_is_kept_after_a_restore_although_the_restored_catalog_has_had_more_writes_since()
+-> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    let file = back_up(&cluster).await?;
+    let (older, copy) = (std::fs::read(&file)?, format!("{file}.older"));
+    std::fs::write(&copy, &older)?;
+    cluster.clients[0].alias(MODEL, "latest", Some("1")).await?;
+    let better = std::fs::read(back_up(&cluster).await?)?;
+    try_join_all((0..2).map(|host| cluster.kill(host))).await?;
+    succeed(&cluster, &["metadata", "restore", &copy, "--replace", "--force"]).await?;
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+    publish(&cluster, "2").await?;
+
+    let report = succeed(&cluster, &["metadata", "backup", &file]).await?;
+
+    let kept = report["kept"].as_str().expect("the alias is in no other backup");
+    assert!(std::fs::read(kept)? == better);
+    assert!(succeed(&cluster, &["metadata", "backup", &file]).await?["kept"].is_null());
+    // Nor does another backup of that generation take its place.
+    std::fs::write(&file, &older)?;
+    succeed(&cluster, &["metadata", "backup", &file]).await?;
+    assert!(std::fs::read(kept)? == better);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_new_node_that_came_before_the_restore_joins_the_restored_cluster() -> Result<()> {
     let cluster = Fixture::start(3).await?;
     publish(&cluster, "1").await?;
