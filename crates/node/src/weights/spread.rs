@@ -55,6 +55,8 @@ pub(super) struct Spread {
     /// The version whose holders are used: the one that was looked up last.
     located: RefCell<Located>,
     wants: RefCell<Vec<Rc<Want>>>,
+    /// The listed holders have once brought nothing for a while.
+    has_stalled: Cell<bool>,
     /// `None` while nothing is lacking.
     running: RefCell<Option<Running>>,
 }
@@ -95,8 +97,8 @@ impl Spread {
         let located = RefCell::new(located);
         let before = |sum: &mut u64, blob: &Blob| Some(std::mem::replace(sum, *sum + blob.chunks() as u64));
         let first_chunks = blobs.iter().scan(0, before).collect();
-        let (wants, running) = Default::default();
-        Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, running })
+        let (wants, has_stalled, running) = Default::default();
+        Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, has_stalled, running })
     }
 
     /// Reserves memory for `shards` of the version `located`, and starts to load those that are lacking.
@@ -306,6 +308,7 @@ impl Spread {
                 if is_gone {
                     this.weights.stalled_for_good.notify_waiters();
                 } else if let Ok(located) = outcome {
+                    this.has_stalled.set(true);
                     this.relocate(located);
                 }
             } else {
@@ -324,8 +327,27 @@ impl Spread {
         rank_trackers(self.topic, members.values().copied().filter(|node| node.key != me.key).chain([me]))
     }
 
-    /// A holder that has restarted is tried too: what it sends is verified, and it says what it lacks.
+    /// After a restore of the catalog, this node may have the only copy although it is not listed.
     fn holders(&self) -> Holders {
+        let (me, disk, mut holders) = (self.weights.links.id(), self.weights.saves.disk(), Holders::new());
+        for (mut shards, nodes) in self.listed_holders() {
+            if (nodes.is_empty() || self.has_stalled.get()) && !nodes.contains(&me) {
+                let own: ShardSet =
+                    shards.iter().filter(|&shard| disk.has(&self.blobs[shard as usize])).collect();
+                if !own.is_empty() {
+                    holders.push((shards.take(&own), [&nodes[..], &[me]].concat()));
+                    if shards.is_empty() {
+                        continue;
+                    }
+                }
+            }
+            holders.push((shards, nodes));
+        }
+        holders
+    }
+
+    /// A holder that has restarted is tried too: what it sends is verified, and it says what it lacks.
+    fn listed_holders(&self) -> Holders {
         let (located, members) = (self.located.borrow(), self.weights.members.borrow());
         if self.is_manifest() {
             let nodes = located.holders().into_iter().filter_map(|key| members.get(&key).copied());

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use futures::future::try_join_all;
 use tensorkeel_cluster::Disk;
 
 use super::restores::{back_up, start_nodes, stop_nodes};
@@ -27,6 +28,23 @@ async fn the_only_copy_of_a_version_keeps_its_node_from_being_drained_although_i
     assert_eq!((status.saved_shards, status.unsettled_shards), (1, 1));
     assert_eq!(client.remains(&name).await?.saved_shards, 1);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_host_loads_its_own_copy_of_a_version_although_it_is_not_listed() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    publish(&cluster, "1").await?;
+    let (file, heir) = (back_up(&cluster).await?, cluster.add_host().await?);
+    succeed(&cluster, &["drain", &cluster.name(0)]).await?;
+    try_join_all((0..3).map(|host| cluster.kill(host))).await?;
+    succeed(&cluster, &["metadata", "restore", &file, "--replace", "--force", "--initial-hosts=1"]).await?;
+
+    cluster.restart(heir, Disk::Same).await?;
+
+    let client = cluster.connect(heir).await?;
+    let load =
+        async || anyhow::Ok(*client.weights(MODEL, "1").await?.shard("shard").await? == weights("1")[..]);
+    eventually("it loads", async || Ok(load().await.unwrap_or(false))).await
 }
 
 #[tokio::test]
