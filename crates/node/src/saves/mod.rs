@@ -30,7 +30,7 @@ use tensorkeel_catalog::{Catalog, Touched};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{
-    Located, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
+    Located, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::{COPIES, Hosts};
@@ -114,14 +114,20 @@ impl Saves {
     }
 
     /// Whether `version` has been deleted, or its name is now an alias. One that a restore has lost may come back.
+    ///
+    /// It was last known as `upload`. If etcd has no record of that, a restore has brought back an earlier deletion.
     pub(crate) async fn has_ended(
         &self,
         model: &ModelName,
         version: &VersionName,
+        upload: Option<UploadId>,
         deadline: Instant,
     ) -> Result<bool> {
         let model = within(deadline, self.models.read(model)).await??;
-        Ok(model.retired.contains_key(version) || model.aliases.contains_key(version))
+        match upload.filter(|_| model.retired.contains_key(version)) {
+            Some(upload) => Ok(within(deadline, self.models.shipment(upload)).await??.is_some()),
+            None => Ok(model.retired.contains_key(version) || model.aliases.contains_key(version)),
+        }
     }
 
     /// Tells of every change to any upload, such as its deletion.

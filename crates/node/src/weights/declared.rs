@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::Touched;
 use tensorkeel_core::engine::{LoadProgress, Selection};
-use tensorkeel_core::weights::{ModelName, VersionName};
+use tensorkeel_core::weights::{ModelName, UploadId, VersionName};
 use tensorkeel_core::{Error, Result};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::task::spawn_blocking;
@@ -44,17 +45,26 @@ pub(super) struct Declared {
 }
 
 /// The opening is `None` from a restart until the version could be opened again.
-type Entries = BTreeMap<Key, (Selection, Option<Opening>)>;
+type Entries = BTreeMap<Key, (Declaration, Option<Opening>)>;
 type Key = (ModelName, VersionName);
+
+/// What the file has of each.
+#[derive(Clone, Serialize, Deserialize)]
+struct Declaration {
+    #[serde(flatten)]
+    selection: Selection,
+    /// As which the version was last opened. Earlier builds did not record it.
+    upload: Option<UploadId>,
+}
 
 impl Declared {
     pub(super) fn new(data_dir: &Path) -> Self {
         let path = data_dir.join(FILE_NAME);
-        let selections = read(&path).unwrap_or_else(|error| {
+        let declarations = read(&path).unwrap_or_else(|error| {
             tracing::warn!(%error, ?path, "declared replicas are forgotten, and must be declared again");
             Vec::new()
         });
-        let entries = selections.into_iter().map(|selection| (key(&selection), (selection, None))).collect();
+        let entries = declarations.into_iter().map(|it| (key(&it.selection), (it, None))).collect();
         let (pending, doubted, changed) = Default::default();
         Self { path, entries: Mutex::new(entries), pending, doubted, changed }
     }
@@ -77,10 +87,10 @@ impl Declared {
         });
     }
 
-    async fn save(&self, selections: Vec<Selection>) -> Result<()> {
+    async fn save(&self, declarations: Vec<Declaration>) -> Result<()> {
         let path = self.path.clone();
         let written =
-            spawn_blocking(move || write(&path, &selections)).await.expect("writing does not panic");
+            spawn_blocking(move || write(&path, &declarations)).await.expect("writing does not panic");
         written.map_err(|error| Error::Unavailable(format!("cannot record the declaration: {error}")))
     }
 }
@@ -89,7 +99,7 @@ impl Declared {
 pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Result<LoadProgress> {
     let (declared, key) = (&weights.declared, key(&selection));
     let progress_in = |entries: &Entries| match entries.get(&key) {
-        Some((declared, Some(opening))) if *declared == selection => Some(opening.load.progress()),
+        Some((declared, Some(opening))) if declared.selection == selection => Some(opening.load.progress()),
         _ => None,
     };
     let entries = declared.lock().await?;
@@ -110,10 +120,11 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Resu
         let overtaken = || Error::Unavailable("a later request for this version has taken its place".into());
         return progress_in(&entries).ok_or_else(overtaken);
     }
-    weights.declared.save(others(&entries, &selection).chain([selection.clone()]).collect()).await?;
+    let declaration = Declaration { selection: selection.clone(), upload: Some(opening.upload) };
+    weights.declared.save(others(&entries, &selection).chain([declaration.clone()]).collect()).await?;
     let progress = opening.load.progress();
     declared.overtake(&key, Some(&request));
-    entries.insert(key, (selection, Some(opening)));
+    entries.insert(key, (declaration, Some(opening)));
     weights.declared.changed.notify_one();
     Ok(progress)
 }
@@ -148,14 +159,23 @@ async fn reopen(weights: &Rc<Weights>, key: &Key) {
     let mut last_error = None;
     loop {
         let selection = match weights.declared.entries.lock().await.get(key) {
-            Some((selection, None)) => selection.clone(),
+            Some((declaration, None)) => declaration.selection.clone(),
             _ => return,
         };
         match weights.open(&selection, Instant::now() + OPEN_TIME).await {
             Ok(opened) => {
                 // Any declaration that has replaced this one is open.
-                if let Some((_, opening @ None)) = weights.declared.entries.lock().await.get_mut(key) {
-                    *opening = Some(opened);
+                let mut entries = weights.declared.entries.lock().await;
+                let Some((declaration, opening @ None)) = entries.get_mut(key) else { return };
+                let is_new = declaration.upload.replace(opened.upload) != Some(opened.upload);
+                *opening = Some(opened);
+                if is_new {
+                    // It may have been deleted meanwhile.
+                    weights.declared.changed.notify_one();
+                    let all = entries.values().map(|(declaration, _)| declaration.clone()).collect();
+                    if let Err(error) = weights.declared.save(all).await {
+                        tracing::warn!(%error, model = %selection.model, "a declared replica may outlast its version");
+                    }
                 }
                 return;
             }
@@ -191,22 +211,23 @@ pub(super) async fn follow_deletions(weights: Rc<Weights>) {
 /// Returns whether the metadata store has answered for every declaration.
 async fn withdraw_deleted(weights: &Weights) -> bool {
     let entries = weights.declared.entries.lock().await;
-    let selections = Vec::from_iter(entries.values().map(|(selection, _)| selection.clone()));
+    let declarations = Vec::from_iter(entries.values().map(|(declaration, _)| declaration.clone()));
     drop(entries);
     let mut is_settled = true;
-    for selection in selections {
+    for Declaration { selection, upload } in declarations {
         let deadline = Instant::now() + OPEN_TIME;
         weights.declared.doubted.replace(Some(key(&selection)));
-        is_settled &= match weights.saves.has_ended(&selection.model, &selection.version, deadline).await {
-            Ok(true) => match weights.declared.lock().await {
-                // Otherwise it may have been published again since that answer.
-                Ok(entries) if weights.declared.doubted.take().is_some() => {
-                    remove(weights, entries, &selection).await.is_ok()
-                }
-                _ => false,
-            },
-            answer => answer.is_ok(),
-        };
+        is_settled &=
+            match weights.saves.has_ended(&selection.model, &selection.version, upload, deadline).await {
+                Ok(true) => match weights.declared.lock().await {
+                    // Otherwise it may have been published again since that answer.
+                    Ok(entries) if weights.declared.doubted.take().is_some() => {
+                        remove(weights, entries, &selection).await.is_ok()
+                    }
+                    _ => false,
+                },
+                answer => answer.is_ok(),
+            };
     }
     is_settled
 }
@@ -215,22 +236,22 @@ fn key(selection: &Selection) -> Key {
     (selection.model.clone(), selection.version.clone())
 }
 
-fn others<'a>(entries: &'a Entries, selection: &Selection) -> impl Iterator<Item = Selection> + use<'a> {
+fn others<'a>(entries: &'a Entries, selection: &Selection) -> impl Iterator<Item = Declaration> + use<'a> {
     let excluded = key(selection);
-    entries.iter().filter(move |(key, _)| **key != excluded).map(|(_, (selection, _))| selection.clone())
+    entries.iter().filter(move |(key, _)| **key != excluded).map(|(_, (declaration, _))| declaration.clone())
 }
 
-fn read(path: &Path) -> io::Result<Vec<Selection>> {
+fn read(path: &Path) -> io::Result<Vec<Declaration>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         bytes => Ok(serde_json::from_slice(&bytes?)?),
     }
 }
 
-fn write(path: &Path, selections: &[Selection]) -> io::Result<()> {
+fn write(path: &Path, declarations: &[Declaration]) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec_pretty(selections)?)?;
+    file.write_all(&serde_json::to_vec_pretty(declarations)?)?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     File::open(path.parent().expect("it is in the node's directory"))?.sync_all()

@@ -23,7 +23,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
-use tensorkeel_core::weights::{Blob, Located, Manifest, Shard, ShardName, VersionName};
+use tensorkeel_core::weights::{Blob, Located, Manifest, Shard, ShardName, UploadId, VersionName};
 use tensorkeel_core::{Digest, Error, Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
@@ -65,6 +65,7 @@ pub(crate) struct Weights {
 /// Some shards of a version, which are kept, and loaded if need be, until this is dropped.
 struct Opening {
     version: VersionName,
+    upload: UploadId,
     stale: bool,
     shards: Vec<Shard>,
     load: Load,
@@ -178,7 +179,14 @@ impl Weights {
         let blobs = || manifest.shards().iter().map(|shard| shard.blob).collect();
         let load = self.spread(b"shards", &located, blobs).load(&located, wanted, deadline).await?;
         let Located { upload, stale, .. } = located;
-        Ok(Opening { version: upload.version, stale, shards, load, _manifest: manifest_load })
+        Ok(Opening {
+            version: upload.version,
+            upload: upload.id,
+            stale,
+            shards,
+            load,
+            _manifest: manifest_load,
+        })
     }
 
     /// Waits until `blobs`, which the caller has held, are whole. Returns their places in the arena.

@@ -435,3 +435,35 @@ async fn a_rollout_outlasts_a_restore_that_loses_its_version() -> Result<()> {
     })
     .await
 }
+
+#[tokio::test]
+async fn a_rollout_outlasts_a_restore_that_brings_back_an_earlier_deletion_of_its_version() -> Result<()> {
+    let cluster = Fixture::start(2).await?;
+    for version in ["1", "2"] {
+        publish(&cluster, version).await?;
+    }
+    cluster.clients[0].delete_version(MODEL, "1").await?;
+    let file = back_up(&cluster).await?;
+    publish(&cluster, "1").await?;
+    for version in ["1", "2"] {
+        succeed(&cluster, &["rollout", MODEL, version, "--to", &cluster.name(1)]).await?;
+    }
+    try_join_all((0..2).map(|host| cluster.kill(host))).await?;
+    succeed(&cluster, &["metadata", "restore", &file, "--replace", "--force"]).await?;
+    start_nodes(&cluster, [(0, Disk::Same), (1, Disk::Same)]).await?;
+    let (client, declared) = (cluster.connect(0).await?, cluster.data_dir(1)?.join("declared.json"));
+    let is_declared =
+        |version| anyhow::Ok(std::fs::read_to_string(&declared)?.contains(&format!("{version:?}")));
+
+    // Declarations are looked at in order, so the end of the second shows that the first has been.
+    client.delete_version(MODEL, "2").await?;
+    eventually("a deletion ends its rollout", async || Ok(!is_declared("2")?)).await?;
+
+    assert!(is_declared("1")?);
+    let before = std::fs::read(&declared)?;
+    publish(&cluster, "1").await?;
+    eventually("it is opened again", async || Ok(std::fs::read(&declared)? != before)).await?;
+    assert!(is_declared("1")?);
+    client.delete_version(MODEL, "1").await?;
+    eventually("a later deletion ends it", async || Ok(!is_declared("1")?)).await
+}
