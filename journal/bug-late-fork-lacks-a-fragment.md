@@ -1,6 +1,6 @@
 # A fork lacked a fragment if its parent was freed before its host had told the holders
 
-**How it showed.** On five hosts, the forking host was stopped for 0.2 s while its fork was committed, and another host freed the parent. Of 16 such forks, 1 to 7 still lacked a fragment 15 s later, in every run. So one host's death would have cost them.
+**How it showed.** On five hosts, the forking host was stopped for 0.2 s while its fork was committed, and another host freed the parent. Of 16 such forks, 1 to 7 still lacked a fragment 15 s later, in five of six runs. So they had no parity until the round that comes every ten minutes.
 
 **Found by.** Reading, after [a similar bug](bug-short-cut-erases-forks.md). It shows only if the holders' sweeps are out of step.
 
