@@ -386,15 +386,23 @@ impl Repair {
     ) -> bool {
         let siblings = Vec::from_iter(surveyed.locations.0.iter().map(|(node, _)| *node));
         let mut stand_ins = self.placer.stand_ins(put.stored.stripe, holder, &siblings);
-        stand_ins.retain(|it| !surveyed.unheard.contains(it) && !round.full.borrow().contains(it));
+        let namespace = &put.reference.session.namespace;
+        let may_have_room = |node: &NodeId| {
+            !round.full.borrow().contains(node)
+                && round.over_quota.borrow().get(namespace).is_none_or(|it| !it.contains(node))
+        };
+        stand_ins.retain(|it| !surveyed.unheard.contains(it) && may_have_room(it));
         if stand_ins.is_empty() {
             return false;
         }
-        let offers = [(holder, Reason::Offer)].into_iter().filter(|_| !round.full.borrow().contains(&holder));
-        for (to, reason) in offers.chain(stand_ins.into_iter().map(|it| (it, Reason::Overflow))) {
-            match self.give(put.clone(), bytes.to_vec(), reason, to).await {
+        // The holder would take an offer beyond its quota, and then evict.
+        for to in Some(holder).filter(may_have_room).into_iter().chain(stand_ins) {
+            match self.give(put.clone(), bytes.to_vec(), Reason::Overflow, to).await {
                 Ok(()) => return true,
                 Err(Refusal::NoRoom) => _ = round.full.borrow_mut().insert(to),
+                Err(Refusal::OverQuota) => {
+                    round.over_quota.borrow_mut().entry(namespace.clone()).or_default().insert(to);
+                }
                 Err(_) => {}
             }
         }

@@ -68,7 +68,7 @@ pub(super) enum Reason {
     New,
     /// They are new, and a stand-in is tried before anything is evicted for them.
     Offer,
-    /// They are new, and the member for which they were meant would have to evict.
+    /// They are new, and the member for which they were meant would have to evict. Or they were lost, and a host with room is sought.
     Overflow,
     /// Their holder is being drained.
     Handover,

@@ -20,6 +20,7 @@ use anyhow::Result;
 use tensorkeel_client::{Bytes, Error, Key};
 use tensorkeel_cluster::ClusterOptions;
 use tensorkeel_core::engine::{DiskStatus, Tier};
+use tensorkeel_core::{Name, NodeKey};
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
 use crate::sharing::each_is_found_alone;
@@ -51,6 +52,14 @@ async fn fragments(cluster: &Fixture, hosts: impl IntoIterator<Item = usize>) ->
         counts.push(disk(cluster, host).await?.fragments);
     }
     Ok(counts)
+}
+
+/// The hosts in the order of the ring, from host 0.
+fn ring<const HOSTS: usize>() -> [usize; HOSTS] {
+    let key = |host: usize| NodeKey::of(&Name::new(&format!("host-{host}")).expect("it is a name")).0;
+    let mut ring: [usize; HOSTS] = std::array::from_fn(|host| host);
+    ring.sort_by_key(|host| key(*host).wrapping_sub(key(0)));
+    ring
 }
 
 /// Appends each block of 1 MiB as a chunk of its own, and waits until it is written.

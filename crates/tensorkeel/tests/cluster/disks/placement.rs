@@ -1,7 +1,6 @@
 //! Fragments find their way to the hosts that should have them.
 
 use futures::future::try_join_all;
-use tensorkeel_core::{Name, NodeKey};
 
 use super::*;
 
@@ -112,10 +111,7 @@ async fn the_fragments_of_a_dead_host_that_owned_no_shard_are_made_again() -> Re
 
 #[tokio::test]
 async fn the_fragments_of_a_dead_host_far_along_the_ring_are_made_again() -> Result<()> {
-    let key = |host: usize| NodeKey::of(&Name::new(&format!("host-{host}")).expect("it is a name")).0;
-    let mut ring: [usize; 6] = std::array::from_fn(|host| host);
-    ring.sort_by_key(|host| key(*host).wrapping_sub(key(0)));
-    let [_, a, b, c, far, last] = ring;
+    let [_, a, b, c, far, last] = ring();
     let (dir, binary) =
         (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?, env!("CARGO_BIN_EXE_tensorkeel"));
     let wrapper = dir.path().join("tensorkeel");

@@ -121,3 +121,21 @@ async fn a_move_to_a_host_at_its_quota_evicts_nothing_that_the_drives_have_evict
     assert_eq!(read(&cluster, 0, "agent").await?, Vec::from_iter(0..8));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_repair_evicts_nothing_at_a_quota_while_another_host_is_within_it() -> Result<()> {
+    let node_args = vec!["--cache-stripe=1+1".into(), "--repair-after=6s".into()];
+    let disk_bytes = 8 * (u64::from(MEMORY_MIB) << 20);
+    let cluster = Fixture::without_spares(ClusterOptions { node_args, disk_bytes, ..with_disks(5) }).await?;
+    set_quota(&cluster, 5, 1100 << 10).await?;
+    let [first, second, third, fourth, last] = ring();
+    append_each(&cluster, third, 0..8).await?;
+    append_each(&cluster, first, 8..9).await?;
+
+    cluster.kill(second).await?;
+
+    eventually("it is made again on the host that had none", async || {
+        Ok(fragments(&cluster, [first, third, fourth, last]).await? == [1, 8, 8, 1])
+    })
+    .await
+}
