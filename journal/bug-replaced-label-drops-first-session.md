@@ -10,4 +10,4 @@
 
 **Test.** `a_fragment_that_is_written_anew_for_another_session_is_still_noted_for_its_first`.
 
-**Cost.** While a drive's fragments are being replaced, each writing of notes first goes through all of the holder's references.
+**Cost.** While a drive's fragments are being replaced, each writing of notes first goes through all of the holder's references, [in steps](bug-noting-again-stalls-the-node.md).

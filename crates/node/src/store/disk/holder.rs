@@ -39,6 +39,7 @@ const MAX_NOTE_USES: usize = 1024;
 /// For how long records are moved before the task that drives it gets a turn.
 const SHRINK_STEP: Duration = Duration::from_millis(100);
 const MAX_RECOVERED_AT_ONCE: usize = 1024;
+const MAX_UNNOTED_AT_ONCE: usize = 1024;
 /// No fragment has this number.
 const NOTE: u8 = 0;
 
@@ -479,7 +480,7 @@ impl Holder {
     pub(super) fn write_notes(&self) {
         let _noting = self.noting.lock();
         let Some(drives) = self.drives().filter(|drives| !drives.have_all_failed()) else { return };
-        self.state.lock().unnote_relabelled();
+        self.unnote_relabelled();
         let (unnoted, mut notes) = (std::mem::take(&mut self.state.lock().unnoted), Vec::new());
         for (session, uses) in &unnoted {
             // Repairs add references too, and are no use.
@@ -504,6 +505,19 @@ impl Holder {
                 true => state.notes.entry(session.clone()).or_default().push(id),
                 false => drives.remove(&[id]),
             }
+        }
+    }
+
+    /// It goes through all references, since nothing leads from a fragment to its sessions.
+    fn unnote_relabelled(&self) {
+        let mut state = self.state.lock();
+        let (relabelled, mut after) = (std::mem::take(&mut state.relabelled), None);
+        while !relabelled.is_empty()
+            && let Some(last) = state.unnote(&relabelled, after.as_ref())
+        {
+            after = Some(last);
+            // The control thread needs the lock too.
+            MutexGuard::bump(&mut state);
         }
     }
 
@@ -733,18 +747,19 @@ impl State {
         had_rival
     }
 
-    /// It goes through all references, since nothing leads from a fragment to its sessions.
-    fn unnote_relabelled(&mut self) {
-        let relabelled = std::mem::take(&mut self.relabelled);
-        if relabelled.is_empty() {
-            return;
-        }
-        let all = self.references.sessions(None).flat_map(|session| self.references.of_session(session));
-        for (stored, Reference { session, stamp, position }) in
-            all.filter(|(it, _)| relabelled.contains(&it.id))
-        {
-            self.unnoted.entry(session).or_default().push((stored.id, stamp, position));
-        }
+    /// Calls for new notes of `fragments` for some sessions that follow `after`. Returns the last, unless none is left.
+    fn unnote(&mut self, fragments: &BTreeSet<FragmentId>, after: Option<&SessionId>) -> Option<SessionId> {
+        let mut seen = 0;
+        let last = self.references.sessions(after).find(|id| {
+            for (stored, Reference { session, stamp, position }) in self.references.of_session(id) {
+                seen += 1;
+                if fragments.contains(&stored.id) {
+                    self.unnoted.entry(session).or_default().push((stored.id, stamp, position));
+                }
+            }
+            seen >= MAX_UNNOTED_AT_ONCE
+        });
+        last.cloned()
     }
 
     /// Adds a reference that the fragment's label lacks, and so needs a note.
@@ -1195,6 +1210,24 @@ mod tests {
         }
 
         assert!(is_noted(&holder, &first));
+    }
+
+    #[test]
+    fn references_are_noted_again_in_steps_between_which_the_lock_is_free() {
+        let (mut state, sessions) = (State::default(), 2 * MAX_UNNOTED_AT_ONCE + 1);
+        for number in 0..sessions {
+            let Put { stored, reference, .. } = put(&format!("fork-{number}"), 0);
+            state.references.add(Time::default(), stored, &reference);
+        }
+        let (relabelled, mut after, mut counts) =
+            (BTreeSet::from([put("any", 0).stored.id]), None, Vec::new());
+
+        while counts.is_empty() || after.is_some() {
+            after = state.unnote(&relabelled, after.as_ref());
+            counts.push(state.unnoted.values().map(Vec::len).sum::<usize>());
+        }
+
+        assert_eq!(counts, [MAX_UNNOTED_AT_ONCE, 2 * MAX_UNNOTED_AT_ONCE, sessions]);
     }
 
     #[test]
