@@ -1,6 +1,7 @@
 //! `tensorkeel certs`: a cluster's authority, and what it signs for nodes, operators and etcd.
 
 use std::fmt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -38,6 +39,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if !args.revoke.is_empty() {
         return revoke(&args.dir, args.revoke, output);
     }
+    let _turn = take_turn(&args.dir);
     let (authority, dir) = (Authority::open(&args.dir)?, &args.dir);
     let mut nodes: Vec<_> = args.nodes.iter().map(|name| dir.join("nodes").join(name)).collect();
     if nodes.is_empty() {
@@ -53,6 +55,7 @@ pub(crate) fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
 fn revoke(dir: &Path, revoked: Vec<PathBuf>, output: Output) -> anyhow::Result<()> {
     ensure!(dir.join(AUTHORITY_FILE).exists(), "there is no authority in {}", dir.display());
+    let _turn = take_turn(dir);
     let authority = Authority::open(dir)?;
     revoked.iter().try_for_each(|certificate| authority.revoke(certificate))?;
     let entries =
@@ -62,6 +65,12 @@ fn revoke(dir: &Path, revoked: Vec<PathBuf>, output: Output) -> anyhow::Result<(
     }
     output.print(&Revocation { revoked, list: dir.join(REVOCATION_FILE) });
     Ok(())
+}
+
+/// Waits for any other command in `dir`, whose list of revocations would replace this one's. `None` if `dir` cannot be locked.
+fn take_turn(dir: &Path) -> Option<File> {
+    let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir)).ok()?;
+    lock.lock().ok().map(|()| lock)
 }
 
 fn file_name(name: &str) -> Result<String, &'static str> {

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use futures::future::try_join_all;
 use tensorkeel_cluster::{ClusterOptions, Disk};
+use tensorkeel_trust::Credentials;
 
 use super::*;
 
@@ -175,6 +177,25 @@ async fn the_doctor_fails_a_node_whose_socket_is_another_s() -> Result<()> {
     for (name, fails) in [("--name=host-1", false), ("--name=other", true)] {
         let report = String::from_utf8(run(&cluster, &["doctor", name]).await?.stdout)?;
         assert_eq!(report.contains(r#""check":"socket","verdict":"failure""#), fails, "{report}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn revocations_that_run_at_once_are_all_on_every_list() -> Result<()> {
+    let (dir, names) = (tempfile::tempdir()?, ["a", "b", "c", "d", "e", "f"]);
+    let certs = async |flag: String| {
+        let output = tensorkeel(&["certs", &dir.path().to_string_lossy(), &flag]).output().await?;
+        anyhow::ensure!(output.status.success(), "{output:?}");
+        Ok(())
+    };
+    let holders = names.map(|name| dir.path().join("nodes").join(name));
+    certs(format!("--nodes={}", names.join(","))).await?;
+
+    try_join_all(holders.iter().map(|it| certs(format!("--revoke={}/tls.crt", it.display())))).await?;
+
+    for holder in ["etcd", "operator"] {
+        assert_eq!(Credentials::load(&dir.path().join(holder))?.revoked(), names.len());
     }
     Ok(())
 }
