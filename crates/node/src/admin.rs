@@ -57,7 +57,7 @@ impl Admin {
         let (usage, directory) = (self.store.memory().arena().usage(), self.directory.machine());
         let (copies, memory) = (self.sessions.counts(), self.store.memory().figures());
         let (disk_written_bytes, disk_read_bytes) = self.store.disks().written_and_read_bytes();
-        let refusal = self.refusal();
+        let (refusal, tally) = (self.refusal(), self.saves.cautious_tally());
         let name_of =
             |id: NodeId| Some(directory.topology().member(id.key).filter(|it| it.id == id)?.name.clone());
         NodeStatus {
@@ -79,8 +79,8 @@ impl Admin {
             index_entries: self.prefixes.index_entries(),
             directory_requests: directory.requests() + self.prefixes.lookups(),
             takeovers: directory.takeovers(),
-            saved_shards: self.saves.tally().saved_shards,
-            unsettled_shards: self.saves.tally().unsettled_shards,
+            saved_shards: tally.saved_shards,
+            unsettled_shards: tally.unsettled_shards,
             metadata_requests: self.catalog.requests(),
             sent_bytes: self.links.sent_bytes(),
             fetched_bytes: self.store.peers().fetched_bytes(),

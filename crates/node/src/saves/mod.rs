@@ -19,7 +19,7 @@ mod salvage;
 mod tests;
 mod wire;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
@@ -57,6 +57,8 @@ pub(crate) struct Saves {
     members: Box<dyn Fn() -> Vec<Member>>,
     members_changed: Notify,
     tally: Cell<Tally>,
+    /// The placement groups that are in the tally, and how many calls to etcd had failed before it was read for that.
+    tallied: RefCell<(BTreeSet<PlacementGroupId>, u64)>,
 }
 
 impl Saves {
@@ -80,12 +82,14 @@ impl Saves {
 
         // Until the catalog has been read, everything on the disk may matter.
         let blobs = replica_writer.disk.blobs() as u64;
+        let tallied = (BTreeSet::from_iter(replica_writer.disk.placement_groups()), catalog.failures());
         let saves = Rc::new(Self {
             replica_writer,
             models: Models::new(catalog),
             members: Box::new(members),
             members_changed: Notify::new(),
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs }),
+            tallied: RefCell::new(tallied),
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
@@ -144,6 +148,18 @@ impl Saves {
     pub(crate) fn tally(&self) -> Tally {
         let tally = self.tally.get();
         if self.disk().is_hung() { Tally { unsettled_shards: tally.saved_shards, ..tally } } else { tally }
+    }
+
+    /// The same for its status. A receipt needs no etcd, so while that does not answer, any other files may be saved too.
+    pub(crate) fn cautious_tally(&self) -> Tally {
+        let (tally, disk, (counted, failures)) = (self.tally(), self.disk(), &*self.tallied.borrow());
+        if self.models.catalog.failures() == *failures {
+            return tally;
+        }
+        let others = disk.placement_groups().into_iter().filter(|id| !counted.contains(id));
+        // Each has the manifest too.
+        let shards: u64 = others.map(|id| disk.blobs_of(id).len().saturating_sub(1) as u64).sum();
+        Tally { saved_shards: tally.saved_shards + shards, unsettled_shards: tally.unsettled_shards + shards }
     }
 
     /// Of how many saved shards this node has a copy that may matter, as etcd says now. The tally may lag behind that.

@@ -80,6 +80,8 @@ pub(super) struct Repairer {
     scouted: usize,
     /// Uploads without a record, for whose files the catalog has been searched.
     searched: BTreeSet<UploadId>,
+    /// How many calls to etcd had failed when the records were last brought up to date.
+    failures: u64,
 }
 
 struct Followed {
@@ -124,6 +126,7 @@ impl Repairer {
             pings,
             scouted,
             searched,
+            failures: 0,
         }
     }
 
@@ -223,7 +226,16 @@ impl Repairer {
         for &id in &ids {
             self.uploads.entry(id).or_insert_with(Followed::unread);
         }
+        let failures = self.saves.models.catalog.failures();
+        if failures != self.failures {
+            // The watch may be lost, and with it the news that one of them has been saved.
+            for followed in self.uploads.values_mut() {
+                followed.outdated |=
+                    followed.shipment.as_ref().is_some_and(|it| it.upload.state == UploadState::Open);
+            }
+        }
         self.read_outdated().await?;
+        self.failures = failures;
         for (&id, followed) in &mut self.uploads {
             let upload = followed.shipment.as_ref().map(|shipment| &shipment.upload);
             if let Some(upload) = upload.filter(|upload| upload.state == UploadState::Open)
@@ -470,13 +482,14 @@ impl Repairer {
             self.incomplete.remove(&id);
             self.suspect.insert(id);
         }
-        let (mut short, mut others) = (BTreeSet::new(), BTreeSet::new());
+        let (mut short, mut others, mut counted) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (_, placement_group) in self.saved() {
             let (id, shards) = (placement_group.id, placement_group.blobs.len() as u64);
             let unsettled = hosts.is_unsettled(placement_group, me);
             let could_spread = hosts.could_spread(placement_group)
                 && self.partners.with_room(hosts, placement_group).could_spread(placement_group);
             if self.saves.may_be_needed(placement_group, hosts) {
+                counted.insert(id);
                 tally.saved_shards += shards;
                 tally.unsettled_shards +=
                     u64::from(unsettled || could_spread || self.unmended.contains(&id)) * shards;
@@ -498,6 +511,7 @@ impl Repairer {
             && self.unsearched().next().is_none()
         {
             self.saves.tally.set(tally);
+            self.saves.tallied.replace((counted, self.failures));
         }
         let mut needy = Vec::from_iter(forwards.into_iter().chain(backwards.into_iter().rev()));
         self.partners.take_turns(&mut needy);

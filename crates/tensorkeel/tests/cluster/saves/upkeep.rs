@@ -6,6 +6,7 @@ use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
 use tensorkeel_client::{Error, Name, Stage};
 use tensorkeel_cluster::{Disk, Members};
 use tensorkeel_core::NodeKey;
+use tensorkeel_core::engine::Partition;
 
 use super::*;
 
@@ -146,6 +147,31 @@ pub(crate) async fn rot_in_different_shards_of_both_copies_is_found_and_mended()
     fs::write(path(1, 4), "cut short")?;
 
     until("both are whole", async || Ok(files.on_disks(&cluster) == [0, 1])).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_counts_its_copy_although_it_has_lost_etcd_before_or_during_the_publish() -> Result<()> {
+    for stage in [None, Some(Stage::Committing)] {
+        let (cluster, files) = (LocalCluster::start(options(2, &[])).await?, Files::new(0..6));
+        let (publisher, holder) = (cluster.connect(0).await?, cluster.connect(1).await?);
+        let cut =
+            async |metadata| Ok(holder.partition(Partition { metadata, ..Partition::default() }).await?);
+        let counts = async |expected| {
+            until("it counts them", async || {
+                let status = holder.status().await?;
+                Ok((status.saved_shards, status.unsettled_shards) == expected)
+            })
+            .await
+        };
+        cut(stage.is_none()).await?;
+
+        files.publish_through(&publisher, "1", |at| Some(at.stage) == stage, cut(true)).await?;
+
+        counts((6, 6)).await?;
+        cut(false).await?;
+        counts((6, 0)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
