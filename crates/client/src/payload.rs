@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
+    DraftId, Handle, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
 
@@ -26,6 +26,7 @@ static MAX_THREADS: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(8));
 
 /// Blocks that have been checked, and are still only in the caller's memory.
+#[derive(Clone)]
 pub(crate) struct Unsent {
     namespace: Namespace,
     blocks: Vec<(Key, Bytes)>,
@@ -37,6 +38,18 @@ pub(crate) struct Unsent {
     are_in_place: bool,
     /// That of the handle which they change, if any.
     length: Option<Arc<Length>>,
+    room: Room,
+}
+
+/// Where blocks find their memory.
+#[derive(Clone, Copy)]
+pub(crate) enum Room {
+    /// Beside all that their session has.
+    Beside,
+    /// They need none, because an earlier call has stored them.
+    Resident,
+    /// If need be, in place of what this handle has from this position on.
+    Replacing(Handle, u32),
 }
 
 impl Unsent {
@@ -54,6 +67,7 @@ impl Unsent {
             copies: 0,
             are_in_place: false,
             length: None,
+            room: Room::Beside,
         })
     }
 
@@ -72,6 +86,11 @@ impl Unsent {
         Self { length: Some(length), ..self }
     }
 
+    /// The same blocks, for another attempt.
+    pub(crate) fn in_room(&self, room: Room) -> Self {
+        Self { room, ..self.clone() }
+    }
+
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.
     ///
     /// `session` is the one that they are for, if any.
@@ -88,19 +107,25 @@ impl Unsent {
         if are_in_place && originals.iter().any(|view| !Arc::ptr_eq(view.pin().0, &connection)) {
             return Err(Error::Miss("the node has restarted since blocks were found by their keys".into()));
         }
-        let (mut new, draft) = if self.bytes <= MAX_INLINE_BYTES && !are_in_place {
+        let (mut new, draft) = if matches!(self.room, Room::Resident) {
+            let hashing = tokio::task::spawn_blocking(move || self.resident());
+            (deadline.bound("checking blocks", outcome_of(hashing)).await?, None)
+        } else if self.bytes <= MAX_INLINE_BYTES && !are_in_place && matches!(self.room, Room::Beside) {
             (self.inline(), None)
         } else {
             let draft = Draft::reserve(connection.clone(), self, session, deadline).await?;
             (deadline.bound("copying blocks", draft.fill()).await?, Some(draft))
         };
-        if let Some(draft) = draft.as_ref().filter(|_| are_in_place) {
+        if are_in_place {
             let views = originals.clone();
             let hashing = tokio::task::spawn_blocking(move || describe(&namespace, &views, copies));
             let (spans, blocks) = deadline.bound("checking blocks", outcome_of(hashing)).await??;
             new = NewBlocks {
                 blocks: [blocks, new.blocks].concat(),
-                payload: Payload::Pinned(spans, draft.id),
+                payload: match &draft {
+                    Some(draft) => Payload::Pinned(spans, draft.id),
+                    None => Payload::Resident(spans),
+                },
             };
         }
         let versions = Vec::from_iter(new.blocks.iter().map(|block| block.version));
@@ -114,6 +139,14 @@ impl Unsent {
             draft.used.store(true, Relaxed);
         }
         Ok((versions, answer.await?))
+    }
+
+    fn resident(self) -> NewBlocks {
+        let blocks = self.blocks.into_iter().map(|(key, data)| {
+            let version = Version::of(&self.namespace, key.as_bytes(), &data);
+            BlockInfo { key, len: data.len() as u32, version }
+        });
+        NewBlocks { blocks: blocks.collect(), payload: Payload::Resident(Vec::new()) }
     }
 
     fn inline(self) -> NewBlocks {
@@ -154,7 +187,12 @@ impl Draft {
     ) -> Result<Arc<Self>> {
         let lens = source.blocks.iter().map(|(_, data)| data.len() as u32).collect();
         let _unlisted = Unlisted::new(&connection.wire.pins);
-        let request = Request::Reserve(lens, session, Some(source.namespace.clone()));
+        let request = match (session, source.room) {
+            (Some(session), Room::Replacing(handle, at)) => {
+                Request::ReserveReplacing(lens, session, handle, at)
+            }
+            (session, _) => Request::Reserve(lens, session, Some(source.namespace.clone())),
+        };
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let (id, offsets) = answered!(response, Response::Reserved { draft, offsets } => (draft, offsets))?;
         assert_eq!(offsets.len(), source.blocks.len(), "the node reserves an offset for each block");

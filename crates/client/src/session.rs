@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tensorkeel_core::engine::{Append, FetchLimit, Handle, Request, Response, SessionRequest};
-use tensorkeel_core::{ClusterId, Key, Name, Result, SessionId, Version};
+use tensorkeel_core::{ClusterId, Error, Key, Name, Result, SessionId, Version};
 
 use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 use crate::keys::check_count;
 use crate::length::Length;
-use crate::payload::Unsent;
+use crate::payload::{Room, Unsent};
 use crate::{Blocks, Cache, Client, Stream, Turn};
 
 /// A handle on a session whose home is this host.
@@ -241,7 +241,7 @@ impl Session {
         };
         let request = |new| {
             Request::Session(SessionRequest::Append(Append {
-                session,
+                session: session.clone(),
                 handle,
                 at,
                 truncate,
@@ -251,8 +251,22 @@ impl Session {
             }))
         };
         let unsent = unsent.changing(self.shared.length.clone());
-        let (versions, response) =
-            unsent.send(connection, deadline, Some(self.shared.id.clone()), request).await?;
+        let (len, is_exact) = self.shared.length.get();
+        let overlapping = (at < len || !is_exact).then(|| unsent.clone());
+        let send = |unsent: Unsent| unsent.send(connection.clone(), deadline, Some(session.clone()), request);
+        let mut outcome = send(unsent).await;
+        // What stands from `at` on may be what takes the room, and then no repeat would fare better.
+        // It is either these very blocks, or of no further use if they replace it.
+        if let Some(unsent) = overlapping {
+            for room in [Room::Resident].into_iter().chain(truncate.then_some(Room::Replacing(handle, at))) {
+                let Err(full @ Error::Full(_)) = outcome else { break };
+                outcome = match Box::pin(send(unsent.in_room(room))).await {
+                    Err(Error::Full(_)) => Err(full),
+                    outcome => outcome,
+                };
+            }
+        }
+        let (versions, response) = outcome?;
         let after = answered!(response, Response::Session(handle) => handle)?;
         self.shared.length.confirm(after.len);
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })

@@ -134,6 +134,9 @@ pub enum Request {
     Verify(PinId, u64),
     /// The keys of up to [`MAX_DISK_KEYS_CHUNKS`] chunks that a watch has on disk. Answered by [`Response::DiskKeys`].
     DiskKeys(Namespace, Vec<ChunkId>),
+    /// As `Reserve`, for blocks that replace those of a session from this position on.
+    /// If the handle is current, what they replace may be evicted for them.
+    ReserveReplacing(Vec<u32>, SessionId, Handle, u32),
 }
 
 impl Request {
@@ -143,6 +146,7 @@ impl Request {
         !matches!(
             self,
             Self::Reserve(..)
+                | Self::ReserveReplacing(..)
                 | Self::Discard(_)
                 | Self::Release(_)
                 | Self::Verify(..)
@@ -174,7 +178,7 @@ impl Request {
         };
         match new.payload {
             Payload::Draft(draft) | Payload::Pinned(_, draft) => Some(draft),
-            Payload::Inline(_) => None,
+            Payload::Inline(_) | Payload::Resident(_) => None,
         }
     }
 }
@@ -249,6 +253,8 @@ pub enum Payload {
     Draft(DraftId),
     /// The first blocks lie in these views of the caller, in their order, and it has checked them. The others are in the draft.
     Pinned(Vec<(PinId, Span)>, DraftId),
+    /// As `Pinned`, but the others were stored by an earlier call and need no room. It is `Full` unless they are still in memory.
+    Resident(Vec<(PinId, Span)>),
 }
 
 /// Consecutive blocks in shared memory, pinned until [`Request::Release`] or the engine's death.

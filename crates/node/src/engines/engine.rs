@@ -8,12 +8,13 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::FutureExt;
 use tensorkeel_core::engine::{
-    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span, View,
+    DraftId, Handle, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
+    View,
 };
-use tensorkeel_core::{BlockInfo, Error, Namespace, Result, SessionId, Version, split_into_chunks};
+use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
 use tokio::task::yield_now;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::account::{Charge, Permit};
 use super::fate::FateReport;
@@ -153,6 +154,10 @@ impl Engine {
     ) -> Result<Vec<Chunk>> {
         let pinned = self.pinned_parts(namespace, &new)?;
         let rest = &new.blocks[pinned.iter().map(|(_, blocks)| blocks.len()).sum()..];
+        let (resident, rest) = match new.payload {
+            Payload::Resident(_) => (Box::pin(self.resident(namespace, rest, deadline)).await?, &[][..]),
+            _ => (Vec::new(), rest),
+        };
         let (mut draft, allowance) = self.draft_of(namespace, rest, &new.payload, session, deadline).await?;
         let mut chunks = Vec::new();
         for (chunk, blocks) in pinned {
@@ -160,15 +165,43 @@ impl Engine {
         }
         // The copies may have waited at the quota. From here on the blocks count as they are sealed.
         drop(allowance);
+        chunks.extend(resident);
         for blocks in split_into_chunks(rest) {
             chunks.push(self.memory.seal(draft.take_front(blocks.len()), namespace, blocks).await?);
         }
         Ok(chunks)
     }
 
+    /// The chunks that sealing `blocks` would give, if all of them are here already and sound.
+    async fn resident(
+        &self,
+        namespace: &Namespace,
+        blocks: &[BlockInfo],
+        deadline: Instant,
+    ) -> Result<Vec<Chunk>> {
+        let absent = || Error::Full("the blocks are not in memory, and there is no room for them".into());
+        let find = |blocks: &[BlockInfo]| {
+            let chunk = self.memory.kept(ChunkId::of(blocks.iter().map(|block| block.version)));
+            chunk.filter(|chunk| chunk.is_laid_out_as(namespace, blocks)).ok_or_else(absent)
+        };
+        let chunks = split_into_chunks(blocks).map(find).collect::<Result<Vec<_>>>()?;
+        // There is no second copy to compare with, so only this finds rot and false versions.
+        let verify = async {
+            for chunk in &chunks {
+                self.memory.verify(chunk.clone()).await?.then_some(()).ok_or_else(absent)?;
+                yield_now().await;
+            }
+            Ok(())
+        };
+        let late = |_| Error::Unavailable("the blocks could not be checked in time".into());
+        timeout_at(deadline, verify).await.map_err(late)?.map(|()| chunks)
+    }
+
     /// The first blocks of `new`, as far as they lie in this engine's views.
     fn pinned_parts(&self, namespace: &Namespace, new: &NewBlocks) -> Result<Vec<(Chunk, Range<usize>)>> {
-        let Payload::Pinned(spans, _) = &new.payload else { return Ok(Vec::new()) };
+        let (Payload::Pinned(spans, _) | Payload::Resident(spans)) = &new.payload else {
+            return Ok(Vec::new());
+        };
         check_lens(&Vec::from_iter(new.blocks.iter().map(|block| block.len)))?;
         let (grants, mut rest, mut chunks) = (self.grants.borrow(), &new.blocks[..], HashMap::default());
         let part = |&(pin, Span { manifest, first, blocks }): &(PinId, Span)| {
@@ -229,6 +262,7 @@ impl Engine {
         lens: &[u32],
         session: Option<&SessionId>,
         namespace: Option<&Namespace>,
+        replaces: Option<(Handle, u32)>,
         deadline: Instant,
     ) -> Result<Response> {
         check_lens(lens)?;
@@ -242,10 +276,11 @@ impl Engine {
             None => Box::pin(self.memory.admit_put(bytes, deadline)).await?,
             Some(_) => None,
         };
+        let need = Need { replaces, ..Need::of_call(session, deadline) };
         if let Some(namespace) = namespace {
-            self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
+            self.memory.allow(namespace, bytes, &need).await?;
         }
-        let draft = self.new_draft(lens, session, deadline).await?;
+        let draft = self.memory.reserve(lens, need).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         if let Some(ticket) = ticket {
@@ -291,6 +326,7 @@ impl Engine {
         let lens: Vec<u32> = blocks.iter().map(|block| block.len).collect();
         let draft = match payload {
             Payload::Draft(id) | Payload::Pinned(_, id) => self.take_draft(*id, &lens)?,
+            Payload::Resident(_) => self.new_draft(&[], session, deadline).await?,
             Payload::Inline(bytes) => {
                 check_inline(&lens, bytes)?;
                 // First, so that other namespaces lose nothing to a call that its quota refuses.

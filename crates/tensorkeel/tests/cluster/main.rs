@@ -31,6 +31,7 @@ mod operator;
 mod overload;
 mod policies;
 mod recorded;
+mod replacing;
 mod retention;
 mod rollouts;
 mod runbook;

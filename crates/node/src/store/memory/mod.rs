@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::LocalBoxFuture;
+use tensorkeel_core::engine::Handle;
 use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
 use tensorkeel_memory::{Arena, Draft, Extent, Full, footprint};
 use tensorkeel_protocol::Time;
@@ -66,7 +67,7 @@ pub struct Memory {
 }
 
 type Audit = Box<dyn Fn(Option<Namespace>, u64) -> LocalBoxFuture<'static, ()>>;
-type Lister = Box<dyn Fn(&SessionId, &mut dyn FnMut(&Cached))>;
+type Lister = Box<dyn Fn(&SessionId, Option<(Handle, u32)>, &mut dyn FnMut(&Cached, bool))>;
 
 /// Who needs memory, and so what may be evicted for it.
 #[derive(Debug, Clone, Default)]
@@ -77,6 +78,8 @@ pub struct Need<'a> {
     pub while_held: Option<Weak<()>>,
     /// The session that it extends, which is not evicted for it.
     pub session: Option<&'a SessionId>,
+    /// This handle of it replaces its blocks from this position on, so those may be.
+    pub replaces: Option<(Handle, u32)>,
     /// When the caller stops waiting.
     pub deadline: Option<Instant>,
     /// When the caller began to wait for memory, if that was behind another.
@@ -153,7 +156,11 @@ impl Memory {
     }
 
     /// `lister` shows what a session refers to, none of which is evicted for that session's next blocks.
-    pub(crate) fn list_with(&self, lister: impl Fn(&SessionId, &mut dyn FnMut(&Cached)) + 'static) {
+    /// With each it says whether that is an exception, because [`Need::replaces`] covers all of it.
+    pub(crate) fn list_with(
+        &self,
+        lister: impl Fn(&SessionId, Option<(Handle, u32)>, &mut dyn FnMut(&Cached, bool)) + 'static,
+    ) {
         self.lister.get_or_init(|| Box::new(lister));
     }
 
@@ -259,12 +266,23 @@ impl Memory {
         // Half of the caller's time is left, so that the refusal still reaches it.
         let halfway = |deadline: Instant| deadline - deadline.saturating_duration_since(Instant::now()) / 2;
         let refuse_by = need.deadline.map(|deadline| self.clock.time(halfway(deadline)));
-        let mut shared = Vec::new();
+        let (mut shared, mut replaced) = (Vec::new(), Vec::new());
         if let Some((session, list)) = need.session.zip(self.lister.get()) {
-            list(session, &mut |cached| shared.extend(cached.unless_only_of(session)));
+            list(session, need.replaces, &mut |cached, is_replaced| match is_replaced {
+                true => replaced.push(cached.entry),
+                false => shared.extend(cached.unless_only_of(session)),
+            });
         }
         shared.sort_unstable();
-        Claim { bytes, is_urgent: need.is_urgent, session: need.session.cloned(), shared, refuse_by }
+        replaced.sort_unstable();
+        Claim {
+            bytes,
+            is_urgent: need.is_urgent,
+            session: need.session.cloned(),
+            shared,
+            replaced,
+            refuse_by,
+        }
     }
 
     /// Gives residency an input, and carries out what follows.
@@ -309,7 +327,14 @@ impl Memory {
 impl<'a> Need<'a> {
     /// That of an engine's call.
     pub fn of_call(session: Option<&'a SessionId>, deadline: Instant) -> Self {
-        Self { is_urgent: true, while_held: None, session, deadline: Some(deadline), since: None }
+        Self {
+            is_urgent: true,
+            while_held: None,
+            session,
+            replaces: None,
+            deadline: Some(deadline),
+            since: None,
+        }
     }
 }
 
