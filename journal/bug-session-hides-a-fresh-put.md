@@ -1,15 +1,14 @@
-# A session with the same prompt hid a put that had just returned
+# A session with the same prompt hides a put that has just returned (open)
 
-**How it showed.** A session held two blocks. Another host put those keys and six more. A search for all eight found two, for up to a second, in 20 of 20 tries.
+**How it shows.** A session holds two blocks. Another host puts those keys and six more. A search for all eight finds two, for up to a second.
 
 **Found by.** An independent tester of the core.
 
-**Cause.** Only a put's first key has a link. The search passed that key by way of the session, and the next key's hint was still on its way.
+**Cause.** Only a put's first key has a link. The search passes that key by way of the session, and the next key's hint is still on its way.
 
-**Fix.** If a search that has used a session ends at a key of which nothing is known, and its first key has a link, it counts through the chains from the start. The chunk that covers the missing key is then its lead.
+**A fix was made, and undone.** A search that had used a session and then stopped counted through the chains from its first key, to find the chunk that covers the missing one.
+That cured a plain `resolve`, but another tester showed that it did not cure a turn's. It also made hits in a host's own session wait for a paused host that had put the same keys, on every call. That is worse than a second of misses.
 
-**Test.** `a_put_is_found_at_once_although_a_session_has_its_first_keys` in `cluster/hints.rs`.
+**Test.** `known_issues/session-hides-a-fresh-put.py`.
 
-**Cost.** Only where sessions and puts share a first key: such a search lists those chains, and asks their holders for manifests.
-
-**What is left.** If the put began at a later key that only sessions lead to, it is [found as an overlapped put is](bug-overlapping-put-not-found-at-once.md), within a second.
+**Cost.** Those blocks are computed again.

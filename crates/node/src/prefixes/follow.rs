@@ -37,8 +37,6 @@ pub(super) struct Followed {
     admitted: Option<Fetching>,
     /// It only counts, and has met a chain or a session that a fetch would have used.
     pub(super) has_counted: bool,
-    /// Some of its blocks are from named sessions, so it has not seen the links of their keys.
-    pub(super) has_passed_sessions: bool,
     listed: HashSet<KeyId>,
     /// Those of them that had a copy here then. One without bytes is cleared away after a second.
     copied: HashSet<KeyId>,
@@ -147,34 +145,6 @@ impl Search<'_> {
         let known_failures = self.followed.failed.len();
         self.followed.failed.extend(failed);
         self.len > start || self.followed.failed.len() > known_failures
-    }
-
-    /// Stands in for the next key's hint, which may be on its way still, if a session has led past the start of its put.
-    ///
-    /// Returns whether there is a new lead.
-    pub(super) async fn find_passed_put(&mut self) -> bool {
-        let (prefixes, query, next) = (self.prefixes, self.query, self.len);
-        let head = self.listings.get(&0).filter(|head| head.chain.is_some());
-        let is_unknown =
-            self.listings.get(&next).is_some_and(|it| it.chain.is_none() && it.places.is_empty());
-        if head.is_none() || !is_unknown || !self.followed.has_passed_sessions {
-            return false;
-        }
-        let mut count = Box::new(prefixes.begin_search(query, false, None, self.purpose, self.deadline));
-        count.listings = self.listings.clone();
-        count.walk().await;
-        while count.len <= next && Box::pin(count.follow_chains()).await {}
-        let last = count.followed.requested.range(..=next).next_back().filter(|_| count.len > next);
-        let Some((_, &(chunk, _))) = last else { return false };
-        let places = &mut self.listings.entry(next).or_default().places;
-        for &head in &count.followed.listed {
-            let chain = SessionId::chain(&query.namespace, head);
-            prefixes.sessions.locate(&chain, |index, listed| {
-                places.extend((listed.id == chunk).then(|| Place::of(&chain, index)));
-                false
-            });
-        }
-        !places.is_empty()
     }
 
     async fn list_again_if_cleared(&mut self, head: KeyId) {

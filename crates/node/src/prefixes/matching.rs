@@ -307,7 +307,6 @@ impl Search<'_> {
             Box::pin(self.follow_on_disk(matches)).await;
         }
         self.followed.has_counted |= !self.will_fetch && self.len > from;
-        self.followed.has_passed_sessions |= self.len > from;
         self.len > from
     }
 

@@ -145,27 +145,8 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Search<'a> {
-        let mut search = self.begin_search(query, will_fetch, feed, purpose, deadline);
-        search.walk().await;
-        let is_overloaded = || self.store.memory().keeps_turns_waiting();
-        if !search.is_done()
-            && !ends_in_time(deadline, is_overloaded, Box::pin(search.look_elsewhere())).await
-        {
-            search.walk().await;
-        }
-        search
-    }
-
-    pub(super) fn begin_search<'a>(
-        &'a self,
-        query: &'a Query,
-        will_fetch: bool,
-        feed: Option<&'a Feed>,
-        purpose: Purpose,
-        deadline: Instant,
-    ) -> Search<'a> {
         let (parts, sessions, listings, followed, positions) = Default::default();
-        Search {
+        let mut search = Search {
             prefixes: self,
             query,
             deadline,
@@ -182,7 +163,15 @@ impl Prefixes {
             followed,
             claims: Vec::new(),
             positions,
+        };
+        search.walk().await;
+        let is_overloaded = || self.store.memory().keeps_turns_waiting();
+        if !search.is_done()
+            && !ends_in_time(deadline, is_overloaded, Box::pin(search.look_elsewhere())).await
+        {
+            search.walk().await;
         }
+        search
     }
 }
 
@@ -215,11 +204,7 @@ impl Search<'_> {
         self.follow_best(matches).await;
         self.walk().await;
         while !self.is_done() && !self.is_shed && !self.is_full {
-            if !self.follow_chains().await
-                && !self.is_shed
-                && !self.is_full
-                && !self.follow_sessions().await
-                && !self.find_passed_put().await
+            if !self.follow_chains().await && !self.is_shed && !self.is_full && !self.follow_sessions().await
             {
                 return;
             }

@@ -221,22 +221,6 @@ async fn a_put_that_overlaps_the_one_that_it_follows_is_found_at_once() -> Resul
     Ok(())
 }
 
-#[tokio::test]
-async fn a_put_is_found_at_once_although_a_session_has_its_first_keys() -> Result<()> {
-    let cluster = without_takeovers(3).await?;
-    for first in (0..60).step_by(10) {
-        let session = cluster.caches[1].open(&format!("prompt-{first}")).await?;
-        session.append(blocks(first..first + 2, 64)).await?;
-
-        cluster.caches[0].put(blocks(first..first + 8, 64)).await?;
-
-        let (reader, keys) = (&cluster.caches[1 + first as usize / 30], keys(first..first + 8));
-        assert_eq!(reader.prefix_len(&keys).await?, 8);
-        assert_eq!(numbers(&reader.resolve(&keys).await?), Vec::from_iter(first..first + 8));
-    }
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_has_missed_a_takeover_keeps_the_hints_of_a_young_chain() -> Result<()> {
     let cluster = without_takeovers(7).await?;
