@@ -6,10 +6,11 @@
 
 **Cause.** The rest of the call counted as a put of its own, at a key that has no link. Only the chain that had last used the resident chunk was searched for a rival, and that was the branch. Nothing was searched if either put was for a session.
 
-**Fix.** If others have won all earlier keys of a call, it looks up the link of the call's first key. If that chain has a chunk that begins at the next key, that is its rival.
+**Fix.** A put looks up the links of the pieces that it has just lost. If one of the four nearest chains has a chunk that begins at the next key, that is its rival.
+At first only the call's first key was looked up. Another tester showed that this leads astray if a third conversation has won the prompt.
 
-**Test.** `a_put_loses_all_its_keys_although_its_host_has_the_first_ones_from_a_branch`.
+**Test.** `a_put_loses_all_its_keys_although_its_host_has_the_first_ones_from_a_branch` and `…_although_a_third_conversation_has_won_its_prompt`.
 
-**Cost.** One lookup and one read of the directory, for a put that loses its first keys and has more.
+**Cost.** A put that loses keys and has more makes a lookup for each piece that it has lost, and up to four reads of the directory.
 
 **What is left.** If those get no answer in two seconds, or in a quarter of the call's time, the rest [counts as a put that begins there](../docs/semantics.md#which-version-is-kept), as before.

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Prefixes;
 use super::message::Question;
 use super::recent::Found;
+use super::search::MAX_LOOKUP_KEYS;
 use crate::engines::Engine;
 use crate::session_lock::SessionLock;
 use crate::sessions::Lineage;
@@ -29,13 +30,15 @@ use crate::store::Need;
 const MAX_FENCES: u32 = 3;
 /// How long a put asks for the rest of one that has won its first keys. It is long enough for a shard to change hands.
 const WINNER_TIMEOUT: Duration = Duration::from_secs(2);
+/// It reads so many chains for that, the nearest first. More than one matters only where puts overlap.
+const MAX_WINNERS: usize = 4;
 
 /// Consecutive blocks of one call. Those that are stored together have no key that is repeated, or that is in memory here.
 struct Piece<'a> {
     namespace: &'a Namespace,
     after: Option<&'a Key>,
-    /// The first key of its call, if others have won all that come before this piece.
-    lost_from: Option<&'a Key>,
+    /// The first keys of the pieces that others have won, since the call began or last stored one.
+    lost: &'a [KeyId],
     blocks: &'a [BlockInfo],
     attachment: Option<&'a Attachment>,
     deadline: Instant,
@@ -51,6 +54,7 @@ impl Prefixes {
         let chunks = engine.take_payload(&namespace, new, None, deadline).await?;
         let repeats = earlier_places(&blocks);
         let (mut versions, mut has_stored) = (Vec::with_capacity(blocks.len()), false);
+        let mut lost = Vec::new();
         while let start = versions.len()
             && start < blocks.len()
         {
@@ -58,7 +62,7 @@ impl Prefixes {
             let rest = Piece {
                 namespace: &namespace,
                 after,
-                lost_from: (start > 0 && !has_stored).then(|| &blocks[0].key),
+                lost: &lost,
                 blocks: &blocks[start..],
                 attachment: attachment.as_ref(),
                 deadline,
@@ -85,6 +89,11 @@ impl Prefixes {
             let outcome: Result<_> = outcome.await;
             match outcome {
                 Ok((winners, is_stored)) => {
+                    if is_stored {
+                        lost.clear();
+                    } else if !winners.is_empty() {
+                        lost.push(KeyId::of(&namespace, blocks[start].key.as_bytes()));
+                    }
                     versions.extend(winners);
                     has_stored |= is_stored;
                 }
@@ -150,8 +159,9 @@ impl Prefixes {
         let (sessions, first_key) = (&self.sessions, new[0].whole().first_key);
         let key = first_key.within(namespace);
         let mut lineage = self.lineage(piece, key, &new[0]);
-        if let Some(lost) = piece.lost_from.filter(|_| !matches!(lineage.predecessor, Predecessor::Rival(_)))
-            && let Some(head) = Box::pin(self.winner_that_goes_on(piece, lost, first_key)).await
+        if !piece.lost.is_empty()
+            && !matches!(lineage.predecessor, Predecessor::Rival(_))
+            && let Some(head) = Box::pin(self.winner_that_goes_on(piece, first_key)).await
         {
             lineage = Lineage { predecessor: Predecessor::Rival(head), ..no_lineage() };
         }
@@ -271,16 +281,25 @@ impl Prefixes {
         lineage.unwrap_or_else(no_lineage)
     }
 
-    /// The chain of the put that began at `lost`, if one of its chunks begins at `next`.
+    /// The chain of a put that has won what comes before `piece`, if one of its chunks begins at `next`.
     ///
     /// That chunk has no link, and this host may have the ones before it only from a branch or a session.
-    async fn winner_that_goes_on(&self, piece: &Piece<'_>, lost: &Key, next: KeyHash) -> Option<KeyId> {
-        let (now, key) = (Instant::now(), KeyId::of(piece.namespace, lost.as_bytes()));
+    async fn winner_that_goes_on(&self, piece: &Piece<'_>, next: KeyHash) -> Option<KeyId> {
+        let (now, lost) = (Instant::now(), &piece.lost[piece.lost.len().saturating_sub(MAX_LOOKUP_KEYS)..]);
         let until = now + WINNER_TIMEOUT.min(piece.deadline.saturating_duration_since(now) / 4);
-        let head = timeout_at(until, self.look_up(piece.namespace, &[key])).await.ok()?.pop()?.chain?;
-        let record = self.sessions.peek_record(&SessionId::chain(piece.namespace, head), until).await.ok()?;
-        let own = first_own(piece.namespace, head, record.chunks.iter());
-        record.chunks.iter().skip(own).any(|chunk| chunk.first_key == next).then_some(head)
+        let listings = timeout_at(until, self.look_up(piece.namespace, lost)).await.ok()?;
+        let mut seen = HashSet::default();
+        let heads = listings.iter().rev().filter_map(|it| it.chain).filter(|head| seen.insert(*head));
+        for head in heads.take(MAX_WINNERS) {
+            let chain = SessionId::chain(piece.namespace, head);
+            if let Ok(record) = self.sessions.peek_record(&chain, until).await {
+                let own = first_own(piece.namespace, head, record.chunks.iter());
+                if record.chunks.iter().skip(own).any(|chunk| chunk.first_key == next) {
+                    return Some(head);
+                }
+            }
+        }
+        None
     }
 
     /// The versions that `chain` can give for the first of `blocks`.

@@ -48,6 +48,18 @@ async fn a_put_loses_all_its_keys_although_its_host_has_the_first_ones_from_a_br
 }
 
 #[tokio::test]
+async fn a_put_loses_all_its_keys_although_a_third_conversation_has_won_its_prompt() -> Result<()> {
+    let cluster = Fixture::without_spares(options(3)).await?;
+    cluster.caches[2].put([signed(0..4, 2), signed(200..236, 2)].concat()).await?;
+    let first = cluster.caches[0].put(signed(0..84, 0)).await?;
+    let _view = cluster.caches[1].resolve(&keys(0..8)).await?;
+    cluster.caches[1].put_after(keys(7..8).pop(), signed(100..101, 1)).await?;
+
+    assert_eq!(cluster.caches[1].put(signed(0..84, 1)).await?, first);
+    Ok(())
+}
+
+#[tokio::test]
 async fn dropped_blocks_are_not_served_while_they_wait_for_the_drives() -> Result<()> {
     let shape = ClusterOptions { disk_bytes: 64 << 20, disk_bytes_per_s: Some(2_000_000), ..options(3) };
     let cluster = Fixture::without_spares(shape).await?;
