@@ -5,7 +5,7 @@
 - A session had 10 MiB. A turn kept its first block and replaced the other nine. Every try got `Full`, although the result would have been 10 MiB.
 - An append of 10 MiB was `Unconfirmed`, and landed. Every repeat got `Full`.
 
-**Found by.** A review of the paths of an append, with a script for each.
+**Found by.** An independent tester of the core.
 
 **Cause.** An append needs memory for all of its blocks before its commit, and nothing of its own session is evicted for that.
 This also spared the blocks that the call was about to cut off, and the first copy of the very blocks that it brought.

@@ -241,7 +241,16 @@ impl Sessions {
         let attempt = async || {
             let local = self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), len_in(copy)));
             let (listed, wanted) = local.unwrap_or((0, handle.len));
-            let gathered = self.holdings.gather(session, listed.min(limit), purpose);
+            let is_later = |copy: &SessionCopy<_>| copy.handle().incarnation > handle.incarnation;
+            let gathered = if listed == 0 && self.holdings.with_copy(session, is_later) == Some(true) {
+                // It is no use of the next session of its name.
+                let mut nothing =
+                    self.holdings.fetch(session, 0, |_, _| false, purpose, holdings::Tiers::All);
+                nothing.in_use.incarnation = Some(handle.incarnation);
+                nothing
+            } else {
+                self.holdings.gather(session, listed.min(limit), purpose)
+            };
             let prefix = gathered.wait_showing(session, at_least, deadline, &mut arrived).await?;
             Ok::<_, Error>((prefix, wanted.min(limit)))
         };

@@ -75,6 +75,26 @@ async fn a_view_of_a_freed_session_is_no_use_of_the_next_of_its_name_on_its_form
     the_next_session_ends_beside_an_old_view(1).await
 }
 
+#[tokio::test]
+async fn resolving_the_handle_of_a_freed_session_is_no_use_of_the_next_of_its_name() -> Result<()> {
+    let cluster = small(2).await?;
+    let cache = &cluster.caches[0];
+    let old = cache.open("agent").await?;
+    old.append(blocks(0..2, 64)).await?;
+    cache.free("agent").await?;
+    cache.open("agent").await?.append(blocks(2..4, 64)).await?;
+    let _empty = old.resolve().await?;
+
+    cache.retain("agent", Retention::WhileUsed(Duration::from_secs(3))).await?;
+
+    eventually("it is freed", async || {
+        drop(old.resolve().await?);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        Ok(matches!(cache.home("agent").await, Err(Error::Miss(_))))
+    })
+    .await
+}
+
 async fn the_next_session_ends_beside_an_old_view(last_home: usize) -> Result<()> {
     let cluster = small(2).await?;
     let (cache, last) = (&cluster.caches[0], &cluster.caches[last_home]);
