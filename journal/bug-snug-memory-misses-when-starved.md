@@ -15,3 +15,4 @@ This is open.
 **Cost.** None.
 
 **Also without starvation, once.** In an independent check, sessions took four fifths of the remaining hosts' memory, and put blocks came on top. A drain then cost 43 misses. The longest append took 1.08 s as they began, which fits the wait of 1 s for room on another node. That cause is inferred, and it is not known whether any host had room.
+It has [since been repeated](bug-nearly-full-restart-misses.md).
