@@ -6,7 +6,7 @@
 
 **Cause.** Only well-formed endpoints of etcd were looked at for one.
 
-**Fix.** An endpoint of S3 with an `@` is refused, an error in the settings that has one gives only the line's number, and the help hides that variable's value.
+**Fix.** An endpoint of S3 or a source with an `@` before its host is refused, an error in the settings that has one gives only the line's number, and the help hides that variable's value.
 
 **Test.** `a_password_in_an_endpoint_is_repeated_by_no_error_and_no_help`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The engine's `reload_weights`, `start_weight_update`, `update_weights` and `set_weight_version` are wrapped, and leave the shared cache first. Only `reload_weights` has been run: the transfers need a GPU.
 
+Another tester then showed that LMCache stores the old weights' pages under the new salt until vLLM is reset, which gave that engine wrong tokens afterwards. So each later reset changes the salt again.
+
 **Test.** `engines/tests/test_vllm_updates.py`.
 
 **Cost.** Such an engine shares nothing until it restarts.

@@ -98,6 +98,25 @@ def test_a_request_that_is_not_announced_does_not_silence_the_text_that_it_begin
     assert all(record.tokens for record in found.values())
 
 
+def test_a_key_that_was_given_up_on_is_looked_up_again_once_the_next_is_found():
+    request, found = request_of(2), {}
+    with cluster_of(2) as cluster:
+        here, there = (Tokens(Layer(cluster.socket(host)), "model", 2) for host in range(2))
+        here.want(request.block_hashes[:1])
+        here._lookups.clear()  # As after its last try.
+
+        def is_found():
+            there.begin(request)
+            there.end(request)
+            there.find()
+            if request.block_hashes[1] not in found:
+                here.want(request.block_hashes[1:])
+            found.update(here.find())
+            return len(found) == 2
+
+        until(is_found)
+
+
 def test_keys_that_can_wait_are_looked_up_after_the_others():
     request, asked = request_of(10), []
     layer = SimpleNamespace(attempt=lambda _, fetch: fetch(SimpleNamespace(resolve=resolve)))

@@ -34,3 +34,21 @@ def test_an_engine_whose_weights_are_reloaded_shares_nothing_after_a_plain_reset
 
         assert (new.cached_tokens, new.tokens != old.tokens) == (0, True)
         assert other.generate(after).cached_tokens == 0
+
+
+def test_what_lmcache_stores_between_a_reload_and_the_reset_is_not_loaded_afterwards():
+    with (
+        cluster_of(1) as cluster,
+        running(Lmcache(adapter(cluster.socket(0)))) as (server,),
+        running(Vllm(TINY, flags=server.vllm_flags)) as (engine,),
+    ):
+        tokens = prompt("between")
+        engine.generate(tokens[:230])  # vLLM keeps these pages of the old weights until the reset.
+        reload = {"method": "reload_weights", "kwargs": {"weights_path": str(TINY_RETRAINED)}}
+        engine.open("/collective_rpc", reload).close()
+        engine.generate(tokens)
+        until(lambda: stored_bytes(server) >= 512 * 4096)
+
+        engine.forget()
+
+        assert engine.generate(tokens).cached_tokens == 0

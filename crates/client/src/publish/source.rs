@@ -162,6 +162,9 @@ fn list_path(root: &Path) -> Result<Vec<Entry>> {
 }
 
 async fn list_url(url: &str) -> Result<Vec<Entry>> {
+    if url.split('/').nth(2).is_some_and(|host| host.contains('@')) {
+        return Err(Error::Invalid("a source must not hold a user or a password".into()));
+    }
     let invalid = || Error::Invalid(format!("{url} is not of the form s3://bucket/prefix"));
     let place = url.strip_prefix("s3://").ok_or_else(invalid)?;
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));

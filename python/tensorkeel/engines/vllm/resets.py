@@ -29,6 +29,8 @@ def install() -> None:
     def reset_prefix_cache(
         core: Any, reset_running_requests: bool = False, reset_connector: bool = False
     ) -> Any:
+        if getattr(core, "tensorkeel_was_updated", False):
+            _before_update(core)  # LMCache has stored the old weights' pages that vLLM has kept until now.
         scheduler = core.scheduler
         connectors = _ours(scheduler.connector)
         # Otherwise it is refused with or without us, and waiting would only hold up those requests.
@@ -66,6 +68,7 @@ def install() -> None:
 
 
 def _before_update(core: Any) -> None:
+    core.tensorkeel_was_updated = True
     for connector in _ours(core.scheduler.connector, "leave_shared_cache"):
         connector.leave_shared_cache()
 

@@ -161,6 +161,9 @@ class Tokens:
         def fetch(cache: tk.Cache) -> None:
             with cache.resolve(keys, timeout=_TIMEOUT_S) as blocks, suppress(msgspec.DecodeError):
                 for block in blocks:
-                    self._remember(block.key, msgspec.msgpack.decode(block.data, type=Record))
+                    self._remember(block.key, record := msgspec.msgpack.decode(block.data, type=Record))
+                    if record.parent in self._wanted:
+                        # It may have come with a request that records nothing, and be looked for no more.
+                        heapq.heappush(self._lookups, (0.0, 0, len(_RETRY_PAUSES_S), record.parent))
 
         self._layer.attempt(self._namespace, fetch)

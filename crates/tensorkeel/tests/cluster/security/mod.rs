@@ -106,6 +106,8 @@ async fn a_password_in_an_endpoint_is_repeated_by_no_error_and_no_help() -> Resu
         (&["node", "--help"], "TENSORKEEL_ETCD_ENDPOINTS", "--etcd-endpoints"),
         (&["forget", "--help"], "TENSORKEEL_ETCD_ENDPOINTS", "--etcd-endpoints"),
         (&["publish", "model", "1", "s3://bucket/model"], "AWS_ENDPOINT_URL", "endpoint"),
+        (&["publish", "model", "1", "s3://root:hunter2@bucket/model"], "UNUSED", "password"),
+        (&["publish", "model", "1", endpoint], "UNUSED", "password"),
     ] {
         let mut command = tensorkeel(args);
         command.envs([(variable, endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")]);
