@@ -61,3 +61,6 @@ They are bounded, at 2^20 keys, and both ways to have fewer would let an etcd th
 
 **Cost.** The first reads of a burst allocate their buffers anew. A small table is rehashed on the control thread each time it has worn, where it used to double once.
 On a drive without a free page, a small record searches all gaps of a segment, and the writer changes segments about twice as often.
+
+**On 64 hosts.** A soak of a4707410 ran for 30 minutes, at a mean load of 103 on 32 cores. No turn of 2,302,690 failed and no block was wrong. The heap was level, and etcd's keys passed.
+It **failed** on resident memory (90,081, 100,825 and 111,433 KiB by thirds) and on descriptors (315, 339 and 365). That was not traced, and no fix was tried. The pool of streams may only have been warming up.

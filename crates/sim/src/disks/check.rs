@@ -124,7 +124,15 @@ impl Sim {
     }
 
     pub(crate) fn require_empty_drives(&mut self) -> Result<(), Violation> {
-        self.settle_disks()?;
+        // A restart that is still due may come at the very end, and that holder needs as long as the others.
+        let running = |sim: &Self| BTreeSet::from_iter(sim.hosts().map(|host| host.id));
+        loop {
+            let before = running(self);
+            self.settle_disks()?;
+            if running(self).is_subset(&before) {
+                break;
+            }
+        }
         let mut drives = self.nodes.iter().filter(|node| node.process.is_some()).map(|node| &node.drive);
         let left = drives.find(|drive| drive.records.len() + drive.notes.len() > 0);
         Promise::NoLeak.require(left.is_none(), || format!("{left:?} is not empty"))
