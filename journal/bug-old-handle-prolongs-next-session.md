@@ -6,7 +6,7 @@
 
 **Cause.** The resolve touched whichever copy had the name, and its empty view counted for that one.
 
-**Fix.** A handle of an earlier incarnation touches nothing, and its view counts for its own.
+**Fix.** A handle of an earlier incarnation touches nothing, and its view counts for its own. Another tester showed the same of its repeated append, which now touches nothing either.
 
 **Test.** `resolving_the_handle_of_a_freed_session_is_no_use_of_the_next_of_its_name`.
 

@@ -64,7 +64,12 @@ impl Sessions {
             (Verdict::Conflict, Err(unknown)) => unknown,
             _ => refusal(verdict, &session, at),
         })?;
-        self.holdings.touch(&session, |_, _| true);
+        // A freed session's handle may have repeated blocks that the next of its name has too.
+        if self.holdings.with_copy(&session, |copy| copy.handle().incarnation > handle.incarnation)
+            != Some(true)
+        {
+            self.holdings.touch(&session, |_, _| true);
+        }
         if let Some(kept) = kept {
             drop(chunks);
             Box::pin(self.holdings.store.disks().secure_copy(kept, None, deadline)).await;

@@ -82,13 +82,14 @@ async fn resolving_the_handle_of_a_freed_session_is_no_use_of_the_next_of_its_na
     let old = cache.open("agent").await?;
     old.append(blocks(0..2, 64)).await?;
     cache.free("agent").await?;
-    cache.open("agent").await?.append(blocks(2..4, 64)).await?;
+    cache.open("agent").await?.append(blocks(0..2, 64)).await?;
     let _empty = old.resolve().await?;
 
     cache.retain("agent", Retention::WhileUsed(Duration::from_secs(3))).await?;
 
     eventually("it is freed", async || {
         drop(old.resolve().await?);
+        drop(old.append_at(0, blocks(0..2, 64)).await);
         tokio::time::sleep(Duration::from_millis(200)).await;
         Ok(matches!(cache.home("agent").await, Err(Error::Miss(_))))
     })
