@@ -1,37 +1,25 @@
-# A session's own blocks kept out the append that replaces or repeats them
+# A session's own blocks keep out the append that repeats or replaces them
 
-**How it showed.** With room for 16 MiB, by a quota or by memory, and with no view held:
+**How it showed.** With room for 16 MiB, by a quota or by memory:
 
-- A session had 10 MiB. A turn kept its first block and replaced the other nine. Every try got `Full`, although the result would have been 10 MiB.
-- An append of 10 MiB was `Unconfirmed`, and landed. Every repeat got `Full`.
+- An append of 10 MiB was `Unconfirmed`, and landed. Every repeat got `Full`. This is fixed.
+- A pinned session was over a lowered quota. Even a truncate got `Full`. This is fixed.
+- A session had 10 MiB. A turn kept its first block and replaced the other nine. Every try gets `Full`, although the result would be 10 MiB. **This is open.** Truncating first works.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent tester of the core, and the second case by a tester of the fix.
 
-**Cause.** An append needs memory for all of its blocks before its commit, and nothing of its own session is evicted for that.
-This also spared the blocks that the call was about to cut off, and the first copy of the very blocks that it brought.
+**Cause.** An append needs memory for all of its blocks before its commit, and nothing of its own session is evicted for that. A quota that was exceeded refused even a call of no bytes.
 
-**Fix.** The first attempt is as before. If it gets `Full`, and the handle may have blocks at that position, `Session::send` makes up to two more:
+**Fix.** If an append gets `Full`, and its handle may have blocks at that position, it is sent again with only the blocks' versions (`Payload::Resident`).
+If the node has those very chunks in memory, it hashes them and goes on as with any append. So the directory still gives the answer, and nothing is evicted. A quota allows a call of no bytes.
 
-1. It sends only the blocks' versions (`Payload::Resident`). If the node has those very chunks in memory, it hashes them and goes on with them as with any append.
-   So the directory still gives the answer, and nothing is evicted. This also serves a pinned session.
-2. If the append truncates, it reserves again and names its handle and position (`Request::ReserveReplacing`).
-   If that handle is current on the node, the chunks that lie wholly beyond the position may be evicted like any others.
+**A fix for replaces was made, and undone.** The chunks that a replace would cut off could be evicted for it. A tester then lost blocks in three ways:
+a fork that listed those chunks lost them, a replace that was still `Full` had evicted its tail, and one that raced an `open` evicted what the new home listed, even if that had pinned it. A refusal is better than that.
+A diverged turn's view also pins blocks that it does not show, so the fix did not help a caller that holds it. Truncating first was rejected: a replace would be two commits.
 
-What views, a session's pin or an open commit hold is never evicted, and nothing is if that would not be enough.
+**Tests.** `crates/tensorkeel/tests/cluster/replacing.rs`. `known_issues/rewind-is-full.py` shows the replace.
 
-Truncating first was rejected: a replace would be two commits, and a failure of the second could not say that nothing was written.
-Evicting for an append that does not truncate was rejected too, since it may turn out to be a `Conflict`.
+**Cost.** The engine's protocol has one more variant. An append over listed blocks that is `Full` all the same hashes its blocks once more.
 
-**Tests.** `crates/tensorkeel/tests/cluster/replacing.rs`.
-
-**Cost.**
-
-- The engine's protocol has two more variants.
-- An append over listed blocks that is `Full` all the same hashes its blocks once, and may wait for memory twice.
-- If a replace has evicted what it replaces and then fails, those blocks stay listed and may be missed.
-- They are evicted in the usual order, so idle sessions may go before them.
-
-**Still open.** The repeat of an append that does not truncate is `Full` if some of its chunks have been evicted, and the others leave no room for all of its blocks.
-So is an append that overlaps listed blocks in other chunks than they were stored in. With `truncate=True` both get the room of those blocks.
+**Also open.** A repeat is `Full` if some of its chunks have been evicted or quarantined, and the others leave no room for all of its blocks: `known_issues/partly-evicted-repeat-is-full.py`.
 A fix would reserve only for the absent chunks, which takes a payload that mixes both kinds. That was not tried.
-`known_issues/partly-evicted-repeat-is-full.py` shows it.

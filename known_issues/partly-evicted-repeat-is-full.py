@@ -3,7 +3,7 @@
 docs/semantics.md: "repeating an append whose blocks stand at that position succeeds and changes nothing".
 
 Under a quota of 16 MiB a session gets 10 MiB in one append. Another evicts the last 2 MiB, and is freed.
-The append is then repeated. With `--control` it is repeated with `truncate=True`.
+The append is then repeated. With `--control` the session is truncated first.
 """
 
 import sys
@@ -23,8 +23,10 @@ def main():
         cache.free("other")
         if readable(cluster, 0, "agent") != 8:
             raise NoScene("the session has not lost just its last chunk")
+        if "--control" in sys.argv:
+            session.truncate(0)
         try:
-            session.append(keys, blocks, at=0, truncate="--control" in sys.argv)
+            session.append(keys, blocks, at=0)
         except tk.Full as error:
             print(error)
             return 1

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use tensorkeel_core::engine::{
-    DraftId, Handle, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
+    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
 
@@ -38,18 +38,8 @@ pub(crate) struct Unsent {
     are_in_place: bool,
     /// That of the handle which they change, if any.
     length: Option<Arc<Length>>,
-    room: Room,
-}
-
-/// Where blocks find their memory.
-#[derive(Clone, Copy)]
-pub(crate) enum Room {
-    /// Beside all that their session has.
-    Beside,
-    /// They need none, because an earlier call has stored them.
-    Resident,
-    /// If need be, in place of what this handle has from this position on.
-    Replacing(Handle, u32),
+    /// They need no memory, because an earlier call has stored them.
+    are_resident: bool,
 }
 
 impl Unsent {
@@ -67,7 +57,7 @@ impl Unsent {
             copies: 0,
             are_in_place: false,
             length: None,
-            room: Room::Beside,
+            are_resident: false,
         })
     }
 
@@ -86,9 +76,9 @@ impl Unsent {
         Self { length: Some(length), ..self }
     }
 
-    /// The same blocks, for another attempt.
-    pub(crate) fn in_room(&self, room: Room) -> Self {
-        Self { room, ..self.clone() }
+    /// The same blocks, of which only the versions are sent.
+    pub(crate) fn repeated(&self) -> Self {
+        Self { are_resident: true, ..self.clone() }
     }
 
     /// Hands the blocks over in the request that `wrap` makes. Returns their versions and the node's answer.
@@ -107,10 +97,10 @@ impl Unsent {
         if are_in_place && originals.iter().any(|view| !Arc::ptr_eq(view.pin().0, &connection)) {
             return Err(Error::Miss("the node has restarted since blocks were found by their keys".into()));
         }
-        let (mut new, draft) = if matches!(self.room, Room::Resident) {
+        let (mut new, draft) = if self.are_resident {
             let hashing = tokio::task::spawn_blocking(move || self.resident());
             (deadline.bound("checking blocks", outcome_of(hashing)).await?, None)
-        } else if self.bytes <= MAX_INLINE_BYTES && !are_in_place && matches!(self.room, Room::Beside) {
+        } else if self.bytes <= MAX_INLINE_BYTES && !are_in_place {
             (self.inline(), None)
         } else {
             let draft = Draft::reserve(connection.clone(), self, session, deadline).await?;
@@ -187,12 +177,7 @@ impl Draft {
     ) -> Result<Arc<Self>> {
         let lens = source.blocks.iter().map(|(_, data)| data.len() as u32).collect();
         let _unlisted = Unlisted::new(&connection.wire.pins);
-        let request = match (session, source.room) {
-            (Some(session), Room::Replacing(handle, at)) => {
-                Request::ReserveReplacing(lens, session, handle, at)
-            }
-            (session, _) => Request::Reserve(lens, session, Some(source.namespace.clone())),
-        };
+        let request = Request::Reserve(lens, session, Some(source.namespace.clone()));
         let response = connection.call(request, Effect::Reads, deadline).await?;
         let (id, offsets) = answered!(response, Response::Reserved { draft, offsets } => (draft, offsets))?;
         assert_eq!(offsets.len(), source.blocks.len(), "the node reserves an offset for each block");

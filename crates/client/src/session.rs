@@ -13,7 +13,7 @@ use crate::connection::{Connection, Effect, answered};
 use crate::deadline::Deadline;
 use crate::keys::check_count;
 use crate::length::Length;
-use crate::payload::{Room, Unsent};
+use crate::payload::Unsent;
 use crate::{Blocks, Cache, Client, Stream, Turn};
 
 /// A handle on a session whose home is this host.
@@ -252,21 +252,16 @@ impl Session {
         };
         let unsent = unsent.changing(self.shared.length.clone());
         let (len, is_exact) = self.shared.length.get();
-        let overlapping = (at < len || !is_exact).then(|| unsent.clone());
+        let repeat = (at < len || !is_exact).then(|| unsent.repeated());
         let send = |unsent: Unsent| unsent.send(connection.clone(), deadline, Some(session.clone()), request);
-        let mut outcome = send(unsent).await;
-        // What stands from `at` on may be what takes the room, and then no repeat would fare better.
-        // It is either these very blocks, or of no further use if they replace it.
-        if let Some(unsent) = overlapping {
-            for room in [Room::Resident].into_iter().chain(truncate.then_some(Room::Replacing(handle, at))) {
-                let Err(full @ Error::Full(_)) = outcome else { break };
-                outcome = match Box::pin(send(unsent.in_room(room))).await {
-                    Err(Error::Full(_)) => Err(full),
-                    outcome => outcome,
-                };
-            }
-        }
-        let (versions, response) = outcome?;
+        let (versions, response) = match (send(unsent).await, repeat) {
+            // What takes the room may be these very blocks.
+            (Err(full @ Error::Full(_)), Some(repeat)) => match Box::pin(send(repeat)).await {
+                Err(Error::Full(_)) => Err(full),
+                outcome => outcome,
+            },
+            (outcome, _) => outcome,
+        }?;
         let after = answered!(response, Response::Session(handle) => handle)?;
         self.shared.length.confirm(after.len);
         Ok(Committed { shared: self.shared.clone(), after, versions, _changing: changing })

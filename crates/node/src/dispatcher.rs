@@ -89,11 +89,7 @@ impl Dispatcher {
             Request::Weights(request) => {
                 self.weights.serve(engine, request, deadline).await.map(Response::Weights)
             }
-            Request::Reserve(..)
-            | Request::ReserveReplacing(..)
-            | Request::Discard(_)
-            | Request::Release(_)
-            | Request::Verify(..) => {
+            Request::Reserve(..) | Request::Discard(_) | Request::Release(_) | Request::Verify(..) => {
                 unreachable!("`engines` answers these itself")
             }
         }

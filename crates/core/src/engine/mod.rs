@@ -134,9 +134,6 @@ pub enum Request {
     Verify(PinId, u64),
     /// The keys of up to [`MAX_DISK_KEYS_CHUNKS`] chunks that a watch has on disk. Answered by [`Response::DiskKeys`].
     DiskKeys(Namespace, Vec<ChunkId>),
-    /// As `Reserve`, for blocks that replace those of a session from this position on.
-    /// If the handle is current, what they replace may be evicted for them.
-    ReserveReplacing(Vec<u32>, SessionId, Handle, u32),
 }
 
 impl Request {
@@ -146,7 +143,6 @@ impl Request {
         !matches!(
             self,
             Self::Reserve(..)
-                | Self::ReserveReplacing(..)
                 | Self::Discard(_)
                 | Self::Release(_)
                 | Self::Verify(..)

@@ -145,11 +145,7 @@ impl<S: Service> Connection<S> {
         self.engine.authorise(&request)?;
         match (request, unexpired(deadline_us)?) {
             (Request::Reserve(lens, session, namespace), deadline) => {
-                self.engine.reserve(&lens, session.as_ref(), namespace.as_ref(), None, deadline).await
-            }
-            (Request::ReserveReplacing(lens, session, handle, at), deadline) => {
-                let (namespace, replaces) = (Some(&session.namespace), Some((handle, at)));
-                self.engine.reserve(&lens, Some(&session), namespace, replaces, deadline).await
+                self.engine.reserve(&lens, session.as_ref(), namespace.as_ref(), deadline).await
             }
             (Request::Verify(pin, manifest), _) => self.engine.verify(pin, manifest).await,
             (request, deadline) => {

@@ -8,8 +8,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use futures::FutureExt;
 use tensorkeel_core::engine::{
-    DraftId, Handle, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
-    View,
+    DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span, View,
 };
 use tensorkeel_core::{BlockInfo, ChunkId, Error, Namespace, Result, SessionId, Version, split_into_chunks};
 use tensorkeel_memory::{Chunk, Draft};
@@ -262,7 +261,6 @@ impl Engine {
         lens: &[u32],
         session: Option<&SessionId>,
         namespace: Option<&Namespace>,
-        replaces: Option<(Handle, u32)>,
         deadline: Instant,
     ) -> Result<Response> {
         check_lens(lens)?;
@@ -276,11 +274,10 @@ impl Engine {
             None => Box::pin(self.memory.admit_put(bytes, deadline)).await?,
             Some(_) => None,
         };
-        let need = Need { replaces, ..Need::of_call(session, deadline) };
         if let Some(namespace) = namespace {
-            self.memory.allow(namespace, bytes, &need).await?;
+            self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         }
-        let draft = self.memory.reserve(lens, need).await?;
+        let draft = self.new_draft(lens, session, deadline).await?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         if let Some(ticket) = ticket {

@@ -60,7 +60,7 @@ pub struct Engines {
 
 /// The rest of the node, as engines see it.
 pub trait Service: 'static {
-    /// Answers any request but `Reserve`, `ReserveReplacing`, `Discard`, `Release` and `Verify`.
+    /// Answers any request but `Reserve`, `Discard`, `Release` and `Verify`.
     ///
     /// Each call that has to wait is a task of its own. An engine's calls start in the order in which it sent them, and
     /// are never cancelled, so the service must itself give up at `deadline`.

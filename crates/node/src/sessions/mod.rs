@@ -100,14 +100,9 @@ impl Sessions {
     ) -> Rc<Self> {
         let holdings = Rc::new(Holdings::new(Copies::new(me), clock, store));
         let listed = holdings.clone();
-        holdings.store.memory().list_with(move |session, replaces, show| {
-            listed.with_copy(session, |copy| {
-                let replaces = replaces.filter(|(handle, _)| copy.is_current(handle));
-                let kept = replaces.map_or(usize::MAX, |(_, at)| copy.prefix(at).count());
-                for (index, held) in copy.chunks().iter().enumerate() {
-                    held.bytes.iter().for_each(|cached| show(cached, index >= kept));
-                }
-            });
+        holdings.store.memory().list_with(move |session, show| {
+            listed
+                .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
         let (doubts, owed_links, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());

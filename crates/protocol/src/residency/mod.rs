@@ -116,8 +116,6 @@ pub struct Claim {
     pub session: Option<SessionId>,
     /// Nor are these, in order. That session lists them, but another may use them last.
     pub shared: Vec<EntryId>,
-    /// The session's entries that its next blocks replace, in order. They are not spared, unless they are also `shared`.
-    pub replaced: Vec<EntryId>,
     /// A refusal must not come later.
     pub refuse_by: Option<Time>,
 }
@@ -741,6 +739,6 @@ impl Claim {
     /// Whether its session needs the entry.
     fn spares<P: Payload, T>(&self, id: EntryId, entry: &Entry<P, T>) -> bool {
         let is_own = || self.session.is_some() && entry.session().map(|own| &**own) == self.session.as_ref();
-        is_own() && self.replaced.binary_search(&id).is_err() || self.shared.binary_search(&id).is_ok()
+        is_own() || self.shared.binary_search(&id).is_ok()
     }
 }

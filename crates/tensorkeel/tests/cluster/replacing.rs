@@ -19,38 +19,22 @@ async fn tight(by_quota: bool) -> Result<(Fixture, Session)> {
     Ok((cluster, session))
 }
 
-/// The scrubber may pin a chunk for a moment.
-async fn until_there_is_room<T>(append: impl AsyncFn() -> Result<T, Error>) -> Result<()> {
-    eventually("there is room", async || match append().await {
-        Err(Error::Full(_)) => Ok(false),
-        outcome => Ok(outcome.map(|_| true)?),
+#[tokio::test]
+async fn a_session_that_is_over_its_quota_can_be_truncated() -> Result<()> {
+    let (cluster, session) = tight(true).await?;
+    session.append(blocks(0..12, MIB)).await?;
+    cluster.caches[0].retain("agent", Retention::Pinned).await?;
+    cluster.command(0, &["namespaces", "quota", NAMESPACE, "6MiB"]).await?;
+    let mut number = 20;
+    eventually("the quota is in force", async || {
+        number += 1;
+        Ok(matches!(session.append(blocks(number..number + 1, 64)).await, Err(Error::Full(_))))
     })
-    .await
-}
+    .await?;
 
-#[tokio::test]
-async fn a_turn_gets_the_room_of_the_blocks_that_it_replaces() -> Result<()> {
-    for by_quota in [true, false] {
-        let (cluster, session) = tight(by_quota).await?;
-        session.append(blocks(0..10, MIB)).await?;
+    session.truncate(4).await?;
 
-        let turn = cluster.caches[0].turn("agent").await?;
-        until_there_is_room(async || turn.append(1, blocks(21..30, MIB)).await).await?;
-
-        let listed = numbers(&cluster.caches[0].read("agent").await?);
-        assert_eq!(listed, Vec::from_iter((0..1).chain(21..30)));
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_small_replace_succeeds_in_a_session_that_fills_its_quota() -> Result<()> {
-    let (_cluster, session) = tight(true).await?;
-    session.append(blocks(0..16, MIB)).await?;
-
-    until_there_is_room(async || session.replace_from(12, blocks(20..21, 64)).await).await?;
-
-    assert_eq!(numbers(&session.resolve().await?), Vec::from_iter((0..12).chain(20..21)));
+    assert_eq!(numbers(&session.resolve().await?), Vec::from_iter(0..4));
     Ok(())
 }
 

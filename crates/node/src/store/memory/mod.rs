@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::LocalBoxFuture;
-use tensorkeel_core::engine::Handle;
 use tensorkeel_core::{ChunkId, Error, Namespace, NodeId, Result, SessionId};
 use tensorkeel_memory::{Arena, Draft, Extent, Full, footprint};
 use tensorkeel_protocol::Time;
@@ -67,7 +66,7 @@ pub struct Memory {
 }
 
 type Audit = Box<dyn Fn(Option<Namespace>, u64) -> LocalBoxFuture<'static, ()>>;
-type Lister = Box<dyn Fn(&SessionId, Option<(Handle, u32)>, &mut dyn FnMut(&Cached, bool))>;
+type Lister = Box<dyn Fn(&SessionId, &mut dyn FnMut(&Cached))>;
 
 /// Who needs memory, and so what may be evicted for it.
 #[derive(Debug, Clone, Default)]
@@ -78,8 +77,6 @@ pub struct Need<'a> {
     pub while_held: Option<Weak<()>>,
     /// The session that it extends, which is not evicted for it.
     pub session: Option<&'a SessionId>,
-    /// This handle of it replaces its blocks from this position on, so those may be.
-    pub replaces: Option<(Handle, u32)>,
     /// When the caller stops waiting.
     pub deadline: Option<Instant>,
     /// When the caller began to wait for memory, if that was behind another.
@@ -156,11 +153,7 @@ impl Memory {
     }
 
     /// `lister` shows what a session refers to, none of which is evicted for that session's next blocks.
-    /// With each it says whether that is an exception, because [`Need::replaces`] covers all of it.
-    pub(crate) fn list_with(
-        &self,
-        lister: impl Fn(&SessionId, Option<(Handle, u32)>, &mut dyn FnMut(&Cached, bool)) + 'static,
-    ) {
+    pub(crate) fn list_with(&self, lister: impl Fn(&SessionId, &mut dyn FnMut(&Cached)) + 'static) {
         self.lister.get_or_init(|| Box::new(lister));
     }
 
@@ -266,23 +259,12 @@ impl Memory {
         // Half of the caller's time is left, so that the refusal still reaches it.
         let halfway = |deadline: Instant| deadline - deadline.saturating_duration_since(Instant::now()) / 2;
         let refuse_by = need.deadline.map(|deadline| self.clock.time(halfway(deadline)));
-        let (mut shared, mut replaced) = (Vec::new(), Vec::new());
+        let mut shared = Vec::new();
         if let Some((session, list)) = need.session.zip(self.lister.get()) {
-            list(session, need.replaces, &mut |cached, is_replaced| match is_replaced {
-                true => replaced.push(cached.entry),
-                false => shared.extend(cached.unless_only_of(session)),
-            });
+            list(session, &mut |cached| shared.extend(cached.unless_only_of(session)));
         }
         shared.sort_unstable();
-        replaced.sort_unstable();
-        Claim {
-            bytes,
-            is_urgent: need.is_urgent,
-            session: need.session.cloned(),
-            shared,
-            replaced,
-            refuse_by,
-        }
+        Claim { bytes, is_urgent: need.is_urgent, session: need.session.cloned(), shared, refuse_by }
     }
 
     /// Gives residency an input, and carries out what follows.
@@ -327,14 +309,7 @@ impl Memory {
 impl<'a> Need<'a> {
     /// That of an engine's call.
     pub fn of_call(session: Option<&'a SessionId>, deadline: Instant) -> Self {
-        Self {
-            is_urgent: true,
-            while_held: None,
-            session,
-            replaces: None,
-            deadline: Some(deadline),
-            since: None,
-        }
+        Self { is_urgent: true, while_held: None, session, deadline: Some(deadline), since: None }
     }
 }
 

@@ -65,7 +65,8 @@ impl Memory {
 
     /// Evicts from `namespace` until its quota allows `bytes` more, or evicts nothing and answers `Full`.
     pub async fn allow(&self, namespace: &Namespace, bytes: u64, need: &Need<'_>) -> Result<Allowance> {
-        if self.excess(namespace, bytes).is_some()
+        if bytes > 0
+            && self.excess(namespace, bytes).is_some()
             && let Some((excess, quota)) = Box::pin(self.make_room(namespace, Some(bytes), need)).await
         {
             return Err(Error::Full(format!(
