@@ -182,6 +182,16 @@ impl Drive {
         self.start_eraser();
     }
 
+    /// Removes a record if another drive still has it.
+    pub(crate) fn remove_duplicate(self: &Arc<Self>, id: RecordId, other: &Self) {
+        let (moving, other) = (MOVING.lock(), other.index.lock());
+        if other.get(id).is_some() {
+            self.index.lock().remove(id);
+        }
+        drop((other, moving));
+        self.start_eraser();
+    }
+
     pub(crate) fn is_shrinking(&self) -> bool {
         self.shrinking.lock().is_some()
     }

@@ -35,12 +35,14 @@ pub struct Drives {
     opening: Mutex<Opening>,
     /// How many writes of labels alone are waiting for a drive.
     waiting_labels: AtomicUsize,
+    /// The records that were found on several drives.
+    duplicates: Mutex<Vec<RecordId>>,
 }
 
 impl Drives {
     /// Opens or creates the files, and returns the records that an earlier life left in them. That may include those
     /// that were removed and not yet erased. Fails only if no drive can be used.
-    /// A record that is on several drives stays on one, and is returned with each of its labels.
+    /// A record that is on several drives is returned with each of its labels. See [`Self::drop_duplicate`].
     ///
     /// It goes on without a drive that hangs. That counts as failed until [`Self::open_late`] has taken it.
     pub fn open(options: Options) -> io::Result<(Self, Vec<Found>)> {
@@ -66,6 +68,7 @@ impl Drives {
             drives: vec![OnceLock::new(); folders],
             opening: Mutex::new(opening),
             waiting_labels: AtomicUsize::new(0),
+            duplicates: Mutex::default(),
         };
         let (mut all_found, mut failure) = (Vec::new(), None);
         for opened in opened {
@@ -97,9 +100,26 @@ impl Drives {
             self.drives[folder].get_or_init(|| None);
         })?;
         let known = found.iter().map(|(id, _)| *id).filter(|id| self.len_of(*id).is_some());
-        drive.remove(&Vec::from_iter(known));
+        let known = Vec::from_iter(known);
         self.drives[folder].get_or_init(|| Some(drive));
+        self.duplicates.lock().extend(known);
         Ok(found)
+    }
+
+    /// Whether [`Self::drop_duplicate`] has anything to do. This is cheap.
+    pub fn has_duplicates(&self) -> bool {
+        !self.duplicates.lock().is_empty()
+    }
+
+    /// Leaves one of the records that were found on several drives only on the first from which it can be read.
+    /// Those come of a drive that had failed, so any copy may be damaged.
+    pub fn drop_duplicate(&self) {
+        let Some(id) = self.duplicates.lock().pop() else { return };
+        if self.all().filter(|drive| drive.index.lock().get(id).is_some()).count() > 1
+            && let Some(kept) = self.all().find(|it| matches!(it.read(id, Urgency::Background), Ok(Some(_))))
+        {
+            self.all().filter(|it| !Arc::ptr_eq(it, kept)).for_each(|it| it.remove_duplicate(id, kept));
+        }
     }
 
     /// Writes the records that are not there yet. Small ones share pages, so give many at once.

@@ -172,3 +172,21 @@ fn a_folder_is_free_at_once_although_other_threads_are_starting_programs() {
         }
     });
 }
+
+#[test]
+fn of_two_copies_of_a_record_an_intact_one_stays() {
+    let (host, all) = (Host::new(2, 8 * MIB), items(0..2, 20 * KIB));
+    for dir in &host.options.dirs {
+        let alone = Options { dirs: vec![dir.clone()], capacity_bytes: 4 << 20, ..host.options.clone() };
+        write(&Drives::open(alone).unwrap().0, &all).unwrap();
+    }
+    host.flip_bit(host.offset_of(&all[0].contents()[..16]).unwrap());
+
+    let (drives, _) = Drives::open(host.options.clone()).unwrap();
+    while drives.has_duplicates() {
+        drives.drop_duplicate();
+    }
+
+    assert_eq!(drives.usage().records, 2);
+    assert!(has_all(&drives, &all));
+}

@@ -550,10 +550,17 @@ impl Holder {
         self.look(|references| references.age(self.clock.now()))
     }
 
-    /// Brings files that are longer than their share a little closer to it, and returns whether to go on at once. It blocks.
+    /// Drops some duplicates, or else brings files that are longer than their share a little closer to it.
+    /// Returns whether to go on at once. It blocks.
     pub(super) fn shrink(&self) -> bool {
         let Some(drives) = self.drives() else { return false };
         let (began, headroom) = (Instant::now(), drives.usage().capacity_bytes / HEADROOM);
+        if drives.has_duplicates() {
+            while drives.has_duplicates() && began.elapsed() < SHRINK_STEP {
+                drives.drop_duplicate();
+            }
+            return true;
+        }
         // In small steps, since it holds the lock.
         let evict = || self.change(|references| references.evict(headroom / 2, None)) > 0;
         if drives.usage().used_bytes + headroom > drives.usage().capacity_bytes && evict() {
@@ -688,7 +695,7 @@ impl State {
             match (Label::decode(label), id.fragment.try_into(), drives.len_of(id)) {
                 (Some((Label::Fragment(stripe, reference), age)), Ok(fragment), Some(bytes)) => {
                     let id = FragmentId { chunk: id.chunk, fragment };
-                    // If another drive has it too, this copy is being erased with its label.
+                    // If another drive has it too, one of the copies will be erased with its label.
                     let other = self.references.stored(id.chunk).find(|stored| stored.id == id);
                     let stripe = other.map_or(stripe, |other| other.stripe);
                     self.references.found(Stored { id, stripe, bytes }, &reference);
@@ -1258,6 +1265,9 @@ mod tests {
             assert!(holder.read(puts[0].stored.id, Urgency::Turn).is_some());
             while holder.has_unnoted() {
                 holder.write_notes();
+            }
+            while holder.drives().unwrap().has_duplicates() {
+                holder.shrink();
             }
         }
     }

@@ -436,13 +436,14 @@ impl Disks {
         }
     }
 
-    /// Runs until no file is longer than its share.
+    /// Runs until no record is on two drives, and no file is longer than its share.
     async fn shrink(self: Rc<Self>) {
         let is_shrinking = || self.holder.drives().is_some_and(Drives::is_shrinking);
-        while !self.holder.has_found_all() || is_shrinking() {
+        let has_duplicates = || self.holder.drives().is_some_and(Drives::has_duplicates);
+        while !self.holder.has_found_all() || has_duplicates() || is_shrinking() {
             // Otherwise it would evict what is listed, and move what was freed.
             let is_due = is_shrinking() && self.holder.look(|it| it.unconfirmed().next().is_none());
-            let holder = self.holder.clone();
+            let (is_due, holder) = (is_due || has_duplicates(), self.holder.clone());
             if !is_due || !spawn_blocking(move || holder.shrink()).await.unwrap_or(false) {
                 sleep(UPKEEP_INTERVAL).await;
             }
