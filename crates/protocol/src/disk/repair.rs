@@ -29,9 +29,9 @@ pub struct Siblings {
 /// The stripes that may lack fragments after a change among the members.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Review {
-    /// They [depend on](Siblings::depends_on) such a member.
+    /// Such a member is among their nearest, or has said that it has fragments of them.
     pub hit: Vec<Stripe>,
-    /// It may have begun to stand in for these since it was last heard. That is too unlikely to evict for.
+    /// It may have begun to stand in for these since it was last heard, or have lost its last fragment before. That is too unlikely to evict for.
     pub in_doubt: Vec<Stripe>,
 }
 
@@ -108,8 +108,27 @@ impl Siblings {
         }
     }
 
+    /// Those of `stripes` that may lack fragments because the `troubled` members, which still run, may have lost some.
+    pub fn review_losses(
+        &self,
+        topology: &Topology,
+        stripes: impl IntoIterator<Item = Stripe>,
+        layout: Layout,
+        troubled: &BTreeSet<NodeKey>,
+    ) -> Review {
+        let mut review = Review::default();
+        for stripe in stripes.into_iter().filter(|_| !troubled.is_empty()) {
+            if troubled.iter().any(|key| self.depends_on(topology, stripe, layout, *key)) {
+                review.hit.push(stripe);
+            } else if members(topology, stripe).iter().any(|it| troubled.contains(&it.id.key)) {
+                review.in_doubt.push(stripe);
+            }
+        }
+        review
+    }
+
     /// Whether `member` is among the nearest for `stripe`, or has said that it has fragments of it.
-    pub fn depends_on(&self, topology: &Topology, stripe: Stripe, layout: Layout, member: NodeKey) -> bool {
+    fn depends_on(&self, topology: &Topology, stripe: Stripe, layout: Layout, member: NodeKey) -> bool {
         self.holds(member, stripe) || self.nearest(topology, stripe, layout).iter().any(|it| it.key == member)
     }
 

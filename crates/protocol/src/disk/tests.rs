@@ -185,6 +185,22 @@ mod stripes {
     }
 
     #[test]
+    fn a_far_member_s_loss_calls_for_a_round_although_it_no_longer_names_the_stripe() {
+        let (hosts, stripe) = (Vec::from_iter((0..18).map(|it| format!("h{it}"))), stripe_of(node(0).key));
+        let topology = ring(&Vec::from_iter(hosts.iter().map(|it| (it.as_str(), None))));
+        let after_loss = |number: u64, said: &[_]| {
+            let (mut siblings, troubled) = (Siblings::default(), [node(number).key].into());
+            siblings.review(at(1.0), &topology, [stripe], Layout::default(), Duration::MAX, |_| false);
+            siblings.heard(node(number), said.into());
+            let review = siblings.review_losses(&topology, [stripe], Layout::default(), &troubled);
+            (review.hit.len(), review.in_doubt.len())
+        };
+
+        assert_eq!([5, 6, 15].map(|it| after_loss(it, &[stripe])), [(1, 0); 3]);
+        assert_eq!([5, 6, 15, 17].map(|it| after_loss(it, &[])), [(1, 0), (0, 1), (0, 1), (0, 0)]);
+    }
+
+    #[test]
     fn a_fragment_that_is_handed_over_goes_where_one_host_s_absence_still_costs_nothing() {
         let heirs = |left: &[(u64, usize)], leaving| {
             let left = Vec::from_iter(left.iter().map(|&(holder, index)| (node(holder), fragment(index))));

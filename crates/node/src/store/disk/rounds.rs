@@ -144,10 +144,9 @@ impl Rounds {
                         rounds
                             .unanswered_at
                             .set((!pings.unanswered.is_empty()).then(|| pings.next - INTERVAL));
-                        let is_hit = |it: &Stripe| {
-                            troubled.iter().any(|key| siblings.depends_on(topology, *it, layout, *key))
-                        };
-                        rounds.add(all.clone().filter(is_hit), true);
+                        let review = siblings.review_losses(topology, all.clone(), layout, &troubled);
+                        rounds.add(review.hit, true);
+                        rounds.add(review.in_doubt, false);
                         // Only now, since the trouble may have cost a member its last fragment of a stripe.
                         pings.stripes.drain(..).for_each(|(node, stripes)| siblings.heard(node, stripes));
                         // These may be beyond the horizon. A silent one would seem to be back if it were not asked.
