@@ -11,7 +11,7 @@ If several had erased theirs, the forker wrote the chunk again.
 
 **Not chosen.** A round for every fork that finds a fragment missing. On full drives there would be one every 5 s.
 
-**Tests.** `a_fork_hears_once_that_it_comes_too_late_for_what_was_swept_and_never_of_an_eviction` and `a_member_that_has_swept_its_fragment_is_late_although_it_answers_at_once`. On real processes it is a race with the sweeps, and no fork lacks a fragment now.
+**Tests.** `a_fork_hears_each_time_that_it_comes_too_late_for_what_was_swept_and_never_of_an_eviction` and `a_member_that_has_swept_its_fragment_is_late_although_it_answers_at_once`. On real processes it is a race with the sweeps, and no fork lacks a fragment now.
 
 **Cost.** `Holdings` has one more field. A holder keeps up to 65,536 ids of chunks, in under 2 MB.
 

@@ -222,6 +222,8 @@ impl Holder {
         let released = state.references.take_released();
         if is_sweep {
             released.fragments.iter().for_each(|id| state.swept.add(self.clock.now(), id.chunk));
+        } else {
+            released.fragments.iter().for_each(|id| state.swept.remove(id.chunk));
         }
         let mut records: Vec<_> = released.fragments.into_iter().map(record_id).collect();
         for session in &released.sessions {
@@ -280,7 +282,7 @@ impl Holder {
             let absent = chunks.iter().zip(references).filter(|(it, _)| known.stored(**it).next().is_none());
             for (chunk, reference) in absent {
                 expected.add(now, *chunk, reference);
-                has_swept |= swept.take(*chunk);
+                has_swept |= swept.contains(*chunk);
             }
         }
         has_swept
@@ -904,7 +906,7 @@ mod tests {
     }
 
     #[test]
-    fn a_fork_hears_once_that_it_comes_too_late_for_what_was_swept_and_never_of_an_eviction() {
+    fn a_fork_hears_each_time_that_it_comes_too_late_for_what_was_swept_and_never_of_an_eviction() {
         let (parent, fork) = (put("parent", 0), put("fork", 0));
         let is_late =
             |holder: &Holder| holder.expect(&[fork.stored.id.chunk], std::slice::from_ref(&fork.reference));
@@ -913,7 +915,12 @@ mod tests {
         swept.sweep(|it| it.judge(Time::default(), &parent.reference.session, Stamp::default(), None));
         assert!(evicted.change(|it| it.evict(1, None)) > 0);
 
-        assert_eq!([is_late(&swept), is_late(&swept), is_late(&evicted)], [true, false, false]);
+        assert_eq!([is_late(&swept), is_late(&swept), is_late(&evicted)], [true, true, false]);
+
+        assert!(takes_over(&swept, &fork));
+        assert!(!is_late(&swept), "it has been made again");
+        assert!(swept.change(|it| it.evict(1, None)) > 0);
+        assert!(!is_late(&swept), "it has been evicted since");
     }
 
     #[test]

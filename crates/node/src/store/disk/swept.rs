@@ -28,9 +28,15 @@ impl Swept {
         self.newer.insert(chunk);
     }
 
-    /// Whether `chunk` is one of them. It says so once.
-    pub(super) fn take(&mut self, chunk: ChunkId) -> bool {
-        self.newer.remove(&chunk) | self.older.remove(&chunk)
+    /// Asking changes nothing, since the asker may not hear the answer, or be unable to act on it yet.
+    pub(super) fn contains(&self, chunk: ChunkId) -> bool {
+        self.newer.contains(&chunk) || self.older.contains(&chunk)
+    }
+
+    /// A fragment of `chunk` has gone for another reason.
+    pub(super) fn remove(&mut self, chunk: ChunkId) {
+        self.newer.remove(&chunk);
+        self.older.remove(&chunk);
     }
 
     /// Call it regularly.
