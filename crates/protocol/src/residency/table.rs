@@ -91,6 +91,8 @@ pub struct Entry<P, T> {
     filed: Option<(Queue, u64)>,
     origin: Origin,
     is_on_disk: bool,
+    /// See [`Table::count_unbacked`].
+    unbacked: u32,
     /// Uses since it became a spare.
     uses: u8,
 }
@@ -173,6 +175,7 @@ impl<P: Payload, T> Table<P, T> {
             filed: None,
             origin,
             is_on_disk: false,
+            unbacked: 0,
             uses: 0,
         });
         id
@@ -205,6 +208,12 @@ impl<P: Payload, T> Table<P, T> {
     /// Corrects what [`Self::refer`] has said about the drives.
     pub fn set_on_disk(&mut self, id: EntryId, is_on_disk: bool) {
         self.edit(id, |entry| entry.is_on_disk = is_on_disk);
+    }
+
+    /// Counts the primary references whose sessions would not find the contents on the drives, although others may.
+    /// While there is one, the entry is an only copy.
+    pub fn count_unbacked(&mut self, id: EntryId, change: i32) {
+        self.edit(id, |entry| entry.unbacked = entry.unbacked.strict_add_signed(change));
     }
 
     /// Changes the class of one reference.
@@ -495,7 +504,7 @@ impl<P: Payload, T> Entry<P, T> {
         Some(match self.origin {
             _ if is(Class::Pinned) => return None,
             _ if is(Class::Unwritten) => Queue::Unwritten,
-            _ if is(Class::Primary) && self.is_on_disk => Queue::Backed,
+            _ if is(Class::Primary) && self.is_on_disk && self.unbacked == 0 => Queue::Backed,
             Origin::Named if is(Class::Primary) => Queue::Named,
             Origin::Unread if is(Class::Primary) => Queue::Unread,
             Origin::Reused if is(Class::Primary) => Queue::Reused,

@@ -24,6 +24,8 @@ pub struct Cached {
     is_announced: Cell<bool>,
     /// A chain lists the chunk, so that it is found by its keys for as long as this lives.
     is_keyed: bool,
+    /// Without one, its session cannot read back what the drives keep for another.
+    has_stripe: bool,
 }
 
 impl Memory {
@@ -36,7 +38,11 @@ impl Memory {
             let origin = if keyed_in.is_some() { Origin::Unread } else { Origin::Named };
             table.insert(Tag::of(Some(chunk.id)), Some(session.clone()), origin)
         });
-        table.refer(entry, class, chunk.stripe.is_some());
+        let has_stripe = chunk.stripe.is_some();
+        table.refer(entry, class, has_stripe);
+        if !has_stripe && class == Class::Primary {
+            table.count_unbacked(entry, 1);
+        }
         let tag = table.tag_mut(entry);
         if tag.stripe.is_none() {
             (tag.stripe, tag.bytes) = (chunk.stripe, chunk.bytes);
@@ -48,7 +54,7 @@ impl Memory {
             table.update(entry, |tag, content| self.set_keyed_in(entry, tag, content, keyed_in));
         }
         let (class, is_announced) = (Cell::new(class), Cell::new(false));
-        Cached { memory: self.clone(), entry, class, is_announced, is_keyed }
+        Cached { memory: self.clone(), entry, class, is_announced, is_keyed, has_stripe }
     }
 
     /// Enters a chunk's keys in the index of a namespace, or takes them out.
@@ -129,7 +135,7 @@ impl Memory {
         table.update(entry, |_, content| *content = Some(Content::Weights(Box::new((shard, bytes)))));
         self.wake();
         let (class, is_announced) = (Cell::new(Class::Spare), Cell::new(false));
-        Cached { memory: self.clone(), entry, class, is_announced, is_keyed: false }
+        Cached { memory: self.clone(), entry, class, is_announced, is_keyed: false, has_stripe: false }
     }
 
     /// The chunk, if it is here and will stay until it is evicted.
@@ -256,7 +262,12 @@ impl Cached {
     pub(crate) fn set_class(&self, class: Class) {
         let old = self.class.replace(class);
         if old != class {
-            self.memory.residency.borrow_mut().table.reclassify(self.entry, old, class);
+            let table = &mut self.memory.residency.borrow_mut().table;
+            table.reclassify(self.entry, old, class);
+            if !self.has_stripe {
+                let change = i32::from(class == Class::Primary) - i32::from(old == Class::Primary);
+                table.count_unbacked(self.entry, change);
+            }
             self.memory.wake();
         }
     }
@@ -264,7 +275,10 @@ impl Cached {
 
 impl Drop for Cached {
     fn drop(&mut self) {
-        let Self { memory, entry, class, is_announced, is_keyed } = self;
+        let Self { memory, entry, class, is_announced, is_keyed, has_stripe } = self;
+        if !*has_stripe && class.get() == Class::Primary {
+            memory.residency.borrow_mut().table.count_unbacked(*entry, -1);
+        }
         if *is_keyed {
             let table = &mut memory.residency.borrow_mut().table;
             table.tag_mut(*entry).keyed -= 1;
@@ -303,8 +317,9 @@ fn make_room(entries: &mut HashMap<ChunkId, EntryId>) {
 mod tests {
     use std::collections::VecDeque;
 
-    use tensorkeel_core::{BlockInfo, Digest, Key, Version};
+    use tensorkeel_core::{BlockInfo, Digest, Key, Name, NodeKey, Version};
     use tensorkeel_memory::Arena;
+    use tensorkeel_protocol::disk::stripe_of;
 
     use super::*;
 
@@ -332,6 +347,34 @@ mod tests {
         assert!(
             kept.len() == entries.len() && entries.values().all(|id| kept.iter().any(|it| it.entry == *id))
         );
+    }
+
+    #[test]
+    fn a_chunk_on_the_drives_is_an_only_copy_while_a_session_at_home_lists_it_without_a_stripe() {
+        let memory = Memory::new(Arena::new(16 << 20).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("model").unwrap();
+        let block = BlockInfo { key: Key::new(b"key").unwrap(), len: 1, version: Version(1u128.into()) };
+        let chunk = memory.arena().reserve(&[1]).unwrap().seal(&namespace, &[block]).unwrap();
+        let whole = chunk.whole();
+        let refer = |name, stripe| {
+            let session = SessionId { name: Name::new(name).unwrap(), namespace: namespace.clone() };
+            memory.refer(&Arc::new(session), ChunkRef { stripe, ..whole }, Class::Primary)
+        };
+        let would_go_for_a_move = || !memory.next_striped(None, u64::MAX, false, 1).is_empty();
+        let _written = refer("written", Some(stripe_of(NodeKey(1))));
+        memory.admit(&chunk);
+        drop(chunk);
+        assert!(would_go_for_a_move());
+
+        let left_out = refer("left out", None);
+
+        assert!(!would_go_for_a_move());
+        left_out.set_class(Class::Spare);
+        assert!(would_go_for_a_move());
+        left_out.set_class(Class::Primary);
+        assert!(!would_go_for_a_move());
+        drop(left_out);
+        assert!(would_go_for_a_move());
     }
 
     #[test]
