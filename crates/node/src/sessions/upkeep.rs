@@ -213,7 +213,7 @@ impl Sessions {
         let (handle, chunks) = own()?;
         let is_elsewhere = self.census(session, &chunks, |_| true, Patience::Once).await
             != Some(Possession::Lacks)
-            || holdings.store.disks().may_have_any(&chunks).await;
+            || holdings.store.disks().may_have_any_of(session, &chunks).await;
         // The answers say nothing of a copy that has changed meanwhile.
         let is_lost = !is_elsewhere && own()? == (handle, chunks) && local()? == Presence::Lost;
         Some(if is_lost { Presence::Lost } else { Presence::Partial })

@@ -153,7 +153,7 @@ impl Orphans {
         }
         // A holder that has nothing may just have passed it on to one that was not asked.
         let is_unchanged = |now: Arc<Session>| now.holders == session.holders;
-        self.store.disks().may_have_any(own_chunks(id, session)).await
+        self.store.disks().may_have_any_of(id, own_chunks(id, session)).await
             || !self.sessions.peek_record(id, Instant::now() + TIMEOUT).await.is_ok_and(is_unchanged)
     }
 }

@@ -191,8 +191,7 @@ impl Search {
         let hosts = BTreeSet::from_iter(with_drives.map(|it| it.host));
         let usual = self.layout.on_hosts(hosts.len()).fragments().next();
         // A chunk that was written on two hosts has stayed on two.
-        let near = self.members[..self.near].iter().filter(|it| it.may_have_more() && !it.is_drained);
-        if near.count() >= 2 {
+        if self.unheard_near() >= 2 {
             return false;
         }
         self.found.iter().all(|Locations(found)| {
@@ -200,6 +199,11 @@ impl Search {
                 found.iter().map(|(_, fragment)| *fragment).chain(usual.filter(|_| found.is_empty()));
             fragments.map(Fragment::needed).all(|needed| found.len() + unheard < needed)
         })
+    }
+
+    /// The same, even if one of the stripe's members had whole copies, from a time when few hosts could take fragments.
+    pub fn is_surely_lost(&self) -> bool {
+        self.unheard_near() == 0 && self.is_all_lost()
     }
 
     /// The members that have not answered, unless the others had enough.
@@ -217,6 +221,10 @@ impl Search {
     /// What has been found of each chunk.
     pub fn into_found(self) -> Vec<Locations> {
         self.found
+    }
+
+    fn unheard_near(&self) -> usize {
+        self.members[..self.near].iter().filter(|it| it.may_have_more() && !it.is_drained).count()
     }
 
     fn is_waiting(&self) -> bool {

@@ -783,6 +783,15 @@ mod searches {
     }
 
     #[test]
+    fn nothing_is_surely_lost_while_one_is_away_who_may_have_a_whole_copy() {
+        for (away, is_lost) in [(0, true), (1, false)] {
+            let mut search = search();
+            (away..6).for_each(|from| answer(&mut search, from, None));
+            assert_eq!(search.is_surely_lost(), is_lost);
+        }
+    }
+
+    #[test]
     fn one_who_is_away_may_have_all_of_a_chunk_if_at_most_two_hosts_have_drives() {
         for (hosts, is_lost) in [(1, false), (2, false), (3, true)] {
             let mut on_few_hosts = search().with_hosts(|it| it.key.0 % hosts);

@@ -75,6 +75,8 @@ pub(super) struct Found {
     pub(super) locations: Vec<Locations>,
     /// See [`Search::is_all_lost`].
     pub(super) is_all_lost: bool,
+    /// See [`Search::is_surely_lost`].
+    pub(super) is_surely_lost: bool,
     /// See [`Search::missing_members`].
     pub(super) unheard: Vec<NodeId>,
 }
@@ -198,10 +200,12 @@ impl Locator {
         let mut found = Found {
             locations: vec![Locations::default(); chunks.len()],
             is_all_lost: true,
+            is_surely_lost: true,
             unheard: Vec::new(),
         };
         for (indices, search) in join_all(searches).await {
             found.is_all_lost &= search.is_all_lost();
+            found.is_surely_lost &= search.is_surely_lost();
             found.unheard.extend(search.missing_members());
             let (late, locations) = (Vec::from_iter(search.late_members()), search.into_found());
             if matches!(scope, Scope::Near) && !references.is_empty() && !late.is_empty() {

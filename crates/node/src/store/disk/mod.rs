@@ -300,6 +300,12 @@ impl Disks {
         !self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await.is_all_lost
     }
 
+    /// The same, before `session` is freed for having none. For a named one, any member that is away counts as having some.
+    pub(crate) async fn may_have_any_of(&self, session: &SessionId, chunks: &[ChunkRef]) -> bool {
+        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await;
+        !if session.as_chain().is_some() { found.is_all_lost } else { found.is_surely_lost }
+    }
+
     /// Those of `chunks` that their stripes' members could not restore now, or that have no stripe.
     pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkRef> {
         let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Near).await.locations;
