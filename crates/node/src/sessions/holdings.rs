@@ -410,7 +410,6 @@ impl Holdings {
     /// Whether anything is here or on its way for `copy`, apart from what it inherited and others refer to as well.
     pub(super) fn holds_any(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> bool {
         let (inherited, own) = copy.chunks().split_at(first_own_chunk(session, copy));
-        let is_alone = |held: &&Held<Cached>| held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared());
         let inherited = inherited.iter().filter(|held| own.is_empty() || is_alone(held));
         own.iter().chain(inherited).any(|held| self.may_have(held))
     }
@@ -510,6 +509,11 @@ pub(super) fn resident(held: &Held<Cached>) -> Option<Chunk> {
 
 pub(super) fn is_resident(held: &Held<Cached>) -> bool {
     held.bytes.as_ref().is_some_and(Cached::is_resident)
+}
+
+/// Whether the copy that has `held` refers to its chunk, and nothing else here does.
+pub(super) fn is_alone(held: &Held<Cached>) -> bool {
+    held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared())
 }
 
 /// Where to look for the chunk of `copy` that begins at `position`.

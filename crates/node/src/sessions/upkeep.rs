@@ -10,8 +10,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::{Result, SessionId, ShardId, Slot};
-use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
+use tensorkeel_core::{ChunkRef, Result, SessionId, ShardId, Slot};
+use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
 use tensorkeel_protocol::state::{Change, Command, Notice};
 use tokio::sync::{Notify, Semaphore};
@@ -19,7 +19,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Sessions;
-use super::holdings::{first_own_chunk, is_resident};
+use super::holdings::{first_own_chunk, is_alone, is_resident};
 use crate::directory::News;
 use crate::store::{Cached, Patience, Possession, Purpose};
 
@@ -206,8 +206,7 @@ impl Sessions {
         let own = || {
             holdings.with_copy(session, |copy| {
                 let first = Some(first_own_chunk(session, copy)).filter(|first| *first < copy.chunks().len());
-                let chunks = copy.chunks()[first.unwrap_or(0)..].iter().map(|held| held.chunk);
-                (copy.handle(), Vec::from_iter(chunks))
+                (copy.handle(), own_chunks(session, copy.chunks(), first.unwrap_or(0)))
             })
         };
         let (handle, chunks) = own()?;
@@ -304,14 +303,42 @@ pub(super) async fn walk<B>(copies: &RefCell<Copies<B>>, mut visit: impl FnMut(&
     }
 }
 
+/// Those from the `first` on, and what a named session has inherited and no longer shares with another here.
+fn own_chunks(session: &SessionId, all: &[Held<Cached>], first: usize) -> Vec<ChunkRef> {
+    let inherited = all[..first].iter().filter(|held| session.as_chain().is_none() && is_alone(held));
+    inherited.chain(&all[first..]).map(|held| held.chunk).collect()
+}
+
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use futures::FutureExt;
-    use tensorkeel_core::{Incarnation, Name, Namespace, NodeId, NodeKey};
+    use tensorkeel_core::{ChunkId, Digest, Incarnation, KeyId, Name, Namespace, NodeId, NodeKey};
+    use tensorkeel_memory::Arena;
     use tensorkeel_protocol::Time;
+    use tensorkeel_protocol::residency::Class;
     use tensorkeel_protocol::state::{Entry, RequestId, SessionOp, ShardState};
 
     use super::*;
+    use crate::store::Memory;
+
+    #[test]
+    fn what_a_fork_has_inherited_is_its_own_once_its_parent_is_gone() {
+        let memory = Memory::new(Arena::unbacked(4096).unwrap(), Memory::RELEASE_WAIT);
+        let namespace = Namespace::new("m").unwrap();
+        let chain = SessionId::chain(&namespace, KeyId::of(&namespace, b"key"));
+        let fork = Arc::new(SessionId { namespace, name: Name::new("fork").unwrap() });
+        let chunks = [0, 1].map(|number| ChunkRef::bare(ChunkId(Digest::of(&[number])), 1, 1));
+        let hold = |chunk| Held { chunk, bytes: Some(memory.refer(&fork, chunk, Class::Primary)) };
+        let (of_parent, all) = (hold(chunks[0]), chunks.map(hold));
+        assert_eq!(own_chunks(&fork, &all, 1), chunks[1..]);
+
+        drop(of_parent);
+
+        assert_eq!(own_chunks(&fork, &all, 1), chunks);
+        assert_eq!(own_chunks(&chain, &all, 1), chunks[1..]);
+    }
 
     #[tokio::test]
     async fn a_walk_over_many_copies_lets_other_tasks_run_and_misses_none() {
