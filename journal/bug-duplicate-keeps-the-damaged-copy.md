@@ -13,3 +13,6 @@
 **Test.** `of_two_copies_of_a_record_an_intact_one_stays`. The first case now loses no session.
 
 **Cost.** One read of each duplicate. Until then it takes space, so full drives may evict for writes that come meanwhile.
+
+**A regression of that fix.** It kept the copy in the first folder, even if that drive had just hung and the other was sound. Another tester lost sessions when it hung again.
+A drive that was late now comes last: `of_two_intact_copies_the_one_on_a_late_drive_goes`.

@@ -35,8 +35,8 @@ pub struct Drives {
     opening: Mutex<Opening>,
     /// How many writes of labels alone are waiting for a drive.
     waiting_labels: AtomicUsize,
-    /// The records that were found on several drives.
-    duplicates: Mutex<Vec<RecordId>>,
+    /// The records that were found on several drives, each with the folder of a drive that was opened after another.
+    duplicates: Mutex<Vec<(RecordId, usize)>>,
 }
 
 impl Drives {
@@ -100,7 +100,7 @@ impl Drives {
             self.drives[folder].get_or_init(|| None);
         })?;
         let known = found.iter().map(|(id, _)| *id).filter(|id| self.len_of(*id).is_some());
-        let known = Vec::from_iter(known);
+        let known = Vec::from_iter(known.map(|id| (id, folder)));
         self.drives[folder].get_or_init(|| Some(drive));
         self.duplicates.lock().extend(known);
         Ok(found)
@@ -112,11 +112,13 @@ impl Drives {
     }
 
     /// Leaves one of the records that were found on several drives only on the first from which it can be read.
-    /// Those come of a drive that had failed, so any copy may be damaged.
+    /// Those come of a drive that had failed, so any copy may be damaged. A drive that was late comes last.
     pub fn drop_duplicate(&self) {
-        let Some(id) = self.duplicates.lock().pop() else { return };
+        let Some((id, later)) = self.duplicates.lock().pop() else { return };
+        let folders = (0..self.drives.len()).filter(|folder| *folder != later).chain([later]);
+        let mut drives = folders.filter_map(|folder| self.drives[folder].get()?.as_ref());
         if self.all().filter(|drive| drive.index.lock().get(id).is_some()).count() > 1
-            && let Some(kept) = self.all().find(|it| matches!(it.read(id, Urgency::Background), Ok(Some(_))))
+            && let Some(kept) = drives.find(|it| matches!(it.read(id, Urgency::Background), Ok(Some(_))))
         {
             self.all().filter(|it| !Arc::ptr_eq(it, kept)).for_each(|it| it.remove_duplicate(id, kept));
         }
@@ -330,5 +332,34 @@ fn choose<'a>(
         {
             return Some((untried.swap_remove(at), writer));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tensorkeel_core::{ChunkId, Digest};
+
+    use super::*;
+
+    #[test]
+    fn of_two_intact_copies_the_one_on_a_late_drive_goes() {
+        let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let open = |folders: &[&str]| {
+            let dirs = Vec::from_iter(folders.iter().map(|it| dir.path().join(it)));
+            let capacity_bytes = (dirs.len() as u64) << 22;
+            Drives::open(Options { dirs, capacity_bytes, bytes_per_s: None, owner: [0; _] }).unwrap().0
+        };
+        let id = RecordId { chunk: ChunkId(Digest::of(b"chunk")), fragment: 1 };
+        for folder in ["a", "b"] {
+            open(&[folder]).write(&[Record { id, label: b"label", parts: &[b"bytes"] }]).unwrap();
+        }
+        let mut drives = open(&["a", "b"]);
+        let late = drives.drives[0].take().flatten().unwrap();
+        drives.duplicates.lock().clear();
+
+        drives.adopt((0, Ok((late, vec![(id, Vec::new())])))).unwrap();
+        drives.drop_duplicate();
+
+        assert_eq!(Vec::from_iter(drives.all().map(|it| it.index.lock().get(id).is_some())), [false, true]);
     }
 }
