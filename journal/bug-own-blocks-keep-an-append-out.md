@@ -23,3 +23,6 @@ A diverged turn's view also pins blocks that it does not show, so the fix did no
 
 **Also open.** A repeat is `Full` if some of its chunks have been evicted or quarantined, and the others leave no room for all of its blocks: `known_issues/partly-evicted-repeat-is-full.py`.
 A fix would reserve only for the absent chunks, which takes a payload that mixes both kinds. That was not tried.
+
+A repeat also reserves a second copy first, and so may evict an idle session for nothing: `known_issues/repeat-evicts-an-idle-session.py`.
+Sending the versions first would cost every overlap that is no repeat a hash and a round trip. That was not tried.
