@@ -188,23 +188,6 @@ impl Sessions {
         }
     }
 
-    /// If `gone` is not at home here, the chunks that it has used last count for the sessions that keep them here.
-    ///
-    /// Migration knows a chunk by one session, so it would otherwise never try to move a fork after its parent.
-    pub(crate) fn reassign_chunks_of(&self, gone: &SessionId) {
-        if gone.as_chain().is_some() || self.role(gone) == Some(Role::Home) {
-            return;
-        }
-        let copies = self.holdings.copies.borrow();
-        for (id, copy) in copies.iter().filter(|(id, it)| it.role() == Role::Home && id.as_chain().is_none())
-        {
-            // What sessions share is at their beginning, so most take one look.
-            let resident =
-                copy.chunks().iter().map_while(|it| it.bytes.as_ref().filter(|it| it.is_resident()));
-            resident.take_while(|it| it.unless_only_of(id).is_some()).for_each(|it| it.reassign(gone, id));
-        }
-    }
-
     /// Whether it is time to ask if a chain that is no longer here is anywhere else. It is asked less and less often.
     fn may_have_ended(&self, now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
         let is_due = now.since(copy.confirmed()) >= copy.confirmed().since(copy.used()).min(MAX_CHAIN_PAUSE);

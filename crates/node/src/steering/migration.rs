@@ -42,6 +42,5 @@ async fn send(memory: Rc<Memory>, orders: Rc<Orders>, session: Arc<SessionId>, t
             sessions.relinquish(&session, handoff).await;
         }
     }
-    sessions.reassign_chunks_of(&session);
     memory.migrated(session);
 }

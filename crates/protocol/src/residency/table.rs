@@ -271,14 +271,6 @@ impl<P: Payload, T> Table<P, T> {
         }
     }
 
-    /// Counts an entry for `to` if `from` has used it last. That is no use, so it keeps its place.
-    pub fn reassign(&mut self, id: EntryId, from: &SessionId, to: &SessionId) {
-        let entry = self.entries[id.0 as usize].as_mut().expect("an entry outlives its references");
-        if entry.session.as_deref() == Some(from) {
-            entry.session = Some(to.clone().into());
-        }
-    }
-
     /// Begins a log of the entries that change their [tier](Entry::tier), or ends it.
     pub fn record_changes(&mut self, is_on: bool) {
         if let Some(old) = self.log.take() {
@@ -446,7 +438,7 @@ impl<P: Payload, T> Entry<P, T> {
         self.payload.as_ref()
     }
 
-    /// The session that used it last, or to which it has been [reassigned](Table::reassign) since.
+    /// The session that used it last.
     pub fn session(&self) -> Option<&Arc<SessionId>> {
         self.session.as_ref()
     }

@@ -120,11 +120,6 @@ impl Fleet {
             copy.refused = now;
         }
         pins.into_iter().try_for_each(|pin| self.unpin(pin))?;
-        if session.as_chain().is_none() && self.homes.get(&*session) != Some(&from) {
-            for (id, _) in self.homes.iter().filter(|(id, home)| **home == from && id.as_chain().is_none()) {
-                self.nodes[from].reassign(&session, id);
-            }
-        }
         self.drive(from, |residency, now| residency.migrated(now, session))
     }
 }

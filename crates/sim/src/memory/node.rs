@@ -195,17 +195,6 @@ impl Node {
         self.residency.table.touch(entries, usage, Some(session));
     }
 
-    /// Counts for `to` those of its chunks that `from` has used last.
-    pub(super) fn reassign(&mut self, from: &SessionId, to: &SessionId) {
-        for spec in self.copies.get(to).into_iter().flat_map(|copy| &copy.chunks) {
-            let known = self.entries.get_mut(&spec.id).expect("it is referred to");
-            self.residency.table.reassign(known.id, from, to);
-            if known.last_user == *from {
-                known.last_user = to.clone();
-            }
-        }
-    }
-
     /// The chunks of `session` that are in memory.
     pub(super) fn resident(&self, session: &SessionId) -> impl Iterator<Item = &Spec> {
         let listed = self.copies.get(session).into_iter().flat_map(|copy| &copy.chunks);

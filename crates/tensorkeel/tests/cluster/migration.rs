@@ -352,46 +352,6 @@ async fn nothing_is_evicted_for_the_first_shards_of_weights_whose_last_cannot_fi
     Ok(())
 }
 
-/// A host with `parent` and its `fork`, of which `last` has been read last. Nothing has moved yet.
-async fn forked(last: &str) -> Result<Fixture> {
-    let cluster = Fixture::without_spares(ClusterOptions { memory_bytes: 32 << 20, ..options(3) }).await?;
-    cluster.caches[0].open("parent").await?.append(blocks(0..24, MIB)).await?;
-    cluster.caches[0].fork("parent", "fork", None).await?;
-    cluster.caches[0].read(last).await?;
-    Ok(cluster)
-}
-
-/// Keeps that host short of memory, though not so short that it evicts, until `name` has left.
-async fn assert_that_it_makes_way(cluster: &Fixture, name: &str) -> Result<()> {
-    let busy = cluster.caches[0].open("busy").await?;
-    busy.append(blocks(50..57, MIB)).await?;
-    let _view = busy.resolve_first(1).await?;
-    cluster.switch_migration(true).await?;
-    let mut number = 100;
-    eventually("it has left", async || {
-        // Only a reservation begins a round.
-        number += 1;
-        busy.append(blocks(number..number + 1, 8)).await?;
-        has_left(cluster, name).await
-    })
-    .await
-}
-
-#[tokio::test]
-async fn a_fork_leaves_too_if_its_parents_move_has_freed_nothing() -> Result<()> {
-    let cluster = forked("parent").await?;
-
-    assert_that_it_makes_way(&cluster, "fork").await
-}
-
-#[tokio::test]
-async fn a_parent_leaves_although_a_freed_fork_has_used_its_blocks_last() -> Result<()> {
-    let cluster = forked("fork").await?;
-    cluster.caches[0].free("fork").await?;
-
-    assert_that_it_makes_way(&cluster, "parent").await
-}
-
 #[tokio::test]
 async fn nothing_moves_when_every_host_is_full() -> Result<()> {
     let cluster = crowded(3).await?;

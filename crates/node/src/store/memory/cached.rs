@@ -233,16 +233,11 @@ impl Cached {
     }
 
     /// Its entry, unless `session` has used it last and nothing else refers to it.
-    pub(crate) fn unless_only_of(&self, session: &SessionId) -> Option<EntryId> {
+    pub(super) fn unless_only_of(&self, session: &SessionId) -> Option<EntryId> {
         let residency = self.memory.residency.borrow();
         let entry = residency.table.get(self.entry);
         (entry.references() > 1 || entry.session().is_none_or(|last| **last != *session))
             .then_some(self.entry)
-    }
-
-    /// Counts it for `to` if `from` has used it last.
-    pub(crate) fn reassign(&self, from: &SessionId, to: &SessionId) {
-        self.memory.residency.borrow_mut().table.reassign(self.entry, from, to);
     }
 
     /// Whether the hints of its keys lead to the chain that has this reference.

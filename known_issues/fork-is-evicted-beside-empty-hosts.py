@@ -1,9 +1,9 @@
-"""A fork loses blocks although both other hosts have all of them, and could take it without using any memory.
+"""A fork loses blocks although other hosts could take it.
 
 docs/policies.md: a node waits for a migration before it evicts, if "another node can take an idle session".
 
 Three hosts of 64 MiB. A session of 40 MiB has two forks, and another session appends 36 MiB on their host.
-Two of the three move, one to each host. The last stays, and is evicted. `--control` has only one fork.
+One of the three moves, which frees nothing, and the others are evicted. `--control` has no fork.
 """
 
 # Seconds: 10
@@ -13,7 +13,7 @@ import sys
 import tensorkeel as tk
 from scene import NAMESPACE, append, block, exit_with
 
-FORKS = ["fork-0"] if "--control" in sys.argv else ["fork-0", "fork-1"]
+FORKS = [] if "--control" in sys.argv else ["fork-0", "fork-1"]
 
 
 def main():
