@@ -153,7 +153,10 @@ impl Orphans {
         }
         // A holder that has nothing may just have passed it on to one that was not asked.
         let is_unchanged = |now: Arc<Session>| now.holders == session.holders;
-        self.store.disks().may_have_any_of(id, own_chunks(id, session)).await
+        let (disks, own) = (self.store.disks(), own_chunks(id, session));
+        let inherited = &session.chunks[..session.chunks.len() - own.len()];
+        disks.may_have_any_of(id, own).await
+            || id.as_chain().is_none() && disks.may_have_any_only_of(id, inherited).await
             || !self.sessions.peek_record(id, Instant::now() + TIMEOUT).await.is_ok_and(is_unchanged)
     }
 }

@@ -281,6 +281,11 @@ impl References {
         })
     }
 
+    /// The chunks of which `session` has the only reference to a fragment.
+    pub fn only_of(&self, session: &SessionId) -> BTreeSet<ChunkId> {
+        self.of_session(session).filter(|(it, _)| !self.is_shared(it.id)).map(|(it, _)| it.id.chunk).collect()
+    }
+
     /// Whether the fragment has several references.
     pub fn is_shared(&self, id: FragmentId) -> bool {
         self.fragments.get(&id).is_some_and(|held| held.uses > 1)

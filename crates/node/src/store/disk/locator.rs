@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, SessionId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
     Fill, Goal, Holdings, Idle, Latecomers, Layout, Locations, Reference, Search, TICK, members,
@@ -54,6 +54,8 @@ pub(super) enum Scope<'a> {
     Everywhere,
     /// The same, to read the chunks. Every holder that is asked counts that as a use, also that of the parity.
     Reading,
+    /// Every member, about what it keeps for this session alone.
+    OnlyOf(&'a SessionId),
     /// The stripe's members.
     Near,
     /// The same, to say that the session of the references has been pinned.
@@ -121,11 +123,16 @@ impl Locator {
                 is_pinned,
                 is_read,
                 is_early,
+                only_of,
             } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
                 let has_swept = is_early && holder.expect(chunks, &references);
                 let holdings = holder.locate(chunks, &references, idle, is_pinned, is_leaving);
-                let holdings = Holdings { has_swept, ..holdings };
+                let mut holdings = Holdings { has_swept, ..holdings };
+                if let Some(session) = only_of {
+                    let sole = holder.look(|it| it.only_of(&session));
+                    holdings.fragments.retain(|&(index, _)| sole.contains(&chunks[index as usize]));
+                }
                 if is_read {
                     holder.change(|it| it.renew(clock.now(), chunks));
                 }
@@ -266,6 +273,7 @@ impl Locator {
                 is_pinned,
                 is_read,
                 is_early,
+                only_of: None,
             },
         );
     }
@@ -299,7 +307,7 @@ impl Locator {
             .with_drained(is_drained)
             .with_hosts(|node| topology.member(node.key).map(|it| &it.host));
         match scope {
-            Scope::Everywhere | Scope::Reading => {
+            Scope::Everywhere | Scope::Reading | Scope::OnlyOf(_) => {
                 search.and_beyond(members_beyond(topology, stripe).map(|it| it.id))
             }
             _ => search,
@@ -340,6 +348,7 @@ impl Locator {
                 is_pinned,
                 is_read,
                 is_early,
+                only_of: if let Scope::OnlyOf(session) = scope { Some(session.clone()) } else { None },
             },
             Instant::now() + TICK,
         );

@@ -306,6 +306,11 @@ impl Disks {
         !if session.as_chain().is_some() { found.is_all_lost } else { found.is_surely_lost }
     }
 
+    /// Whether the drives may have any of `chunks` that no session but `session` refers to.
+    pub(crate) async fn may_have_any_only_of(&self, session: &SessionId, chunks: &[ChunkRef]) -> bool {
+        !self.locator.find(chunks, &[], Goal::Readable, Scope::OnlyOf(session)).await.is_surely_lost
+    }
+
     /// Those of `chunks` that their stripes' members could not restore now, or that have no stripe.
     pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkRef> {
         let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Near).await.locations;

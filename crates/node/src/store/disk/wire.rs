@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, NodeId, Stripe};
+use tensorkeel_core::{ChunkId, NodeId, SessionId, Stripe};
 use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Idle, Reference, Stored};
 use tensorkeel_transport::Urgency;
 
@@ -31,6 +31,8 @@ pub(super) enum Message {
         is_read: bool,
         /// The chunks may still be on their way for another session, and then gain the references as they are written.
         is_early: bool,
+        /// Fragments that any other session refers to, or that this one does not, are left out.
+        only_of: Option<SessionId>,
     },
     Located {
         search: u64,

@@ -42,6 +42,27 @@ async fn a_prompt_on_disk_does_not_keep_a_dead_host_s_chains_and_forks_listed() 
 }
 
 #[tokio::test]
+async fn a_dead_host_s_fork_stays_while_the_drives_have_blocks_that_only_it_lists() -> Result<()> {
+    let mut options = unstriped(4);
+    options.node_args.push("--forget-lost-after=500ms".into());
+    let cluster = start(options).await?;
+    append(&cluster, 1, "parent", 0..3).await?;
+    cluster.caches[0].fork("parent", "fork", Some(2)).await?.append(blocks(10..11, 64)).await?;
+    append(&cluster, 0, "lost", 20..21).await?;
+    cluster.caches[1].free("parent").await?;
+    eventually("the parent is swept", async || Ok(fragments(&cluster, [1]).await? == [2])).await?;
+
+    cluster.kill(0).await?;
+    cluster.restart(0, true).await?;
+
+    let is_forgotten = async || Ok(matches!(cluster.caches[2].home("lost").await, Err(Error::Miss(_))));
+    eventually("the other is forgotten", is_forgotten).await?;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(read(&cluster, 2, "fork").await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn keys_are_found_alone_once_their_drive_is_back_although_their_chains_have_changed_hands() -> Result<()>
 {
     let cluster = Fixture::without_spares(unstriped(4)).await?;
