@@ -14,4 +14,5 @@
 
 **Cost.** A host's only fork of a parent elsewhere stays listed while the drives have the parent's blocks.
 
-**Limits.** A fork with no appended block left is still freed if its home is dead, if it shares the rest with another session there, or if its home never fetched that.
+**Still open.** Two forks that have both lost all their own blocks are freed together, with what only they share: `known_issues/twin-forks-are-freed.py`. No fix of that was tried.
+Neither can tell its twin from a parent that is in use. The case of a dead home [has been fixed](bug-crash-frees-a-fork.md). That of a home which never fetched the blocks could not be shown.
