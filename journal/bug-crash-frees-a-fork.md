@@ -11,3 +11,6 @@
 **Test.** `a_dead_host_s_fork_stays_while_the_drives_have_blocks_that_only_it_lists`.
 
 **Cost.** `Locate` has one more field, and such a fork takes one more search in each sweep.
+
+**Still open.** Two such forks each see the other's reference, so this fix keeps neither: `known_issues/crash-frees-twin-forks.py`. In 12 of 20 families both were freed. So may a fork be whose parent was freed seconds before it is judged.
+Asking about all inherited chunks would cure that, but keep every dead host's fork of a living prompt listed. That was not tried.

@@ -64,3 +64,6 @@ On a drive without a free page, a small record searches all gaps of a segment, a
 
 **On 64 hosts.** A soak of a4707410 ran for 30 minutes, at a mean load of 103 on 32 cores. No turn of 2,302,690 failed and no block was wrong. The heap was level, and etcd's keys passed.
 It **failed** on resident memory (90,081, 100,825 and 111,433 KiB by thirds) and on descriptors (315, 339 and 365). That was not traced, and no fix was tried. The pool of streams may only have been warming up.
+
+Another ran for 45 minutes on 3f6a7b38, beside other work that took the load to 640. Descriptors stood still from minute 5 to 40, at 354, 379 and 341 by thirds, and nearly all were sockets. Resident memory more than doubled when the machine first starved, and stayed there.
+It **failed**: 55,443 turns failed, and chunks and etcd's keys grew. So no soak with disks has passed.
