@@ -20,7 +20,7 @@ const STARTS_BYTES: usize = 1 << 28;
 /// Between the starts of two shards. It is a prime larger than the pool, so it visits every start.
 const SHARD_STRIDE: u64 = 1_000_000_007;
 
-/// How many draws the bf16 values are picked from, since drawing each afresh would take seconds.
+/// How many draws the bf16 and fp8 values are picked from, since drawing each afresh would take seconds.
 const DRAWS: usize = 1 << 16;
 
 // Static, so that handing out a window touches no shared reference count. They are the same in every process.
@@ -29,6 +29,14 @@ static BF16_POOL: LazyLock<MmapMut> = LazyLock::new(|| {
     let draws: Vec<_> = (0..DRAWS as u64).map(draw_bf16).collect();
     let pick = |random: u64, shift| u64::from(draws[(random >> shift) as usize % DRAWS]) << shift;
     pool(|random| pick(random, 0) | pick(random, 16) | pick(random, 32) | pick(random, 48))
+});
+
+static FP8_POOL: LazyLock<MmapMut> = LazyLock::new(|| {
+    let draws: Vec<_> = (0..DRAWS as u64).map(|number| to_e4m3(draw_bf16(number))).collect();
+    pool(|random| {
+        let pick = |i: usize| draws[([random, mix(random)][i / 4] >> (i % 4 * 16)) as usize % DRAWS];
+        u64::from_le_bytes(std::array::from_fn(pick))
+    })
 });
 
 /// What blocks and shards are made of.
@@ -40,6 +48,8 @@ pub(crate) enum Values {
     Random,
     /// Numbers like those of a real cache.
     Bf16,
+    /// The same numbers, rounded to e4m3.
+    Fp8,
 }
 
 /// The source of one run's blocks.
@@ -77,6 +87,7 @@ impl Contents {
         let (pool, value_bytes, windows) = match values {
             Values::Random => (&RANDOM_POOL[..], 1, (1 << 28) - 57),
             Values::Bf16 => (&BF16_POOL[..], 2, (1 << 27) - 39),
+            Values::Fp8 => (&FP8_POOL[..], 1, (1 << 28) - 57),
         };
         let stride = block_bytes.div_ceil(value_bytes) as u64;
         Self {
@@ -181,6 +192,15 @@ fn draw_bf16(number: u64) -> u16 {
     (((value as f32).to_bits() + (1 << 15)) >> 16) as u16
 }
 
+/// The nearest number with four bits of exponent and three of fraction, ties to even. The largest is 448.
+fn to_e4m3(bf16: u16) -> u8 {
+    let magnitude = f32::from_bits(u32::from(bf16) << 16).abs().clamp(0.0, 448.0);
+    // Numbers below 2^-6 are spaced like those just above it.
+    let exponent = ((magnitude.to_bits() >> 23) as i32 - 127).max(-6);
+    let eighths = (magnitude * 2f32.powi(3 - exponent)).round_ties_even() as i32;
+    (bf16 >> 8) as u8 & 0x80 | ((exponent + 6) * 8 + eighths) as u8
+}
+
 /// Scrambles a number, one to one (the last step of SplitMix64).
 pub(crate) fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -216,6 +236,13 @@ mod tests {
                 shares.iter().filter(|share| **share > 0.0).map(|share| -share * share.log2()).sum();
             assert!((bits - 2.85).abs() < 0.03, "{bits}");
         }
+    }
+
+    #[test]
+    fn fp8_values_are_the_nearest_of_e4m3() {
+        let values = [0.0f32, 1.0, -1.5, 1.0625, 1.1875, 1.96875, 448.0, 1e6, 0.015625, 0.001953125, 1e-4];
+        let codes = values.map(|value| to_e4m3((value.to_bits() >> 16) as u16));
+        assert_eq!(codes, [0x00, 0x38, 0xbc, 0x38, 0x3a, 0x40, 0x7e, 0x7e, 0x08, 0x01, 0x00]);
     }
 
     #[test]

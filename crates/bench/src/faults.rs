@@ -9,8 +9,10 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tensorkeel_cluster::{ClusterError, LocalCluster, Members};
+use tensorkeel_core::Name;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::contents::NAMESPACE;
 use crate::meter::Meter;
@@ -20,6 +22,9 @@ use crate::trace::{Fault, FaultKind, Host, Target};
 
 /// The most by which reading a node's counters may delay the fault that ends it.
 const LAST_READING: Duration = Duration::from_millis(50);
+
+/// How long a host that retires has, from its SIGTERM to its SIGKILL.
+const NOTICE: Duration = Duration::from_secs(30);
 
 /// The faults that are under way.
 pub(crate) struct Faults {
@@ -31,7 +36,7 @@ pub(crate) struct Faults {
     tasks: Mutex<JoinSet<()>>,
     /// Held from an orderly stop until the node is back, since an operator would wait for that.
     rolling: tokio::sync::Mutex<()>,
-    failed_recoveries: Mutex<Vec<String>>,
+    mishaps: Mutex<Vec<String>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,6 +52,7 @@ struct Condition {
     isolations: u32,
     dead: bool,
     wiped: bool,
+    replaced: bool,
 }
 
 /// What is done to a victim.
@@ -54,7 +60,9 @@ struct Condition {
 enum Change {
     Kill,
     Stop,
+    Retire,
     Restart { wipe: bool },
+    Replace,
     Pause,
     Resume,
     Isolate,
@@ -68,8 +76,8 @@ impl Faults {
         meter: Arc<Meter>,
         announce_stops: bool,
     ) -> Self {
-        let (conditions, tasks, rolling, failed_recoveries) = Default::default();
-        Self { stage, cluster, meter, announce_stops, conditions, tasks, rolling, failed_recoveries }
+        let (conditions, tasks, rolling, mishaps) = Default::default();
+        Self { stage, cluster, meter, announce_stops, conditions, tasks, rolling, mishaps }
     }
 
     /// Starts `fault`. The replay need not wait for its end, so `unfinished` is dropped once it has hit.
@@ -91,7 +99,7 @@ impl Faults {
     pub(crate) fn incidents(&self) -> Vec<String> {
         let exits = (0..self.cluster.hosts()).filter_map(|host| self.cluster.pid(host).err());
         let crashes = exits.filter(|error| matches!(error, ClusterError::Process { .. }));
-        crashes.map(|crash| crash.to_string()).chain(self.failed_recoveries.lock().clone()).collect()
+        crashes.map(|crash| crash.to_string()).chain(self.mishaps.lock().clone()).collect()
     }
 
     async fn run(&self, fault: Fault, unfinished: Loan) -> Result<(), ClusterError> {
@@ -108,22 +116,25 @@ impl Faults {
         if let Victim::Host(host) = victim {
             self.meter.read(stage, cluster, host, LAST_READING).await;
             let outage = outage.insert(stage.router.hit(host));
-            if self.announce_stops && fault.kind == FaultKind::Stop {
+            if fault.kind == FaultKind::Retire || self.announce_stops && fault.kind == FaultKind::Stop {
                 outage.notice();
             }
         }
         let change = self.conditions.lock().entry(victim).or_default().begin(fault.kind);
+        let began = Instant::now();
         self.apply(victim, change).await?;
         drop(unfinished);
 
+        // A retirement has taken hold with its SIGTERM, however long the node then needs.
+        let spent = if fault.kind == FaultKind::Retire { began.elapsed() } else { Duration::ZERO };
         match &mut outage {
-            Some(outage) => outage.last(fault.lasts).await,
-            None => tokio::time::sleep(fault.lasts).await,
+            Some(outage) => outage.last(fault.lasts.saturating_sub(spent)).await,
+            None => sleep(fault.lasts).await,
         }
         let _until_back = outage.filter(|_| rolling.is_some());
         let change = self.conditions.lock().entry(victim).or_default().end(fault.kind);
         if let Err(error) = self.apply(victim, change).await {
-            self.failed_recoveries.lock().push(format!("{victim:?} did not recover: {error}"));
+            self.mishaps.lock().push(format!("{victim:?} did not recover: {error}"));
         }
         Ok(())
     }
@@ -141,6 +152,12 @@ impl Faults {
                 self.stage.router.end_life(host);
                 stopped
             }
+            (Victim::Host(host), Change::Retire) => self.retire(host).await,
+            (Victim::Host(host), Change::Replace) => {
+                let replaced = cluster.replace(host).await;
+                *self.stage.engines[host].node.lock() = Name::new(&cluster.name(host))?;
+                replaced
+            }
             (Victim::Host(host), Change::Restart { wipe }) => cluster.restart(host, wipe).await,
             (Victim::Host(host), Change::Pause) => cluster.pause(host),
             (Victim::Host(host), Change::Resume) => cluster.resume(host).await,
@@ -152,7 +169,26 @@ impl Faults {
             (Victim::Metadata, Change::Resume) => metadata.resume(Members::All),
             (Victim::Metadata, Change::Isolate) => cluster.set_metadata_isolated(true).await,
             (Victim::Metadata, Change::Rejoin) => cluster.set_metadata_isolated(false).await,
+            (Victim::Metadata, Change::Retire | Change::Replace) => unreachable!("the trace was checked"),
         }
+    }
+
+    async fn retire(&self, host: Host) -> Result<(), ClusterError> {
+        let Self { stage, cluster, meter, .. } = self;
+        // What the node spends on handing over counts too.
+        let read = async {
+            loop {
+                sleep(LAST_READING).await;
+                meter.read(stage, cluster, host, LAST_READING).await;
+            }
+        };
+        let mishap = tokio::select! {
+            stopped = cluster.terminate(host) => stopped.err().map(|error| error.to_string()),
+            _ = timeout(NOTICE, read) => Some(format!("host {host} was killed {NOTICE:?} after its SIGTERM")),
+        };
+        self.mishaps.lock().extend(mishap);
+        stage.router.end_life(host);
+        cluster.kill(host).await
     }
 }
 
@@ -167,7 +203,12 @@ impl Condition {
             return (self.stops == 1).then_some(Change::Pause);
         }
         self.wiped |= kind == FaultKind::Wipe;
-        let end = if kind == FaultKind::Stop { Change::Stop } else { Change::Kill };
+        self.replaced |= matches!(kind, FaultKind::Replace | FaultKind::Retire);
+        let end = match kind {
+            FaultKind::Stop => Change::Stop,
+            FaultKind::Retire => Change::Retire,
+            _ => Change::Kill,
+        };
         (!std::mem::replace(&mut self.dead, true)).then_some(end)
     }
 
@@ -177,9 +218,12 @@ impl Condition {
             return (self.isolations == 0).then_some(Change::Rejoin);
         }
         self.stops -= 1;
-        (self.stops == 0).then(|| match std::mem::take(&mut self.dead) {
-            true => Change::Restart { wipe: std::mem::take(&mut self.wiped) },
-            false => Change::Resume,
+        (self.stops == 0).then(|| {
+            match std::mem::replace(self, Self { isolations: self.isolations, ..Self::default() }) {
+                Self { replaced: true, .. } => Change::Replace,
+                Self { dead: true, wiped, .. } => Change::Restart { wipe: wiped },
+                _ => Change::Resume,
+            }
         })
     }
 }
@@ -187,7 +231,17 @@ impl Condition {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::trace::FaultKind::{Isolate, Kill, Pause, Wipe};
+    use crate::trace::FaultKind::{Isolate, Kill, Pause, Retire, Wipe};
+
+    #[test]
+    fn a_host_that_has_left_for_good_is_replaced_once_whatever_else_befell_it() {
+        let mut condition = Condition::default();
+        assert_eq!([Retire, Kill].map(|kind| condition.begin(kind)), [Some(Change::Retire), None]);
+        assert_eq!([Retire, Kill].map(|kind| condition.end(kind)), [None, Some(Change::Replace)]);
+
+        condition.begin(Kill);
+        assert_eq!(condition.end(Kill), Some(Change::Restart { wipe: false }));
+    }
 
     #[test]
     fn a_victim_recovers_when_the_last_of_its_faults_ends() {

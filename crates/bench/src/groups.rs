@@ -16,7 +16,7 @@ use tensorkeel_core::{Name, Namespace, NodeId, SessionId, ShardConfig, ShardId, 
 use crate::contents::NAMESPACE;
 use crate::record::TurnRecord;
 use crate::stage::Stage;
-use crate::trace::{Fault, Host, Op, Target};
+use crate::trace::{Fault, Op, Target};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const MAP_TIMEOUT: Duration = Duration::from_millis(500);
@@ -85,8 +85,6 @@ impl GroupWatch {
 
     /// Looks at the groups, through a host that is well, until it is dropped.
     pub(crate) async fn follow(&mut self, stage: &Stage, origin: Instant) {
-        let hosts: HashMap<&Name, Host> =
-            stage.engines.iter().enumerate().map(|(host, engine)| (&engine.node, host)).collect();
         // Each process's host, and which of that host's lives it is.
         let (mut seats, mut before) = (HashMap::default(), 0.0);
         let mut ticks = tokio::time::interval(INTERVAL);
@@ -94,14 +92,15 @@ impl GroupWatch {
             ticks.tick().await;
             let Some(map) = read_map(stage).await else { continue };
             for member in &map.members {
-                seats.entry(member.id).or_insert_with(|| stage.router.seat(hosts[&member.name]));
+                let host = stage.host_named(&member.name).expect("only local hosts join");
+                seats.entry(member.id).or_insert_with(|| stage.router.seat(host));
             }
             let health = |node| match seats.get(&node) {
                 Some(seat) if !stage.router.is_healthy(seat.host) => Health::Down,
                 Some(seat) if stage.router.seat(seat.host) == *seat => Health::Up,
                 _ => Health::Returning,
             };
-            let up = (0..hosts.len()).filter(|host| stage.router.is_healthy(*host)).count();
+            let up = (0..stage.engines.len()).filter(|host| stage.router.is_healthy(*host)).count();
             let now = origin.elapsed().as_secs_f64();
             self.look(std::mem::replace(&mut before, now), now, &map.shards, up.min(GROUP_SIZE), health);
         }

@@ -119,6 +119,7 @@ impl Trace {
     pub fn cluster_options(&self) -> Result<ClusterOptions, BenchError> {
         Ok(ClusterOptions {
             hosts: self.header.hosts,
+            racks: self.header.rack_labels(),
             memory_bytes: self.header.host_memory_bytes,
             link_bytes_per_s: self.header.link_bytes_per_s,
             disk_bytes: self.header.host_disk_bytes.unwrap_or(0),

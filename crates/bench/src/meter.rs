@@ -28,6 +28,7 @@ pub(crate) struct Meter(Vec<Mutex<BTreeMap<u32, Reading>>>);
 #[derive(Default)]
 struct Reading {
     cpu: Duration,
+    payload_cpu: Duration,
     status: NodeStatus,
 }
 
@@ -35,6 +36,8 @@ struct Reading {
 #[derive(Clone, Default)]
 pub(crate) struct Totals {
     cpu: Duration,
+    payload_cpu: Duration,
+    sent_messages: u64,
     replayer_cpu: Duration,
     sent_bytes: u64,
     disk_written_bytes: u64,
@@ -48,6 +51,9 @@ pub(crate) struct Totals {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) cpu: Duration,
+    /// The part of that which was not on the control threads.
+    pub(crate) payload_cpu: Duration,
+    pub(crate) sent_messages: u64,
     pub(crate) replayer_cpu: Duration,
     pub(crate) sent_bytes: u64,
     pub(crate) metadata_requests: u64,
@@ -69,8 +75,10 @@ impl Meter {
     /// Reads one node, as far as it can be read within `timeout`.
     pub(crate) async fn read(&self, stage: &Stage, cluster: &LocalCluster, host: Host, timeout: Duration) {
         let Ok(pid) = cluster.pid(host) else { return };
-        if let Some(cpu) = cpu_time(pid) {
-            self.0[host].lock().entry(pid).or_default().cpu = cpu;
+        if let Some((cpu, payload_cpu)) = node_times(pid) {
+            let mut lives = self.0[host].lock();
+            let life = lives.entry(pid).or_default();
+            (life.cpu, life.payload_cpu) = (cpu, payload_cpu);
         }
         if let Ok(status) = stage.engines[host].client.with_timeout(timeout).status().await
             && cluster.pid(host).is_ok_and(|now| now == pid)
@@ -95,12 +103,13 @@ impl Meter {
                 .iter()
                 .map(move |lives| lives.lock().values().map(|life| counter(&life.status)).sum::<u64>())
         };
+        let time = |time: fn(&Reading) -> Duration| {
+            self.0.iter().map(|lives| lives.lock().values().map(time).sum::<Duration>()).sum()
+        };
         Totals {
-            cpu: self
-                .0
-                .iter()
-                .map(|lives| lives.lock().values().map(|life| life.cpu).sum::<Duration>())
-                .sum(),
+            cpu: time(|life| life.cpu),
+            payload_cpu: time(|life| life.payload_cpu),
+            sent_messages: each(|status| status.sent_messages).sum(),
             replayer_cpu,
             sent_bytes: each(|status| status.sent_bytes).sum(),
             disk_written_bytes: each(|status| status.disk_written_bytes).sum(),
@@ -115,12 +124,16 @@ impl Meter {
 impl Totals {
     /// A new reading of the one node at `socket`. What cannot be read stays as it was.
     pub(crate) async fn again(&self, client: &Client, socket: &Path) -> Self {
+        let (cpu, payload_cpu) =
+            Self::pid(socket).await.and_then(node_times).unwrap_or((self.cpu, self.payload_cpu));
         let mut totals = Self {
-            cpu: Self::pid(socket).await.and_then(cpu_time).unwrap_or(self.cpu),
+            cpu,
+            payload_cpu,
             replayer_cpu: cpu_time(std::process::id()).unwrap_or_default(),
             ..self.clone()
         };
         if let Ok(status) = client.with_timeout(STATUS_TIMEOUT).status().await {
+            totals.sent_messages = status.sent_messages;
             (totals.sent_bytes, totals.metadata_requests) = (status.sent_bytes, status.metadata_requests);
             (totals.disk_written_bytes, totals.disk_read_bytes) =
                 (status.disk_written_bytes, status.disk_read_bytes);
@@ -132,7 +145,7 @@ impl Totals {
 
     /// Takes from a `later` reading what a host goes on doing for others after its own last event.
     pub(crate) fn take_transfers(&mut self, later: &Self) {
-        self.sent_bytes = later.sent_bytes;
+        (self.sent_bytes, self.sent_messages) = (later.sent_bytes, later.sent_messages);
         (self.disk_written_bytes, self.disk_read_bytes) = (later.disk_written_bytes, later.disk_read_bytes);
     }
 
@@ -147,6 +160,8 @@ impl Usage {
     /// Adds what another machine used.
     pub(crate) fn absorb(&mut self, other: &Self) {
         self.cpu += other.cpu;
+        self.payload_cpu += other.payload_cpu;
+        self.sent_messages += other.sent_messages;
         self.replayer_cpu += other.replayer_cpu;
         self.sent_bytes += other.sent_bytes;
         self.disk_written_bytes += other.disk_written_bytes;
@@ -163,6 +178,8 @@ impl Usage {
         let memory: Vec<_> = pids.into_iter().filter_map(Memory::of).collect();
         Self {
             cpu: end.cpu.saturating_sub(start.cpu),
+            payload_cpu: end.payload_cpu.saturating_sub(start.payload_cpu),
+            sent_messages: end.sent_messages.saturating_sub(start.sent_messages),
             replayer_cpu: end.replayer_cpu.saturating_sub(start.replayer_cpu),
             sent_bytes: end.sent_bytes.saturating_sub(start.sent_bytes),
             disk_written_bytes: end.disk_written_bytes.saturating_sub(before.disk_written_bytes),
@@ -222,9 +239,19 @@ impl Memory {
     }
 }
 
+/// A node's processor time, and the part of it that was not on its first thread, which is the control thread.
+fn node_times(pid: u32) -> Option<(Duration, Duration)> {
+    let (control, all) = (time_in(&format!("/proc/{pid}/task/{pid}/stat"))?, cpu_time(pid)?);
+    Some((all, all.saturating_sub(control)))
+}
+
 /// The user and system time of all of a process's threads, those that have ended too.
 fn cpu_time(pid: u32) -> Option<Duration> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    time_in(&format!("/proc/{pid}/stat"))
+}
+
+fn time_in(stat: &str) -> Option<Duration> {
+    let stat = fs::read_to_string(stat).ok()?;
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
     Some(Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32)

@@ -65,6 +65,8 @@ pub(crate) struct TurnRecord {
     pub(crate) source: Option<u64>,
     /// Where it was last sent.
     pub(crate) host: Host,
+    /// Where the trace sends it, if it names a host.
+    pub(crate) trace_host: Option<Host>,
     pub(crate) wait_ms: f32,
     #[serde(flatten)]
     pub(crate) phases: Phases,

@@ -14,6 +14,11 @@ use crate::trace::Header;
 use crate::verify::Verify;
 use crate::weights::Rollout;
 
+/// The size of a real host's blocks, of which a scaled-down trace has a fraction.
+const FULL_BLOCK_BYTES: usize = 2 << 20;
+/// A host's load is what it serves in this many seconds.
+const LOAD_WINDOW_S: f64 = 3.0;
+
 /// What a replay showed. A figure is `None` where there was nothing to measure.
 #[derive(Debug, Clone, Serialize)]
 pub struct Report {
@@ -44,6 +49,12 @@ pub struct Report {
     pub cpu_cores: f64,
     /// The same for the replayer, whose time includes the client library's.
     pub replayer_cpu_cores: f64,
+    /// All nodes' CPU time over the turns, in microseconds.
+    pub node_us_per_turn: Option<f64>,
+    /// All nodes' control messages over the turns.
+    pub messages_per_turn: Option<f64>,
+    /// The cores that the mean host would spend on payloads, if blocks had 2 MiB.
+    pub payload_cores_at_full_size: f64,
     /// All nodes' traffic to each other.
     pub sent_bytes: u64,
     /// What engines stored, set-up included.
@@ -115,6 +126,10 @@ pub struct Waits {
     pub bystander_missed_blocks: u64,
     /// The busiest host's turns over the mean, in the second half.
     pub turn_skew: Option<f64>,
+    /// The blocks of the contexts that the busiest host served in 3 s, over the mean, averaged over the run.
+    pub load_skew: Option<f64>,
+    /// The same if every turn had gone where the trace sends it.
+    pub trace_load_skew: Option<f64>,
 }
 
 /// What a report is made from.
@@ -152,6 +167,10 @@ impl Report {
             overhead_bytes_per_block: ratio(usage.overhead_bytes, live_blocks),
             cpu_cores: usage.cpu.as_secs_f64() / seconds,
             replayer_cpu_cores: usage.replayer_cpu.as_secs_f64() / seconds,
+            node_us_per_turn: ratio(usage.cpu.as_micros() as u64, observed.turns.len() as u64),
+            messages_per_turn: ratio(usage.sent_messages, observed.turns.len() as u64),
+            payload_cores_at_full_size: usage.payload_cpu.as_secs_f64() / seconds / header.hosts as f64
+                * (FULL_BLOCK_BYTES as f64 / header.block_bytes as f64),
             sent_bytes: usage.sent_bytes,
             appended_bytes: counts.stored_blocks.load(Relaxed) * header.block_bytes as u64,
             disk_written_bytes: usage.disk_written_bytes,
@@ -207,6 +226,8 @@ impl Waits {
             bystander_max_ms: bystander_waits.reduce(f64::max).map(to_microsecond),
             bystander_missed_blocks: sum(|turn| if turn.bystander { turn.missed } else { 0 }),
             turn_skew: skew(&late_turns),
+            load_skew: load_skew(turns, header.hosts, |turn| turn.host),
+            trace_load_skew: load_skew(turns, header.hosts, |turn| turn.trace_host.unwrap_or(turn.host)),
         }
     }
 }
@@ -222,6 +243,17 @@ fn tail_phases(turns: &[TurnRecord]) -> Phases {
         }
     }
     mean
+}
+
+/// Windows count by their loads, so that a last one with a single turn does not stand for the run.
+fn load_skew(turns: &[TurnRecord], hosts: usize, host_of: fn(&TurnRecord) -> usize) -> Option<f64> {
+    let mut windows = BTreeMap::<u64, Vec<u64>>::new();
+    for turn in turns {
+        let loads = windows.entry((turn.t / LOAD_WINDOW_S) as u64).or_insert_with(|| vec![0; hosts]);
+        loads[host_of(turn)] += u64::from(turn.asked);
+    }
+    let busiest: u64 = windows.values().filter_map(|loads| loads.iter().max()).sum();
+    ratio(busiest * hosts as u64, windows.values().flatten().sum())
 }
 
 fn skew(counts: &[u64]) -> Option<f64> {
@@ -282,6 +314,14 @@ mod tests {
         assert_eq!((waits.bystander_max_ms, waits.bystander_missed_blocks), (Some(20.0), 1));
         assert_eq!((waits.miss_ratio, waits.hit_ratio), (8.0 / 20.0, Some(12.0 / 50.0)));
         assert_eq!(waits.turn_skew, Some(2.0));
+    }
+
+    #[test]
+    fn load_is_compared_within_windows_as_routed_and_as_the_trace_has_it() {
+        let turn =
+            |t, host, asked| TurnRecord { t, host, asked, trace_host: Some(0), ..TurnRecord::default() };
+        let waits = waits(&[turn(0.0, 0, 10), turn(2.9, 1, 10), turn(3.0, 2, 15), turn(4.0, 3, 5)], "null");
+        assert_eq!((waits.load_skew, waits.trace_load_skew), (Some(2.5), Some(4.0)));
     }
 
     #[test]

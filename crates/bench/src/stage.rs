@@ -36,7 +36,8 @@ pub(crate) struct Stage {
 pub(crate) struct Engine {
     pub(crate) client: Client,
     pub(crate) cache: Cache,
-    pub(crate) node: Name,
+    /// Its node's name, which changes when the host is replaced.
+    pub(crate) node: Mutex<Name>,
     pub(crate) shared: SharedBlocks,
 }
 
@@ -57,7 +58,7 @@ impl Stage {
     ) -> Result<Self, BenchError> {
         let engine = |client: Client| {
             let (cache, node) = (client.cache(NAMESPACE)?.with_fetch_limit(fetch_limit), client.node());
-            Ok(Engine { client, cache, node, shared: SharedBlocks::default() })
+            Ok(Engine { client, cache, node: node.into(), shared: SharedBlocks::default() })
         };
         let contents = Arc::new(Contents::new(trace.header.block_bytes, trace.header.values()));
         Ok(Self {
@@ -82,7 +83,7 @@ impl Stage {
     }
 
     pub(crate) fn host_named(&self, node: &Name) -> Result<Host> {
-        let host = self.engines.iter().position(|engine| engine.node == *node);
+        let host = tensorkeel_cluster::host_of(node).filter(|&host| host < self.engines.len());
         host.ok_or_else(|| Error::Invalid(format!("{node} is not a host of this cluster")))
     }
 

@@ -61,15 +61,21 @@ impl Report {
         let (sent, overhead) = (HumanBytes(self.sent_bytes), Figure(self.overhead_bytes_per_block));
         let cores = self.cpu_cores;
         row(f, "nodes", format_args!("{cores:.2} cores, {sent} sent, {overhead} bytes of overhead a block"))?;
+        let [us, messages] = [self.node_us_per_turn, self.messages_per_turn].map(Figure);
+        row(f, "  a turn", format_args!("{us} µs and {messages} messages"))?;
+        let payload = self.payload_cores_at_full_size;
+        row(f, "  payloads", format_args!("{payload:.2} cores a host, if blocks had 2 MiB"))?;
         let [appended, written, read] =
             [self.appended_bytes, self.disk_written_bytes, self.disk_read_bytes].map(HumanBytes);
         row(f, "disks", format_args!("{written} written and {read} read, for {appended} appended"))?;
         let (takeovers, etcd) = (self.takeovers, self.metadata_requests_per_s);
         row(f, "directory", format_args!("{takeovers} takeovers, {etcd:.1} requests a second to etcd"))?;
+        let [owners, turns, load, in_trace] =
+            [self.owner_skew, waits.turn_skew, waits.load_skew, waits.trace_load_skew].map(Figure);
         row(
             f,
             "skew",
-            format_args!("owners {}, turns {}", Figure(self.owner_skew), Figure(waits.turn_skew)),
+            format_args!("owners {owners}, turns {turns}, load {load} ({in_trace} in the trace)"),
         )?;
         let (lag, most) = (Figure(waits.replayer_lag_ms), Figure(waits.replayer_lag_max_ms));
         let cores = self.replayer_cpu_cores;

@@ -27,6 +27,7 @@ pub struct Trace {
 
 /// The cluster that a trace needs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Header {
     trace: u32,
     pub(crate) name: String,
@@ -37,11 +38,24 @@ pub(crate) struct Header {
     pub(crate) host_disk_bytes: Option<u64>,
     pub(crate) disk_bytes_per_s: Option<u64>,
     contents: Option<Values>,
+    /// So many blocks at the end of each append are state, which the next turn cuts off.
+    state_blocks: Option<u32>,
+    racks: Option<usize>,
 }
 
 impl Header {
     pub(crate) fn values(&self) -> Values {
         self.contents.unwrap_or_default()
+    }
+
+    pub(crate) fn has_state(&self) -> bool {
+        self.state_blocks.is_some_and(|blocks| blocks > 0)
+    }
+
+    /// Each host's rack, if they have any.
+    pub(crate) fn rack_labels(&self) -> Vec<String> {
+        let label = |host| Some(format!("rack-{}", host * self.racks? / self.hosts));
+        (0..self.hosts).map_while(label).collect()
     }
 }
 
@@ -54,7 +68,7 @@ pub(crate) struct SessionIndex(pub(crate) usize);
 
 /// What happens.
 #[derive(Debug, Clone, PartialEq, Deserialize)]
-#[serde(tag = "op", rename_all = "lowercase")]
+#[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
 pub(crate) enum Op {
     Turn(Turn),
     Free { session: SessionIndex },
@@ -68,6 +82,7 @@ pub(crate) enum Op {
 
 /// Cuts a session, resolves it and appends to it.
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Turn {
     pub(crate) session: SessionIndex,
     pub(crate) host: Place,
@@ -80,6 +95,7 @@ pub(crate) struct Turn {
 ///
 /// What the trace does not spell out is filled in when it is read.
 #[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Request {
     pub(crate) keys: Keys,
     #[serde(rename = "host")]
@@ -108,6 +124,7 @@ pub(crate) enum Place {
 
 /// The blocks that a session starts with.
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Source {
     pub(crate) session: SessionIndex,
     pub(crate) blocks: u32,
@@ -115,6 +132,7 @@ pub(crate) struct Source {
 
 /// Something that goes wrong for a while.
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Fault {
     pub(crate) kind: FaultKind,
     pub(crate) target: Target,
@@ -131,6 +149,10 @@ pub(crate) enum FaultKind {
     Isolate,
     /// An orderly restart: the node is told to stop, and hands over first.
     Stop,
+    /// The host is killed for good, and a new one takes its number.
+    Replace,
+    /// The same, but its node is told to stop, and the router knows at once.
+    Retire,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -190,6 +212,9 @@ impl Reader {
         if header.hosts == 0 || [header.link_bytes_per_s, header.disk_bytes_per_s].contains(&Some(0)) {
             return Err("there must be a host, and no rate can be zero".into());
         }
+        if header.racks.is_some_and(|racks| !(1..=header.hosts).contains(&racks)) {
+            return Err("each rack must have a host".into());
+        }
         BlockInfo::check_len(header.block_bytes).map_err(|error| error.to_string())?;
         let trace = Trace { header, setup: Vec::new(), timed: Vec::new(), sessions: Vec::new() };
         let (indexes, published, lengths, appearances, routes) = Default::default();
@@ -224,6 +249,11 @@ impl Reader {
                 self.index(session);
                 Ok(())
             }
+            Op::Fault(Fault {
+                target: Target::Metadata,
+                kind: FaultKind::Replace | FaultKind::Retire,
+                ..
+            }) => Err("only a host can be replaced or retired".into()),
             Op::Fault(Fault { target: Target::Metadata, .. }) => Ok(()),
             Op::Fault(Fault { target: Target::Host(host), .. }) => self.check_host(*host),
             Op::Request(request) => self.check_request(t, Arc::make_mut(request)),
@@ -261,6 +291,9 @@ impl Reader {
     }
 
     fn check_request(&mut self, t: Option<Duration>, request: &mut Request) -> Result<(), String> {
+        if self.trace.header.has_state() {
+            return Err("a request has no session, so it cannot be played with `state_blocks`".into());
+        }
         let spare = |route| (route % self.trace.header.hosts as u64) as Host;
         request.host = match (request.place, request.route) {
             (Place::Host(host), _) => host,
@@ -343,12 +376,40 @@ mod tests {
     }
 
     #[test]
+    fn a_field_that_is_not_known_is_refused_by_name() {
+        let publish = r#"{"op":"publish","model":"m","version":"1","host":0,"shards":2,"shard_bytes":9}"#;
+        for event in [
+            r#"{"op":"turn","session":0,"host":0,"append":1,"odd":1}"#,
+            r#"{"op":"turn","session":1,"host":0,"append":1,"from":{"session":0,"blocks":1,"odd":1}}"#,
+            r#"{"op":"request","host":0,"keys":[1],"odd":1}"#,
+            r#"{"op":"free","session":0,"odd":1}"#,
+            r#"{"t":1,"op":"fault","kind":"kill","target":{"host":1},"for":2,"odd":1}"#,
+            r#"{"op":"load","model":"m","version":"1","hosts":[1],"odd":1}"#,
+            &publish.replace('}', r#","odd":1}"#),
+        ] {
+            let error = read(&format!("{publish}\n{event}")).unwrap_err().to_string();
+            assert!(error.contains("line 3") && error.contains("unknown field `odd`"), "{event}: {error}");
+        }
+        let header = r#"{"trace":1,"name":"x","hosts":2,"block_bytes":64,"host_memory_bytes":1,"odd":1}"#;
+        assert!(Trace::read(header.as_bytes()).unwrap_err().to_string().contains("unknown field `odd`"));
+    }
+
+    #[test]
+    fn racks_have_consecutive_hosts() {
+        let header = r#"{"trace":1,"name":"x","hosts":5,"block_bytes":64,"host_memory_bytes":1,"racks":2}"#;
+        let racks = Trace::read(header.as_bytes()).unwrap().header.rack_labels();
+        assert_eq!(racks, ["rack-0", "rack-0", "rack-0", "rack-1", "rack-1"]);
+        assert!(read("").unwrap().header.rack_labels().is_empty());
+    }
+
+    #[test]
     fn a_bad_event_is_refused_with_its_line() {
         for bad in [
             r#"{"t":2,"op":"turn","session":0,"host":2,"append":1}"#,
             r#"{"t":0.5,"op":"free","session":0}"#,
             r#"{"op":"free","session":0}"#,
             r#"{"t":2,"op":"dance"}"#,
+            r#"{"t":2,"op":"fault","kind":"retire","target":"metadata","for":1}"#,
             r#"{"t":2,"op":"turn","session":1,"host":0,"append":1,"from":{"session":9,"blocks":1}}"#,
         ] {
             let first = r#"{"t":1,"op":"turn","session":0,"host":0,"append":1}"#;

@@ -19,6 +19,9 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Host {
     pub(crate) process: Process,
     pub(crate) socket: PathBuf,
+    pub(crate) index: usize,
+    /// How many machines have had its number before.
+    pub(crate) predecessors: u32,
     /// Its wall clock, once that has been set.
     pub(crate) clock: parking_lot::Mutex<Option<WallClock>>,
     /// The current process has been heard from, so it has joined and no longer needs etcd to answer.
@@ -28,15 +31,22 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub(crate) fn new(sandbox: &Arc<Sandbox>, index: usize) -> Self {
-        let name = name(index);
+    pub(crate) fn new(sandbox: &Arc<Sandbox>, index: usize, predecessors: u32) -> Self {
+        let first = name(index);
+        let name = if predecessors == 0 { first.clone() } else { format!("{first}-{}", predecessors + 1) };
         Self {
-            socket: sandbox.socket(&name),
+            socket: sandbox.socket(&first),
             process: Process::new(sandbox, name),
+            index,
+            predecessors,
             clock: None.into(),
             joined: false.into(),
             partition: None.into(),
         }
+    }
+
+    pub(crate) fn key(&self) -> NodeKey {
+        NodeKey::of(&Name::new(&self.process.name).expect("it is short and not empty"))
     }
 
     /// Waits until the node accepts a connection.
@@ -112,10 +122,7 @@ pub(crate) fn name(index: usize) -> String {
     format!("host-{index}")
 }
 
-pub(crate) fn index_of(name: &Name) -> Option<usize> {
-    name.as_str().strip_prefix("host-")?.parse().ok()
-}
-
-pub(crate) fn key(index: usize) -> NodeKey {
-    NodeKey::of(&Name::new(&name(index)).expect("it is short and not empty"))
+/// The number of the local host whose node has this name, or had it before it was replaced.
+pub fn host_of(name: &Name) -> Option<usize> {
+    name.as_str().strip_prefix("host-")?.split('-').next()?.parse().ok()
 }

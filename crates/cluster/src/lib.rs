@@ -30,6 +30,7 @@ mod sandbox;
 pub use clock::WallClock;
 pub use disk::Disk;
 pub use error::{ClusterError, Result};
+pub use host::host_of;
 pub use local::LocalCluster;
 pub use metadata::{Members, Metadata};
 pub use options::ClusterOptions;

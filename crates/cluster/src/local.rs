@@ -40,7 +40,8 @@ impl LocalCluster {
         }
         let binary = options.binary.clone().map_or_else(locate::tensorkeel, Ok)?;
         let metadata = Metadata::start(&options).await?;
-        let hosts = (0..options.hosts).map(|index| Arc::new(Host::new(&metadata.sandbox, index))).collect();
+        let hosts =
+            (0..options.hosts).map(|index| Arc::new(Host::new(&metadata.sandbox, index, 0))).collect();
         let mut cluster = Self {
             options,
             binary: binary.into(),
@@ -75,7 +76,7 @@ impl LocalCluster {
 
     /// The name of a host, which is also its node's.
     pub fn name(&self, host: usize) -> String {
-        host::name(host)
+        self.host(host).map_or_else(|_| host::name(host), |host| host.process.name.clone())
     }
 
     /// Where engines connect to a host. It stays the same across restarts.
@@ -126,7 +127,7 @@ impl LocalCluster {
             let map =
                 Client::connect_lightly(&host.socket, host::PROBE_TIMEOUT).await.ok()?.map().await.ok()?;
             let epoch = map.shards.iter().rfind(|config| config.covers(slot))?.token.epoch;
-            Some((epoch, host::index_of(&map.owner_of(slot)?.name)?))
+            Some((epoch, host::host_of(&map.owner_of(slot)?.name)?))
         }));
         let newest = views.await.into_iter().flatten().max();
         Ok(newest.ok_or_else(|| Error::Unavailable(format!("no node knows an owner for {session:?}")))?.1)
@@ -218,6 +219,18 @@ impl LocalCluster {
         self.settle(&node).await
     }
 
+    /// Kills a node for good and deletes its disk. A new machine, such as `host-3-2`, takes its number and its socket.
+    ///
+    /// Nobody is told that the old one is gone. Waits as [`Self::restart`] does.
+    pub async fn replace(&self, host: usize) -> Result<()> {
+        let old = self.host(host)?;
+        old.process.kill().await;
+        old.process.disk.swap_for(Disk::Empty).await?;
+        let new = Arc::new(Host::new(&self.metadata.sandbox, host, old.predecessors + 1));
+        self.hosts.lock()[host] = new.clone();
+        self.admit(&new).await
+    }
+
     /// Has nodes that start from now on run `binary`, as an upgrade would.
     pub fn set_binary(&self, binary: &Path) {
         *self.binary.lock() = binary.to_owned();
@@ -245,14 +258,11 @@ impl LocalCluster {
     pub async fn add_host(&self) -> Result<usize> {
         let (index, node) = {
             let mut hosts = self.hosts.lock();
-            let node = Arc::new(Host::new(&self.metadata.sandbox, hosts.len()));
+            let node = Arc::new(Host::new(&self.metadata.sandbox, hosts.len(), 0));
             hosts.push(node.clone());
             (hosts.len() - 1, node)
         };
-        // The isolated must shun the newcomer before it can speak.
-        self.impose_network().await?;
-        self.spawn(&node).await?;
-        self.settle(&node).await.map(|()| index)
+        self.admit(&node).await.map(|()| index)
     }
 
     /// Stops a node, as a frozen machine would, and returns once it has stopped.
@@ -301,6 +311,13 @@ impl LocalCluster {
         self.impose_network().await
     }
 
+    async fn admit(&self, newcomer: &Host) -> Result<()> {
+        // The isolated must shun the newcomer before it can speak.
+        self.impose_network().await?;
+        self.spawn(newcomer).await?;
+        self.settle(newcomer).await
+    }
+
     async fn start_nodes(&self) -> Result<()> {
         for host in self.all() {
             self.spawn(&host).await?;
@@ -313,7 +330,14 @@ impl LocalCluster {
         // Without etcd, a node that has yet to join cannot be told. Its peers enforce the cut for it.
         let can_listen = |host: &Host| self.metadata.has_quorum() || host.joined.load(Ordering::Relaxed);
         let tellings = hosts.iter().enumerate().filter(|(_, host)| can_listen(host)).map(|(index, host)| {
-            let wanted = move || self.network.lock().partition_for(index, self.hosts());
+            let wanted = move || {
+                let network = self.network.lock();
+                // A thousand hosts that join at once would otherwise each list a thousand, a thousand times.
+                if network.is_whole() {
+                    return Partition::default();
+                }
+                network.partition_for(index, &Vec::from_iter(self.all().iter().map(|host| host.key())))
+            };
             host.impose(wanted, self.options.timeout)
         });
         concurrently(tellings.collect()).await
@@ -333,9 +357,7 @@ impl LocalCluster {
 
     async fn spawn(&self, host: &Host) -> Result<()> {
         let (name, options) = (&host.process.name, &self.options);
-        let own = |labels: &[String]| {
-            (0..).zip(labels).find(|&(index, _)| self.name(index) == *name).map(|(_, label)| label.clone())
-        };
+        let own = |labels: &[String]| labels.get(host.index).cloned();
         let label = &own(&options.host_labels).unwrap_or_else(|| name.clone());
         let mut command = Command::new(&*self.binary.lock());
         command.args(["node", "--name", name, "--host", label, "--listen=127.0.0.1:0", "--allow-faults"]);
@@ -352,7 +374,7 @@ impl LocalCluster {
         if let Some(certificates) = &self.metadata.certificates {
             certificates.give_to_node(name, &mut command)?;
         }
-        command.args(options.http.iter().filter(|_| *name == self.name(0)).map(|at| format!("--http={at}")));
+        command.args(options.http.iter().filter(|_| host.index == 0).map(|at| format!("--http={at}")));
         command.args(&options.node_args).envs(options.node_env.iter().cloned());
         host.clock.lock().iter().for_each(|clock| clock.govern(&mut command));
         // These would be meant for this machine's production node.

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tensorkeel_core::NodeKey;
 use tensorkeel_core::engine::Partition;
 
-use crate::{ClusterError, Result, host};
+use crate::{ClusterError, Result};
 
 /// The partitions that are in force. The default is none.
 #[derive(Default)]
@@ -41,12 +42,12 @@ impl Network {
         Ok(())
     }
 
-    /// What `host` has to lose, in a cluster of `hosts`.
-    pub(crate) fn partition_for(&self, host: usize, hosts: usize) -> Partition {
-        let peers = || (0..hosts).filter(|&peer| peer != host);
+    /// What `host` has to lose, in a cluster of `nodes`.
+    pub(crate) fn partition_for(&self, host: usize, nodes: &[NodeKey]) -> Partition {
+        let peers = || (0..nodes.len()).filter(|&peer| peer != host);
         Partition {
-            mute_to: peers().filter(|&peer| self.loses(host, peer)).map(host::key).collect(),
-            deaf_to: peers().filter(|&peer| self.loses(peer, host)).map(host::key).collect(),
+            mute_to: peers().filter(|&peer| self.loses(host, peer)).map(|peer| nodes[peer]).collect(),
+            deaf_to: peers().filter(|&peer| self.loses(peer, host)).map(|peer| nodes[peer]).collect(),
             metadata: self.metadata_isolated || self.isolated.contains(&host),
         }
     }
@@ -64,20 +65,22 @@ impl Network {
 mod tests {
     use super::*;
 
+    const NODES: [NodeKey; 3] = [NodeKey(10), NodeKey(11), NodeKey(12)];
+
     #[test]
     fn a_one_way_cut_is_enforced_at_both_ends_and_spares_bystanders() {
         let mut network = Network::default();
         network.split(&[vec![0], vec![1]], true).unwrap();
 
         assert_eq!(
-            network.partition_for(0, 3),
-            Partition { mute_to: vec![host::key(1)], ..Partition::default() }
+            network.partition_for(0, &NODES),
+            Partition { mute_to: vec![NODES[1]], ..Partition::default() }
         );
         assert_eq!(
-            network.partition_for(1, 3),
-            Partition { deaf_to: vec![host::key(0)], ..Partition::default() }
+            network.partition_for(1, &NODES),
+            Partition { deaf_to: vec![NODES[0]], ..Partition::default() }
         );
-        assert_eq!(network.partition_for(2, 3), Partition::default());
+        assert_eq!(network.partition_for(2, &NODES), Partition::default());
     }
 
     #[test]
@@ -85,11 +88,11 @@ mod tests {
         let mut network = Network::default();
         network.isolate(0);
 
-        let peers = vec![host::key(1), host::key(2)];
+        let peers = vec![NODES[1], NODES[2]];
         assert_eq!(
-            network.partition_for(0, 3),
+            network.partition_for(0, &NODES),
             Partition { mute_to: peers.clone(), deaf_to: peers, metadata: true }
         );
-        assert!(!network.partition_for(2, 3).metadata);
+        assert!(!network.partition_for(2, &NODES).metadata);
     }
 }

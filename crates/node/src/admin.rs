@@ -83,6 +83,7 @@ impl Admin {
             unsettled_shards: tally.unsettled_shards,
             metadata_requests: self.catalog.requests(),
             sent_bytes: self.links.sent_bytes(),
+            sent_messages: self.links.sent_messages(),
             fetched_bytes: self.store.peers().fetched_bytes(),
             disk_written_bytes,
             disk_read_bytes,

@@ -56,6 +56,7 @@ impl Requests {
             Err(_) => watch.fail(),
         }
         let mut record = watch.record;
+        record.trace_host = Some(request.host);
         record.bystander = ![request.host, record.host].into_iter().any(|host| stage.router.was_hit(host));
         stage.recorder.counts.live_blocks.fetch_add(request.age.new.into(), Ordering::Relaxed);
         match (timing.t, outcome) {

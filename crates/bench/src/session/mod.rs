@@ -226,9 +226,9 @@ impl Conversation {
         self.visits.enter(to).held = self.context.stored_len();
         let (stage, session, host) = (stage.clone(), self.index, self.host);
         tokio::spawn(async move {
-            let (name, node) = (&stage.session_name(session), stage.engines[to].node.as_str());
+            let (name, node) = (&stage.session_name(session), stage.engines[to].node.lock().clone());
             let outcome =
-                persist(&stage, session, host, timing.deadline(), |cache| cache.move_to(name, node));
+                persist(&stage, session, host, timing.deadline(), |cache| cache.move_to(name, node.as_str()));
             let counts = &stage.recorder.counts;
             add(if outcome.await.is_ok() { &counts.moves } else { &counts.failed_moves }, 1);
             drop(unfinished);

@@ -4,6 +4,9 @@
 //! next attempt trusts only the blocks before that write, and replaces all that follow with other bytes.
 //! Opening the session fences the old write: should it ever show, it is counted as wrong.
 //!
+//! A hybrid's turn first resolves its session as the last turn left it, since the state is at the end. If that is
+//! missed, no other block is of use either.
+//!
 //! A turn that falls back succeeds even if its blocks cannot be put. They are then missed by the next turn.
 
 use std::sync::atomic::Ordering;
@@ -17,7 +20,7 @@ use tokio::sync::oneshot;
 
 use super::{Conversation, Origin, spare_host};
 use crate::BenchError;
-use crate::context::Stored;
+use crate::context::{Context, Stored};
 use crate::record::{Stopwatch, Timing, TurnRecord, add};
 use crate::router::Seat;
 use crate::stage::Stage;
@@ -36,6 +39,8 @@ struct Taking<'a> {
     origin: Option<&'a Origin>,
     /// A fork that names no versions was asked for.
     forked_loosely: bool,
+    /// The context with the last turn's state, until that has been resolved.
+    uncut: Option<Context>,
     watch: Stopwatch,
     deadline: Instant,
     /// The latest answer, which is audited however the attempt ends.
@@ -59,10 +64,12 @@ impl Conversation {
             (self.inherited, self.longest) = (self.context.len(), self.context.stored_len());
             self.is_behind = origin.is_behind;
         }
+        let uncut = stage.trace.header.has_state().then(|| self.context.clone());
         if let Some(keep) = turn.keep {
             self.cut(stage, keep, timing).await;
         }
-        let (record, mut outcome) = self.take(stage, turn.host, turn.append, origin.as_ref(), timing).await;
+        let (record, mut outcome) =
+            self.take(stage, turn.host, turn.append, origin.as_ref(), uncut, timing).await;
         drop(origin);
 
         stage.recorder.counts.live_blocks.fetch_add(turn.append.into(), Ordering::Relaxed);
@@ -72,7 +79,7 @@ impl Conversation {
         }
         if outcome.is_ok() {
             // Set-up stands for many earlier turns, in which the engine would have read these blocks.
-            (_, outcome) = Box::pin(self.take(stage, Place::Host(self.host), 0, None, timing)).await;
+            (_, outcome) = Box::pin(self.take(stage, Place::Host(self.host), 0, None, None, timing)).await;
         }
         if let Err(error) = outcome {
             stage.abort(BenchError::Setup {
@@ -88,10 +95,12 @@ impl Conversation {
         place: Place,
         append: u32,
         origin: Option<&Origin>,
+        uncut: Option<Context>,
         timing: Timing,
     ) -> (TurnRecord, Result<()>) {
         let mut watch = Stopwatch::start(timing);
-        let (asked, session) = (self.context.len(), Some(stage.session_number(self.index)));
+        let (asked, session) =
+            (uncut.as_ref().unwrap_or(&self.context).len(), Some(stage.session_number(self.index)));
         let source = origin.map(|origin| stage.session_number(origin.source));
         watch.record =
             TurnRecord { session, source, asked, expected: asked, appended: append, ..watch.record };
@@ -103,6 +112,7 @@ impl Conversation {
             place,
             origin,
             forked_loosely: false,
+            uncut,
             watch,
             deadline,
             answer: None,
@@ -128,6 +138,7 @@ impl Taking<'_> {
     async fn run(&mut self) -> Result<()> {
         if let Place::Host(host) = self.place {
             self.session.visits.enter(host);
+            self.watch.record.trace_host = Some(host);
         }
         if Instant::now() >= self.deadline {
             return Err(Error::Unavailable("the session's earlier events used up the turn's time".into()));
@@ -145,7 +156,9 @@ impl Taking<'_> {
     /// Audits an attempt's answer, and stops trusting whatever it may have overwritten.
     fn settle(&mut self) {
         if let Some(answer) = self.answer.take() {
-            self.stage.checker.audit(answer, self.session.context.expected(0));
+            self.stage
+                .checker
+                .audit(answer, self.uncut.as_ref().unwrap_or(&self.session.context).expected(0));
         }
         if let Some(at) = self.session.doubtful_from.take() {
             self.session.context.owe_from(at);
@@ -181,8 +194,7 @@ impl Taking<'_> {
         self.watch.lap(|phases| &mut phases.open_ms);
 
         let found = self.resolve(seat, &turn).await?;
-        let record = &mut self.watch.record;
-        (record.found, record.missed) = (found.min(record.asked), record.asked.saturating_sub(found));
+        let found = self.count(found);
         self.store_from(found, &turn).await?;
         self.watch.record.fell_back = turn.fell_back();
         self.watch.lap(|phases| &mut phases.append_ms);
@@ -190,6 +202,22 @@ impl Taking<'_> {
         self.session.visits.record(seat, found, &self.session.context, &self.stage.engines[seat.host].shared);
         self.session.handle = turn.session().map(|handle| (seat, handle));
         Ok(())
+    }
+
+    /// Notes what was found and missed, and cuts the state off. Gives how many blocks need not be stored again.
+    fn count(&mut self, found: u32) -> u32 {
+        let has_state = self.stage.trace.header.has_state();
+        let record = &mut self.watch.record;
+        if !has_state {
+            (record.found, record.missed) = (found.min(record.asked), record.asked.saturating_sub(found));
+        } else if self.uncut.is_some() {
+            // A later attempt may find the state cut by this one's write, and the engine has it by then.
+            (record.found, record.missed) =
+                if found < record.asked { (0, record.asked) } else { (record.asked, 0) };
+            self.settle();
+            self.uncut = None;
+        }
+        found.min(self.session.context.stored_len())
     }
 
     async fn open(&mut self, seat: Seat, redirected: bool) -> Result<Begun> {
@@ -207,10 +235,11 @@ impl Taking<'_> {
         {
             // The source has stored some blocks again since, and the fork may have got either version.
             self.session.context.owe_from(0);
+            self.uncut.iter_mut().for_each(|uncut| uncut.owe_from(0));
         }
         // Blocks that were cut, or never written, have appeared.
         self.stage.checker.count_wrong(listed(&turn).saturating_sub(self.session.longest));
-        let expected = self.session.context.stored_len();
+        let expected = self.uncut.as_ref().unwrap_or(&self.session.context).stored_len();
         if redirected && listed(&turn) > expected {
             turn.append(expected, Vec::new()).await?;
             self.session.longest = if turn.fell_back() { self.session.longest } else { expected };
@@ -242,6 +271,7 @@ impl Taking<'_> {
     /// Gets the session's blocks into local memory and probes the new ones. Gives how many there are.
     async fn resolve(&mut self, seat: Seat, turn: &Begun) -> Result<u32> {
         let Conversation { context, visits, is_behind, .. } = &mut *self.session;
+        let context = self.uncut.as_ref().unwrap_or(context);
         let limit = context.stored_len();
         let seen = visits.seen(seat, context, &self.stage.engines[seat.host].shared);
         self.watch.record.never_held = self.watch.record.asked.saturating_sub(seen.held);

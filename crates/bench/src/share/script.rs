@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::BenchError;
 use crate::record::TIMEOUT;
 use crate::router::DETECTION;
-use crate::trace::{Fault, Host, Op, Place, Request, SessionIndex, Target, Trace, Turn};
+use crate::trace::{Fault, FaultKind, Host, Op, Place, Request, SessionIndex, Target, Trace, Turn};
 
 /// What one host does.
 #[derive(Default)]
@@ -166,6 +166,7 @@ impl Script {
 impl<'a> Writer<'a> {
     fn add(&mut self, t: Option<Duration>, op: &'a Op) -> Result<(), &'static str> {
         match op {
+            Op::Turn(_) if self.trace.header.has_state() => return Err("a turn with state"),
             Op::Turn(turn @ Turn { host: Place::Host(host), .. }) => self.turn(t, turn, *host),
             Op::Turn(_) => return Err("a turn at \"home\""),
             Op::Request(request) => {
@@ -174,6 +175,9 @@ impl<'a> Writer<'a> {
                 self.emit(t, start, host, Marks::new(), |_| Action::Request(request.clone(), first_hit));
             }
             Op::Fault(Fault { target: Target::OwnerOf(_), .. }) => return Err("a fault of \"owner_of\""),
+            Op::Fault(Fault { kind: FaultKind::Replace | FaultKind::Retire, .. }) => {
+                return Err("a host that is replaced or retired");
+            }
             Op::Fault(_) => {}
             Op::Free { session } => {
                 let story = std::mem::take(&mut self.stories[session.0]);

@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub metadata_requests: u64,
     /// All bytes sent to peers.
     pub sent_bytes: u64,
+    /// Control messages sent to peers.
+    pub sent_messages: u64,
     /// Cache payload received from peers.
     pub fetched_bytes: u64,
     /// Cache payload dropped to make room.

@@ -45,6 +45,7 @@ pub(super) fn render(figures: &Figures) -> String {
         ("metadata_requests_total", status.metadata_requests, "Requests sent to etcd, repeats included."),
         ("metadata_failures_total", figures.metadata_failures, "Transactions that etcd did not answer, or whose answer was refused."),
         ("sent_bytes_total", status.sent_bytes, "Bytes sent to peers."),
+        ("sent_messages_total", status.sent_messages, "Control messages sent to peers."),
         ("rdma_sent_bytes_total", rdma.sent_bytes, "The part of those that went by RDMA."),
         ("rdma_received_bytes_total", rdma.received_bytes, "Bytes received by RDMA."),
         ("rdma_fallbacks_total", rdma.fallbacks, "Payloads that were begun by RDMA and finished over TCP."),

@@ -238,6 +238,42 @@ fn flip_a_bit(cluster: &LocalCluster) {
     arena.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_turn_needs_the_last_turns_state_and_pays_for_its_whole_context_without_it() {
+    let turn =
+        |t, host, keep| json!({"t": t, "op": "turn", "session": 0, "host": host, "keep": keep, "append": 3});
+    let kill = json!({"t": 0, "op": "fault", "kind": "kill", "target": {"host": 1}, "for": 600});
+    // Host 0 keeps the first block. The second, and the state after it, die with host 1.
+    let events =
+        [turn(json!(null), 0, 0), turn(json!(null), 1, 1), kill, turn(json!(2), 0, 2), turn(json!(2), 2, 3)];
+    let (bench, _cluster) = set_up(&trace(4, &events).replacen('{', r#"{"state_blocks":2,"#, 1)).await;
+
+    let report = bench.run().await.unwrap();
+
+    assert_eq!((report.waits.missed_blocks, report.waits.hit_ratio), (4, Some(5.0 / 9.0)), "{report}");
+    assert_eq!((report.wrong_blocks, report.waits.failed_turns, report.live_blocks), (0, 0, 6), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn turns_go_on_while_a_host_is_replaced_or_retired() {
+    for kind in ["replace", "retire"] {
+        let turn = |t, host| json!({"t": t, "op": "turn", "session": 0, "host": host, "append": 2});
+        let fault = json!({"t": 0, "op": "fault", "kind": kind, "target": {"host": 3}, "for": 0});
+        let (bench, cluster) = set_up(&trace(4, &[turn(json!(null), 0), fault, turn(json!(3), 3)])).await;
+        let old = cluster.pid(3).unwrap();
+
+        let report = bench.run().await.unwrap();
+
+        assert_eq!(
+            (report.wrong_blocks, report.waits.failed_turns, report.waits.missed_blocks),
+            (0, 0, 0),
+            "{report}"
+        );
+        assert_ne!(cluster.pid(3).ok(), Some(old));
+        assert!(report.incidents.is_empty() && report.messages_per_turn > Some(0.0), "{report}");
+    }
+}
+
 fn trace(hosts: usize, events: &[Value]) -> String {
     let header = json!({"trace": 1, "name": "test", "hosts": hosts, "block_bytes": BLOCK_BYTES, "host_memory_bytes": 16 << 20});
     [header].iter().chain(events).map(|line| format!("{line}\n")).collect()

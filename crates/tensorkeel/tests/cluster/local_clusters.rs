@@ -201,6 +201,20 @@ async fn isolation_outlasts_a_restart_and_a_paused_node_learns_of_its_end() -> R
 }
 
 #[tokio::test]
+async fn a_replaced_host_is_a_new_member_behind_the_old_socket() -> Result<()> {
+    let cluster = start(4).await?;
+    let (old_disk, engine) = (cluster.data_dir(3)?, cluster.connect(3).await?);
+
+    cluster.replace(3).await?;
+
+    eventually("the engine reconnects", async || engine.status().await.is_ok()).await?;
+    assert_eq!((engine.node().as_str(), cluster.name(3).as_str()), ("host-3-2", "host-3-2"));
+    assert_eq!(tensorkeel_cluster::host_of(&engine.node()), Some(3));
+    assert!(!old_disk.exists());
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_node_waits_for_a_dead_etcd_and_refuses_an_emptied_one() -> Result<()> {
     let cluster = start(3).await?;
     cluster.metadata().kill(Members::All).await?;

@@ -54,6 +54,7 @@ pub struct Links {
     down_listeners: RefCell<Vec<DownListener>>,
     last_serial: Cell<Serial>,
     reads: Cell<u32>,
+    sent_messages: Cell<u64>,
     routes: Routes,
     rejections: RefCell<HashMap<NodeId, Rejection>>,
     /// Shared by all connections. Each keeps only what it has of an unfinished frame.
@@ -138,6 +139,7 @@ impl Links {
         let links = Rc::new_cyclic(|this| Self {
             this: this.clone(),
             endpoint,
+            sent_messages: Cell::new(0),
             peers: RefCell::default(),
             subscribers: RefCell::default(),
             down_listeners: RefCell::default(),
@@ -169,6 +171,7 @@ impl Links {
             self.protocol_with(to).encode(&(channel, message), &mut self.to_self.borrow_mut());
             return self.deferred.notify_one();
         }
+        self.sent_messages.update(|count| count + 1);
         let peer = self.peer(to);
         self.watch_route(&peer);
         self.enqueue(&peer, channel, message);
@@ -236,6 +239,11 @@ impl Links {
                 self.report(peer.id, Down::Reset);
             }
         }
+    }
+
+    /// How many messages this node has sent to others.
+    pub fn sent_messages(&self) -> u64 {
+        self.sent_messages.get()
     }
 
     /// All the bytes that this node has sent, on links and on streams.
