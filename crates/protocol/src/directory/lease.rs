@@ -2,6 +2,7 @@
 //!
 //! A backup grants its owner a lease whenever it hears from it, and helps no successor until that has run out.
 //! The lease decides only when a takeover may start. No answer is safe because of it, so it can be short.
+//! Each node stretches the term for itself (`patience`), and a takeover waits for the more patient backup.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,12 +10,13 @@ use std::time::Duration;
 use tensorkeel_core::NodeId;
 
 use super::message::{Message, Outbox};
+use super::patience::Patience;
 use crate::Time;
 
 /// The leases that this node has granted and those that it holds.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) struct Leases {
-    term: Duration,
+    patience: Patience,
     /// How long this process has been paused or starved. Its peers were not silent in that time: it was deaf.
     excused: Duration,
     owners: BTreeMap<NodeId, Contact>,
@@ -39,6 +41,8 @@ struct Contact {
     /// On the clock that stands still while this process does.
     heard: Time,
     gone: bool,
+    /// It has been an owner here since then, so it had to call again.
+    is_expected: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -46,58 +50,66 @@ struct Backup {
     contact: Contact,
     alive_since: Option<Time>,
     /// On the real clock: an owner that was paused has lost its lease, whoever is to blame.
-    held_until: Time,
+    renewed: Option<Time>,
 }
 
 impl Leases {
-    pub(super) fn new(term: Duration) -> Self {
-        Self { term, excused: Duration::ZERO, owners: BTreeMap::new(), backups: BTreeMap::new() }
+    pub(super) fn new(lease: Duration) -> Self {
+        let patience = Patience::new(lease);
+        Self { patience, excused: Duration::ZERO, owners: BTreeMap::new(), backups: BTreeMap::new() }
     }
 
     pub(super) fn term(&self) -> Duration {
-        self.term
+        self.patience.term()
     }
 
     /// Does not count the last `lost` of time against any peer.
-    pub(super) fn excuse(&mut self, lost: Duration) {
+    pub(super) fn excuse(&mut self, now: Time, lost: Duration) {
         self.excused += lost;
+        // What starves this process is likely to starve its peers.
+        self.patience.note(now, lost);
     }
 
     /// Grants `owner` a term from now.
     pub(super) fn grant(&mut self, now: Time, owner: NodeId) {
-        self.owners.insert(owner, self.contact(now));
+        if let Some(last) =
+            self.owners.insert(owner, self.contact(now)).filter(|it| it.is_expected && !it.gone)
+        {
+            self.patience.note(now, self.silence(now, &last));
+        }
     }
 
     /// For how long `owner` has had no lease from this node; `None` while it has one.
     pub(super) fn lapsed_for(&self, now: Time, owner: NodeId) -> Option<Duration> {
         let contact = self.owners.get(&owner)?;
         let silence = self.silence(now, contact);
-        if contact.gone { Some(silence) } else { silence.checked_sub(self.term) }
+        if contact.gone { Some(silence) } else { silence.checked_sub(self.term()) }
     }
 
     pub(super) fn owner_is_gone(&self, owner: NodeId) -> bool {
         self.owners.get(&owner).is_some_and(|contact| contact.gone)
     }
 
-    /// Keeps watching exactly the owners for which this node is a backup, and any that still call.
+    /// Keeps watching exactly the owners for which this node is a backup, and any that may yet prove to be only late.
     pub(super) fn watch_owners(&mut self, now: Time, owners: &[NodeId]) {
-        let fresh = self.contact(now);
+        self.patience.relax(now);
+        let (fresh, longest) = (self.contact(now), self.patience.longest());
         self.owners
-            .retain(|owner, contact| owners.contains(owner) || fresh.heard.since(contact.heard) < self.term);
+            .retain(|owner, contact| owners.contains(owner) || fresh.heard.since(contact.heard) < longest);
         for owner in owners {
-            self.owners.entry(*owner).or_insert(fresh);
+            self.owners.entry(*owner).or_insert(fresh).is_expected = true;
         }
     }
 
     /// Asks exactly these backups and candidates for a renewal, unless they took an entry within `recently`.
     pub(super) fn beat(&mut self, now: Time, recently: Duration, peers: &[NodeId], out: &mut Outbox) {
-        let fresh = Backup { contact: self.contact(now), alive_since: None, held_until: now };
+        let fresh = Backup { contact: self.contact(now), alive_since: None, renewed: None };
         self.backups.retain(|peer, _| peers.contains(peer));
         for peer in peers {
             self.backups.entry(*peer).or_insert(fresh);
         }
         for (peer, backup) in &self.backups {
-            if backup.held_until.since(now) + recently <= self.term {
+            if backup.renewed.is_none_or(|at| now.since(at) >= recently) {
                 out.send(*peer, Message::Beat);
             }
         }
@@ -108,14 +120,19 @@ impl Leases {
         let was_alive = matches!(self.health(now, backup), Health::Alive(_));
         let contact = self.contact(now);
         if let Some(backup) = self.backups.get_mut(&backup) {
+            // One that has never answered may only have been starting.
+            if backup.renewed.is_some() && !backup.contact.gone {
+                self.patience.note(now, contact.heard.since(backup.contact.heard));
+            }
             let alive_since = backup.alive_since.filter(|_| was_alive).or(Some(now));
-            *backup = Backup { contact, alive_since, held_until: now + self.term };
+            *backup = Backup { contact, alive_since, renewed: Some(now) };
         }
     }
 
     /// Whether this node may act as an owner with these backups.
     pub(super) fn is_held(&self, now: Time, backups: &[NodeId]) -> bool {
-        let holds = |backup| self.backups.get(backup).is_some_and(|backup| now < backup.held_until);
+        let renewed = |backup| self.backups.get(backup).and_then(|backup| backup.renewed);
+        let holds = |backup| renewed(backup).is_some_and(|at| now.since(at) < self.term());
         backups.is_empty() || backups.iter().any(holds)
     }
 
@@ -123,7 +140,7 @@ impl Leases {
         let Some(backup) = self.backups.get(&peer) else { return Health::Unknown };
         match (self.silence(now, &backup.contact), backup.alive_since) {
             _ if backup.contact.gone => Health::Gone,
-            (silence, _) if silence > self.term => Health::Silent(silence),
+            (silence, _) if silence > self.term() => Health::Silent(silence),
             (_, Some(since)) => Health::Alive(now.since(since)),
             (_, None) => Health::Unknown,
         }
@@ -147,7 +164,7 @@ impl Leases {
     }
 
     fn contact(&self, now: Time) -> Contact {
-        Contact { heard: self.awake(now), gone: false }
+        Contact { heard: self.awake(now), gone: false, is_expected: false }
     }
 
     fn silence(&self, now: Time, contact: &Contact) -> Duration {

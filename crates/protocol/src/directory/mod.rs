@@ -10,6 +10,7 @@ mod lease;
 mod log;
 mod message;
 mod needs;
+mod patience;
 mod recovery;
 mod replica;
 mod replicas;
@@ -30,6 +31,7 @@ use lease::Leases;
 use message::Outbox;
 pub use message::{Action, Message, ReplicaId};
 use needs::Situation;
+pub use patience::MAX_LEASE_STRETCH;
 pub use recovery::RECOVERY_TERMS;
 use replica::Role;
 use replicas::Replicas;
@@ -67,7 +69,7 @@ pub struct Directory {
 pub struct Settings {
     /// This process.
     pub me: NodeId,
-    /// The term of a lease. Every other timer is a multiple of it.
+    /// The term of a lease while no peer is late. Every other timer is a multiple of it.
     pub lease: Duration,
     /// The least that an owner waits for one backup before it turns to the other. With zero it sends to both at once.
     pub hedge: Duration,
@@ -390,6 +392,11 @@ impl Directory {
         (!is_sealed_owner || !Safeguard::SealedOwnersDoNotAnswer.is_on()).then_some(&replica.state)
     }
 
+    /// How long this node now waits for a silent peer.
+    pub fn lease(&self) -> Duration {
+        self.leases.term()
+    }
+
     /// How many requests this node has logged as an owner.
     pub fn requests(&self) -> u64 {
         self.replicas.requests
@@ -578,7 +585,7 @@ impl Directory {
     fn notice_own_pause(&mut self, now: Time) {
         let late = now.since(self.next_tick);
         if late > self.tick_interval() {
-            self.leases.excuse(late);
+            self.leases.excuse(now, late);
             self.next_tick = now;
         }
     }

@@ -28,6 +28,9 @@ const FOUNDING_TERMS: u32 = 50;
 const REUNION_TERMS: u32 = 4;
 /// Terms that its backups leave it to start in, besides two for each seat, so that shards stay where they were.
 const OWNERS_START_TERMS: u32 = 8;
+/// Terms that a takeover is put off for each whole share of shards that this node has beyond its own, up to so many shares.
+const RELUCTANT_TERMS: u32 = 2;
+const MAX_EXTRA_SHARES: usize = 2;
 const SHARDS_PER_HOST: u64 = 4;
 
 /// Everything that the judgement rests on.
@@ -158,12 +161,24 @@ impl Situation<'_> {
                 .then_some(Plan::Replace),
             Role::Backup => {
                 let lapsed = self.leases.lapsed_for(self.now, config.owner)?;
-                (lapsed >= self.terms(seat - 1)).then_some(Plan::TakeOver)
+                let is_due = |wait| lapsed >= self.terms(seat - 1 + wait);
+                let is_gone = self.leases.owner_is_gone(config.owner);
+                (is_due(0) && (is_gone || is_due(self.reluctance()))).then_some(Plan::TakeOver)
             }
-            Role::Sealed { since } => {
-                (self.now.since(*since) >= self.terms(ABANDONED_TERMS + seat)).then_some(Plan::Replace)
-            }
+            Role::Sealed { since } => (self.now.since(*since)
+                >= self.leases.term() * (ABANDONED_TERMS + seat))
+                .then_some(Plan::Replace),
         }
+    }
+
+    /// How many more terms this node leaves a silent owner to the other backup, because it has too many shards already.
+    ///
+    /// That limits the rate at which a node gathers shards, and keeps them from rolling along the ring.
+    fn reluctance(&self) -> u32 {
+        let is_owned = |it: &&Replica| it.config.owner == self.settings.me;
+        let owned = self.replicas.issued(self.topology).filter(is_owned).count();
+        let share = self.topology.shards().len().div_ceil(self.topology.members().len().max(1));
+        RELUCTANT_TERMS * (owned / share.max(1)).saturating_sub(1).min(MAX_EXTRA_SHARES) as u32
     }
 
     fn may_regroup(&self) -> bool {

@@ -105,7 +105,7 @@ impl Succession {
 
     /// Repeats whatever may have been lost, and declares an intent for whatever is needed.
     pub(super) fn tick(&mut self, situation: &Situation, out: &mut Outbox) {
-        let (now, term) = (situation.now, situation.settings.lease);
+        let (now, term) = (situation.now, situation.leases.term());
         self.handovers.values_mut().for_each(|it| it.allow_for_transfers(now, situation.topology, out));
         self.handovers
             .retain(|_, handover| handover.sealing_for(now).is_none_or(|span| span < term * TIMEOUT_TERMS));

@@ -10,4 +10,5 @@ mod models;
 mod safeguards;
 mod sessions;
 mod shutdowns;
+mod starvation;
 mod story;
