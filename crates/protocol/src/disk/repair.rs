@@ -89,7 +89,8 @@ impl Siblings {
             let is_all = nearest.len() == topology.members().len()
                 || nearest.len() < layout.fragments().len() + SUBSTITUTES;
             let reach = nearest.iter().map(|it| distance(it.key)).max().filter(|_| !is_all);
-            let horizon = members_beyond(topology, stripe).next().map(|it| distance(it.id.key));
+            let mut beyond = members_beyond(topology, stripe).filter(|it| !it.draining);
+            let horizon = beyond.next().map(|it| distance(it.id.key));
             let is_near = |key| reach.is_none_or(|reach| distance(key) <= reach);
             if changed.iter().any(|key| is_near(*key) || self.holds(*key, stripe)) {
                 review.hit.push(stripe);

@@ -10,7 +10,7 @@ use tensorkeel_core::{ChunkId, Member, NodeId, NodeKey, Stripe};
 
 use crate::directory::Topology;
 
-/// No fragment is put further along the ring than this many members.
+/// No fragment is put further along the ring than this many members that stay.
 const HORIZON: usize = 16;
 const MAX_DATA_FRAGMENTS: u8 = 12;
 
@@ -45,7 +45,8 @@ pub fn stripe_of(writer: NodeKey) -> Stripe {
 /// That is the order of the ring, except that no host or rack has a second turn before the others have had theirs.
 pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
     let mut ranked = Vec::<(_, &Member)>::new();
-    for member in ring_from(topology, stripe).take(HORIZON) {
+    let ring = with_nearness(topology, stripe).map_while(|(member, is_near)| Some((member, is_near?)));
+    for (member, _) in ring.filter(|(_, is_near)| *is_near) {
         let on_host = ranked.iter().filter(|(_, other)| other.host == member.host).count();
         let in_rack = ranked.iter().filter(|(_, other)| other.shares_rack_with(member));
         ranked.push(((on_host, in_rack.count()), member));
@@ -56,7 +57,20 @@ pub fn members(topology: &Topology, stripe: Stripe) -> Vec<&Member> {
 
 /// All the others. Those that were within the horizon before more members joined may still have fragments.
 pub fn members_beyond(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &Member> {
-    ring_from(topology, stripe).skip(HORIZON)
+    with_nearness(topology, stripe).filter(|(_, is_near)| *is_near != Some(true)).map(|(member, _)| member)
+}
+
+/// The ring, and whether each member is within the horizon. That is `None` once no further one is.
+///
+/// Members that have been drained or have stopped stay on the ring, and must not use up the horizon.
+/// Among the first they still count as near, since they may have fragments or come back.
+fn with_nearness(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = (&Member, Option<bool>)> {
+    let mut staying = 0;
+    ring_from(topology, stripe).enumerate().map(move |(index, member)| {
+        let is_near = (staying < HORIZON).then_some(index < HORIZON || !member.draining);
+        staying += usize::from(!member.draining);
+        (member, is_near)
+    })
 }
 
 fn ring_from(topology: &Topology, stripe: Stripe) -> impl Iterator<Item = &Member> {

@@ -79,6 +79,22 @@ mod stripes {
     }
 
     #[test]
+    fn members_that_have_left_do_not_use_up_the_horizon() {
+        for stopping in [false, true] {
+            let (mut topology, stripe) = (Topology::default(), stripe_of(node(0).key));
+            for number in 0..60 {
+                let (usual, draining) = (member(node(number), &format!("h{number}"), None), number < 40);
+                topology.learn_member(Member { draining, stopping: draining && stopping, ..usual });
+            }
+
+            let holders = writable(&topology, stripe, &[], |it| it >= node(40));
+
+            assert_eq!(holders, Vec::from_iter((40..56).map(node)));
+            assert_eq!(members(&topology, stripe).len() + members_beyond(&topology, stripe).count(), 60);
+        }
+    }
+
+    #[test]
     fn no_rack_gets_two_fragments_unless_there_is_only_one() {
         let placed = |racks: &str, usual: &str, unusable: &[u64]| {
             let places =
