@@ -25,6 +25,16 @@ impl KeyHash {
         Self(XxHash3_64::oneshot(key).to_le_bytes())
     }
 
+    /// The hash whose [`Self::to_bits`] are `bits`.
+    pub fn from_bits(bits: u64) -> Self {
+        Self(bits.to_le_bytes())
+    }
+
+    /// As a number.
+    pub fn to_bits(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
+
     /// The id that the key has in `namespace`.
     #[inline]
     pub fn within(self, namespace: &Namespace) -> KeyId {

@@ -16,6 +16,7 @@ mod name;
 mod negotiation;
 pub mod policy;
 mod shard;
+mod stored;
 pub mod weights;
 
 pub use block::{BlockInfo, Key, MAX_BLOCK_BYTES, MAX_KEY_BYTES, Version, VersionHasher};
@@ -29,6 +30,6 @@ pub use negotiation::{Protocol, Protocols, Since};
 pub use shard::{ClusterId, ConfigId, ShardConfig, ShardId, Slot, Stamp, Swap, Token};
 
 /// Raised whenever a message between nodes, or between a node and an engine, changes. `CONTRIBUTING.md` says how.
-pub const PROTOCOL_VERSION: u16 = 9;
-/// The previous release's version, which this one also speaks. No earlier release could negotiate.
-pub const OLDEST_PROTOCOL_VERSION: u16 = PROTOCOL_VERSION;
+pub const PROTOCOL_VERSION: u16 = 10;
+/// The oldest version that this release also speaks. Version 9 is not among them: its clusters stop once to upgrade.
+pub const OLDEST_PROTOCOL_VERSION: u16 = 10;

@@ -7,16 +7,21 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::channel;
+use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use tensorkeel_stored::check_folder;
 use twox_hash::XxHash3_64;
 
 use crate::layout::{Layout, PAGE, SEGMENT_BYTES};
 
 const FOLDER: &str = "tensorkeel-cache";
 const SUFFIX: &str = ".cache";
-/// Raised whenever the layout changes.
+/// Part of every file's name. A file of another layout would be deleted, so a new one needs a later stored format.
 const FORMAT: u64 = 1;
+/// How long [`check_formats`] waits for drives that hang.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A cache file that is open for direct I/O.
 pub(crate) struct CacheFile {
@@ -38,6 +43,7 @@ impl CacheFile {
     /// One of another size is left as it is, unless `file_bytes` would not hold one of its segments.
     pub(crate) fn open(dir: &Path, owner: [u8; 16], file_bytes: u64) -> io::Result<Self> {
         let folder = dir.join(FOLDER);
+        check_folder(&folder)?;
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         let lock = File::open(&folder)?;
         lock.try_lock().map_err(|error| io::Error::other(format!("the folder is in use: {error}")))?;
@@ -83,6 +89,24 @@ impl CacheFile {
         }
         Ok(Self { file, layout, path, lock })
     }
+}
+
+/// Fails if a build of a later format has used any of `dirs`. It changes nothing.
+///
+/// A drive that fails or hangs passes, since a node can do without it. It is checked again when it is opened.
+pub fn check_formats(dirs: &[PathBuf]) -> io::Result<()> {
+    let (sender, refusals) = channel();
+    for folder in dirs.iter().map(|dir| dir.join(FOLDER)) {
+        let sender = sender.clone();
+        std::thread::Builder::new().spawn(move || match check_folder(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                _ = sender.send(io::Error::new(error.kind(), format!("{}: {error}", folder.display())));
+            }
+            _ => {}
+        })?;
+    }
+    drop(sender);
+    refusals.recv_timeout(CHECK_TIMEOUT).map_or(Ok(()), Err)
 }
 
 /// The layout of a file of this name and length, if it is the owner's.

@@ -27,6 +27,7 @@ use tensorkeel_core::ChunkId;
 
 pub use buffer::Contents;
 pub use drives::Drives;
+pub use folder::check_formats;
 pub use tensorkeel_shaper::Urgency;
 
 /// The erasure of a removed record starts within this time. Waiting lets neighbours be erased together.

@@ -18,7 +18,7 @@ use tokio::task::spawn_local;
 use crate::admin::Admin;
 use crate::certificates::Certificates;
 use crate::clock::Clock;
-use crate::directory::{CheckpointFile, Checkpoints, Directory};
+use crate::directory::{CheckpointFile, Checkpoints, Directory, SavedDirectory};
 use crate::dispatcher::Dispatcher;
 use crate::engines::Engines;
 use crate::http::Http;
@@ -34,10 +34,20 @@ use crate::weights::Weights;
 use crate::{CacheDisk, Config, NodeError, membership, scrubber};
 
 impl Config {
-    /// Fails as a node would that could not use its HTTP token, or the format of its saved weights.
+    /// Fails as a node would that could not use its HTTP token, or the format of what it has stored.
     pub fn check_files(&self) -> Result<(), NodeError> {
         self.http.iter().try_for_each(|http| http.check_token())?;
-        Disk::check_format(&self.data_dir).map_err(NodeError::doing("read the saved weights"))
+        self.read_stored().map(drop)
+    }
+
+    /// Changes nothing, so that a node which cannot read all that it has stored leaves all of it as it is.
+    fn read_stored(&self) -> Result<SavedDirectory, NodeError> {
+        let unusable = NodeError::doing(format!("use {}", self.data_dir.display()));
+        tensorkeel_stored::check_folder(&self.data_dir).map_err(unusable)?;
+        Disk::check_format(&self.data_dir).map_err(NodeError::doing("read the saved weights"))?;
+        let dirs = self.cache_disk.as_ref().map_or(&[][..], |disk| &disk.dirs);
+        tensorkeel_disk::check_formats(dirs).map_err(NodeError::doing("use the cache's drives"))?;
+        SavedDirectory::read(&self.data_dir)
     }
 }
 
@@ -52,8 +62,9 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     crate::heap::start_counting();
     let (among_peers, towards_etcd) = (config.peer_security()?, config.etcd_credentials()?);
     let _lock = membership::lock(&config.data_dir)?;
+    let saved = config.read_stored()?;
     let runtime = crate::runtime::start().map_err(NodeError::doing("start the runtime"))?;
-    let outcome = runtime.block_on(serve(config, among_peers, towards_etcd));
+    let outcome = runtime.block_on(serve(config, saved, among_peers, towards_etcd));
     // A transfer may be blocked on a silent peer, and is of no use any more.
     runtime.shutdown_background();
     outcome
@@ -61,6 +72,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
 
 async fn serve(
     config: Config,
+    saved: SavedDirectory,
     security: Option<Security>,
     credentials: Option<Credentials>,
 ) -> Result<(), NodeError> {
@@ -87,7 +99,7 @@ async fn serve(
     spawn_local(catalog.clone().keep_watermark(config.data_dir.clone()));
     let limit_bytes = config.cache_disk.as_ref().map_or(0, CacheDisk::checkpoint_bytes);
     let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key, limit_bytes);
-    let found = checkpoint_file.read();
+    let found = saved.checkpoints_for(&checkpoint_file);
     let updates = membership::catch_up(&catalog).await;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.

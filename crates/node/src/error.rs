@@ -17,6 +17,18 @@ pub enum NodeError {
         /// What came of it.
         error: io::Error,
     },
+    /// The saved directory is there and not known to be damaged, but cannot be read.
+    #[error(
+        "cannot read the saved directory {}: {error}. Nothing was changed. Mend that, or run the release that wrote \
+         it; or move the file away to start without the cached sessions that only it lists",
+        path.display()
+    )]
+    SavedDirectory {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong.
+        error: io::Error,
+    },
     /// The metadata store refused this node, or this node refused the store.
     #[error(transparent)]
     Catalog(#[from] CatalogError),

@@ -1,7 +1,10 @@
 //! The one file in which a node's checkpoints outlast it.
 //!
-//! It is a magic line, a digest, a header, the checkpoints and perhaps zeros. Nothing here decides whether a checkpoint is current:
-//! the state machine does that by its token. A file that is damaged or not this node's is as good as none.
+//! In every format it is a magic line, a digest, and a body that `tensorkeel_stored::directory` describes. Nothing here
+//! decides whether a checkpoint is current: the state machine does that by its token.
+//!
+//! A file that is damaged or not this node's is as good as none, since other members have the same shards. One that is
+//! merely unreadable stops the node. Starting without it could give its shards up, and the drives would then be erased.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -9,10 +12,14 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, FallocateFlags, OFlags, RenameFlags, fallocate, fstatvfs, renameat_with};
-use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ClusterId, Digest, NodeKey, Protocol, Protocols, frame};
+use tensorkeel_core::{ClusterId, Digest, NodeKey};
 use tensorkeel_protocol::directory::Checkpoint;
+use tensorkeel_stored::Unreadable;
+use tensorkeel_stored::directory::{self as stored, Header};
 
+use crate::NodeError;
+
+const FILE_NAME: &str = "directory";
 const MAGIC: &[u8] = b"tensorkeel directory\n";
 const PREFIX_BYTES: usize = MAGIC.len() + size_of::<Digest>();
 
@@ -24,41 +31,61 @@ pub(crate) struct CheckpointFile {
     limit_bytes: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Header {
-    /// States are encoded as they travel between nodes.
-    protocol: Protocol,
-    cluster: ClusterId,
-    node: NodeKey,
+/// What an earlier life has left in a data directory.
+#[derive(Debug)]
+pub(crate) struct SavedDirectory(Option<(Header, Vec<Checkpoint>)>);
+
+impl SavedDirectory {
+    /// What the last [`CheckpointFile::write`] that ended has left. It changes nothing.
+    ///
+    /// Call it before the node joins. A later life that has no checkpoint is proof that the shard's replica is lost.
+    pub(crate) fn read(data_dir: &Path) -> Result<Self, NodeError> {
+        let path = data_dir.join(FILE_NAME);
+        let read = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self(None)),
+            read => read.and_then(|file| Ok(Self::decode(&file)?)),
+        };
+        let this = read.map_err(|error| NodeError::SavedDirectory { path: path.clone(), error })?;
+        if this.0.is_none() {
+            tracing::warn!(path = %path.display(), "ignored the saved directory, which is damaged or too old");
+        }
+        Ok(this)
+    }
+
+    pub(crate) fn decode(file: &[u8]) -> Result<Self, Unreadable> {
+        let sealed = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+        let Some((_, body)) = sealed.filter(|(digest, body)| Digest::of(body).0 == **digest) else {
+            return Ok(Self(None));
+        };
+        let Some((header, parts)) = stored::read(body)? else { return Ok(Self(None)) };
+        Ok(Self(Some((header, Checkpoint::load(parts)?))))
+    }
+
+    /// Its checkpoints, if they were written for the owner of `file`.
+    pub(crate) fn checkpoints_for(self, file: &CheckpointFile) -> Vec<Checkpoint> {
+        let Some((header, checkpoints)) = self.0 else { return Vec::new() };
+        if (header.cluster, header.node) != (file.header.cluster, file.header.node) {
+            tracing::warn!(path = %file.path.display(), "ignored the saved directory of another node or cluster");
+            return Vec::new();
+        }
+        checkpoints
+    }
 }
 
 impl CheckpointFile {
     pub(crate) fn new(data_dir: &Path, cluster: ClusterId, node: NodeKey, limit_bytes: u64) -> Self {
-        let header = Header { protocol: Protocol::NEWEST, cluster, node };
-        Self { path: data_dir.join("directory"), header, limit_bytes }
-    }
-
-    /// What the last [`Self::write`] that ended has left.
-    pub(crate) fn read(&self) -> Vec<Checkpoint> {
-        match fs::read(&self.path).and_then(|file| self.decode(&file).map_err(io::Error::other)) {
-            Ok(checkpoints) => checkpoints,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            Err(error) => {
-                tracing::warn!(path = %self.path.display(), %error, "ignored the saved directory");
-                Vec::new()
-            }
-        }
+        let header = Header { cluster: cluster.0, node: node.0 };
+        Self { path: data_dir.join(FILE_NAME), header, limit_bytes }
     }
 
     /// Replaces the file, atomically and durably. Returns how many of `checkpoints` were within the limit.
     pub(crate) fn write(&self, mut checkpoints: Vec<Checkpoint>) -> io::Result<usize> {
         // If every node has room for those that it owned, no shard is lost.
-        checkpoints.sort_by_key(|checkpoint| checkpoint.config.owner.key != self.header.node);
-        let (mut body, mut count) = (Vec::new(), 0);
-        frame::encode(&self.header, &mut body);
+        checkpoints.sort_by_key(|checkpoint| checkpoint.config.owner.key.0 != self.header.node);
+        let (mut body, mut count) = (self.header.write(), 0);
         for checkpoint in &checkpoints {
             let before = body.len();
-            frame::encode(checkpoint, &mut body);
+            checkpoint.store(&mut body);
             if (PREFIX_BYTES + body.len()) as u64 > self.limit_bytes {
                 body.truncate(before);
             } else {
@@ -128,26 +155,6 @@ impl CheckpointFile {
         remove_if_present(&self.draft()).and(remove_if_present(&self.path))
     }
 
-    fn decode(&self, file: &[u8]) -> Result<Vec<Checkpoint>, &'static str> {
-        const DAMAGED: &str = "it is damaged";
-        let (digest, mut body) =
-            file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(DAMAGED)?;
-        if Digest::of(body).0 != *digest {
-            return Err(DAMAGED);
-        }
-        let mut frames = std::iter::from_fn(|| {
-            let next = frame::peek(body, body.len()).ok()?.filter(|it| !it.is_empty())?;
-            body = &body[frame::HEADER_BYTES + next.len()..];
-            Some(next)
-        });
-        let is_readable = |it: &Header| {
-            Protocols::OURS.contains(it.protocol) && *it == Header { protocol: it.protocol, ..self.header }
-        };
-        let header = frames.next().and_then(|header| frame::decode(header).ok()).filter(is_readable);
-        let Header { protocol, .. } = header.ok_or("it is from another node, cluster or release")?;
-        frames.map(|checkpoint| protocol.decode(checkpoint).map_err(|_| DAMAGED)).collect()
-    }
-
     /// It keeps the space that it has, within its length and beyond.
     fn open_draft(&self) -> io::Result<File> {
         let is_reserve =
@@ -186,6 +193,12 @@ mod tests {
     const CLUSTER: ClusterId = ClusterId(7 << 32 | 1);
     const ME: NodeKey = NodeKey(1);
 
+    impl CheckpointFile {
+        fn read(&self) -> Vec<Checkpoint> {
+            SavedDirectory::read(self.path.parent().unwrap()).unwrap().checkpoints_for(self)
+        }
+    }
+
     fn owned_by(key: NodeKey) -> Checkpoint {
         let owner = NodeId { key, incarnation: Incarnation(1) };
         let token = Token { generation: 1, epoch: 1, config: ConfigId(1) };
@@ -202,10 +215,11 @@ mod tests {
         assert_eq!((file.read(), fs::metadata(&file.path)?.permissions().mode() & 0o777), (saved, 0o600));
 
         let bytes = fs::read(&file.path)?;
+        let is_none = |bytes: &[u8]| matches!(SavedDirectory::decode(bytes), Ok(SavedDirectory(None)));
         for bit in 0..bytes.len() * 8 {
             let mut flipped = bytes.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(file.decode(&flipped).is_err() && file.decode(&bytes[..bit / 8]).is_err());
+            assert!(is_none(&flipped) && is_none(&bytes[..bit / 8]));
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-pub(crate) use self::checkpoint_file::CheckpointFile;
+pub(crate) use self::checkpoint_file::{CheckpointFile, SavedDirectory};
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::peek::Peek;
 use self::timeouts::Refusals;

@@ -19,6 +19,18 @@ fn assert_invalid(result: Result<impl Debug>, words: &str) {
 }
 
 #[test]
+fn an_engine_of_protocol_9_is_refused_in_a_frame_that_it_can_read() {
+    let (node, mut wire) = (Node::start(), Vec::new());
+
+    let (_, refusal, _) = greet(&node.socket, &hello(9));
+
+    // That release reads these as `Err` and `Invalid`, and then the text.
+    tensorkeel_core::frame::encode(&refusal, &mut wire);
+    assert_eq!(wire[4..6], [1, 6]);
+    assert_invalid(refusal, "install the same release");
+}
+
+#[test]
 fn a_wrong_greeting_gets_a_reason_and_no_memory() {
     let node = Node::start();
     for (greeting, words) in [

@@ -36,7 +36,7 @@ pub struct References {
 
 /// A holder's own time, which goes on from one of its lives to the next. It orders uses across restarts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Age(Duration);
+pub struct Age(pub Duration);
 
 /// How long ago a holder saw the uses of a reference that it passes on. The default is for one that is being made.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

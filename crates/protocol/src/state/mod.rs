@@ -10,6 +10,7 @@ mod receipts;
 mod session;
 mod sessions;
 mod shared_map;
+mod stored;
 
 use std::ops::Bound;
 use std::sync::Arc;

@@ -15,16 +15,16 @@ use crate::Safeguard;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Receipts {
-    accounts: BTreeMap<NodeKey, Account>,
+    pub(super) accounts: BTreeMap<NodeKey, Account>,
     /// The nodes that have become holders by a read, which leaves no verdict.
-    readers: BTreeMap<NodeKey, Incarnation>,
+    pub(super) readers: BTreeMap<NodeKey, Incarnation>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Account {
-    incarnation: Incarnation,
-    floor: RequestId,
-    verdicts: SmallVec<[(RequestId, Verdict); 1]>,
+pub(super) struct Account {
+    pub(super) incarnation: Incarnation,
+    pub(super) floor: RequestId,
+    pub(super) verdicts: SmallVec<[(RequestId, Verdict); 1]>,
 }
 
 impl Receipts {

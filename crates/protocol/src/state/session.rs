@@ -50,7 +50,7 @@ pub struct AttachedTo {
 
 /// A digest of a chain's name and incarnation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Origin(NonZeroU64);
+pub struct Origin(pub(super) NonZeroU64);
 
 impl Origin {
     /// As a number.

@@ -43,6 +43,7 @@ mod sessions;
 mod sharing;
 mod shutdowns;
 mod spares;
+mod stored;
 mod superseded;
 mod tight_memory;
 mod versions;

@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{BlockInfo, Digest, frame};
+use tensorkeel_core::{BlockInfo, Digest, Key, Version, frame};
 use tensorkeel_memory::Chunk;
 use tensorkeel_packing::{Unpacker, max_packed_bytes, pack, pays};
 use tensorkeel_protocol::disk::{Fragment, Layout};
@@ -21,10 +21,12 @@ const PADDING: [u8; 16] = [0; _];
 /// The bytes of one fragment.
 pub(super) type Bytes = Box<dyn AsRef<[u8]> + Send>;
 
+/// It is stored, and has no tags. It grows only by a new [`Encoding`], for chunks that the others cannot express.
 #[derive(Serialize, Deserialize)]
 struct Header {
     encoding: Encoding,
-    blocks: Vec<BlockInfo>,
+    /// The key, the length and the version of each.
+    blocks: Vec<(Key, u32, Version)>,
 }
 
 /// How the blocks follow the header.
@@ -119,7 +121,7 @@ impl Decoder {
             return None;
         }
         let mut joined = Joined { fragments, fragment_bytes, position: 0 };
-        let Header { encoding, blocks } = read_header(&mut joined)?;
+        let (encoding, blocks) = read_header(&mut joined)?;
         let this = match encoding {
             Encoding::Raw => Self::Raw(joined),
             Encoding::Packed => Self::Packed(Unpacker::new(joined)),
@@ -165,22 +167,24 @@ fn packed(chunk: &Chunk) -> Option<Vec<u8>> {
 
 /// What the header says of the blocks, if all of it is in `start`, which is that of the first fragment.
 pub(super) fn blocks_in(mut start: &[u8]) -> Option<Vec<BlockInfo>> {
-    read_header(&mut start).map(|header| header.blocks)
+    read_header(&mut start).map(|(_, blocks)| blocks)
 }
 
 fn header(is_packed: bool, blocks: Vec<BlockInfo>) -> Vec<u8> {
     let (mut header, encoding) = (Vec::new(), if is_packed { Encoding::Packed } else { Encoding::Raw });
+    let blocks = blocks.into_iter().map(|BlockInfo { key, len, version }| (key, len, version)).collect();
     frame::encode(&Header { encoding, blocks }, &mut header);
     header.extend(checksum(&header[frame::HEADER_BYTES..]));
     header
 }
 
-fn read_header(bytes: &mut impl Read) -> Option<Header> {
+fn read_header(bytes: &mut impl Read) -> Option<(Encoding, Vec<BlockInfo>)> {
     let (mut len, mut sum) = ([0; _], [0; _]);
     bytes.read_exact(&mut len).ok()?;
     let mut header = vec![0; frame::body_len(len, MAX_HEADER_BYTES as usize).ok()?];
     bytes.read_exact(&mut header).and_then(|()| bytes.read_exact(&mut sum)).ok()?;
-    frame::decode(&header).ok().filter(|_| sum == checksum(&header))
+    let Header { encoding, blocks } = frame::decode(&header).ok().filter(|_| sum == checksum(&header))?;
+    Some((encoding, blocks.into_iter().map(|(key, len, version)| BlockInfo { key, len, version }).collect()))
 }
 
 /// A chunk's id does not fix its keys without its bytes, and a header may be read alone.

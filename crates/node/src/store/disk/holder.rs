@@ -14,16 +14,17 @@ use std::{io, thread};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Stamp, Stripe, frame};
+use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Stamp, Stripe};
 use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{Age, Fill, FragmentId, Holdings, Idle, Reference, References, Stored};
+use tensorkeel_stored::Unreadable;
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
 use tracing::{error, info, warn};
 
 use super::expected::Expected;
+use super::label::Label;
 use super::quotas::{Quotas, Sizes};
 use super::swept::Swept;
 use super::wire::{Put, Reason, Receipt, Refusal};
@@ -92,15 +93,6 @@ struct State {
 
 /// While this lives, no other holder erases one of these fragments on the grounds that it is here.
 pub(super) struct Leaving<'a>(&'a Holder, Vec<FragmentId>);
-
-#[derive(Serialize, Deserialize)]
-enum Label {
-    Fragment(Stripe, Reference),
-    /// Each with the stamp and the position of a [`Reference`].
-    Note(SessionId, Vec<(FragmentId, Stamp, u32)>),
-    /// When sessions were last used, by their [hashes](SessionId::hash_key). It is removed once it has been read.
-    Ages(Vec<(KeyId, Age)>),
-}
 
 impl Holder {
     /// Opens the drives, if there are any, on a thread that ends then.
@@ -693,8 +685,15 @@ impl Drop for Leaving<'_> {
 impl State {
     fn recover(&mut self, drives: &Drives, found: &[Found]) {
         let (mut useless, mut ages) = (Vec::new(), HashMap::<KeyId, Age>::default());
+        let mut later = 0;
         for &(id, ref label) in found {
-            match (Label::decode(label), id.fragment.try_into(), drives.len_of(id)) {
+            let label = Label::decode(label);
+            // Its checksum has held, so it is not damaged. The release that wrote it may run here again.
+            if matches!(label, Err(Unreadable::LaterField)) {
+                later += 1;
+                continue;
+            }
+            match (label.ok(), id.fragment.try_into(), drives.len_of(id)) {
                 (Some((Label::Fragment(stripe, reference), age)), Ok(fragment), Some(bytes)) => {
                     let id = FragmentId { chunk: id.chunk, fragment };
                     // If another drive has it too, one of the copies will be erased with its label.
@@ -720,6 +719,12 @@ impl State {
                 }
                 _ => useless.push(id),
             }
+        }
+        if later > 0 {
+            error!(
+                records = later,
+                "a later release has written some records, which stay on the drives unused"
+            );
         }
         if !ages.is_empty() {
             let with_age = |session: &SessionId| Some((session.clone(), *ages.get(&session.hash_key())?));
@@ -777,19 +782,6 @@ impl State {
             let Reference { session, stamp, position } = reference;
             self.unnoted.entry(session.clone()).or_default().push((stored.id, *stamp, *position));
         }
-    }
-}
-
-impl Label {
-    fn encode(&self, age: Age) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        frame::encode(&(self, age), &mut bytes);
-        bytes.split_off(frame::HEADER_BYTES)
-    }
-
-    /// Those of earlier builds have no age.
-    fn decode(bytes: &[u8]) -> Option<(Self, Age)> {
-        frame::decode(bytes).or_else(|_| frame::decode(bytes).map(|label| (label, Age::default()))).ok()
     }
 }
 

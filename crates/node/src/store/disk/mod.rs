@@ -16,6 +16,7 @@ mod exchange;
 mod expected;
 mod forks;
 mod holder;
+pub(crate) mod label;
 mod locator;
 mod manifests;
 mod orphans;

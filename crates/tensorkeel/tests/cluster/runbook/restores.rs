@@ -20,7 +20,7 @@ pub(super) async fn back_up(cluster: &Fixture) -> Result<String> {
 }
 
 /// Kills `hosts`, and keeps their ports from other tests' processes, which a restore would take for running nodes.
-pub(super) async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result<Vec<Socket>> {
+pub(crate) async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result<Vec<Socket>> {
     let (members, mut ports) = (cluster.clients[1].map().await?.members, Vec::new());
     for host in hosts {
         let member = members.iter().find(|member| member.name.as_str() == cluster.name(host)).unwrap();
@@ -33,7 +33,7 @@ pub(super) async fn stop_nodes(cluster: &Fixture, hosts: Range<usize>) -> Result
     Ok(ports)
 }
 
-pub(super) async fn start_nodes(
+pub(crate) async fn start_nodes(
     cluster: &Fixture,
     hosts: impl IntoIterator<Item = (usize, Disk)>,
 ) -> Result<()> {

@@ -2,17 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use serde_json::json;
+use anyhow::Context;
 use tensorkeel_client::Error;
 use tensorkeel_cluster::{ClusterOptions, Disk};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::process::Command;
 
-use super::restores::{start_nodes, stop_nodes};
+use super::restores::start_nodes;
 use super::*;
 use crate::agents::Agents;
+use crate::stored::{fill_etcd, swap_disks, unpack};
 
 /// What three nodes of a release that could not negotiate have left: their disks, etcd's records, and a backup.
 /// Versions 1 and 2 are saved, as `stable` and `latest`. Version 3 was deleted, and the policy `sessions` is off.
@@ -83,18 +81,9 @@ async fn a_rolling_upgrade_and_a_rollback_under_load_fail_no_turn() -> Result<()
 #[tokio::test]
 async fn the_weights_and_the_catalog_from_before_negotiation_are_carried_over() -> Result<()> {
     for is_from_backup in [false, true] {
-        let (cluster, left) = (Fixture::start(3).await?, tempfile::tempdir()?);
-        let _ports = stop_nodes(&cluster, 0..3).await?;
-        cluster.metadata().restart_carelessly(Members::All, Disk::Empty).await?;
+        let (cluster, left) = (Fixture::start(3).await?, unpack(BEFORE_NEGOTIATION.as_ref()).await?);
         let left = left.path();
-        ensure!(
-            Command::new("tar").args(["xzf", BEFORE_NEGOTIATION, "-C"]).arg(left).status().await?.success()
-        );
-        for host in 0..3 {
-            let (disk, old) = (cluster.data_dir(host)?, left.join(cluster.name(host)));
-            std::fs::remove_dir_all(&disk)?;
-            ensure!(Command::new("mv").arg(old).arg(disk).status().await?.success());
-        }
+        let _ports = swap_disks(&cluster, left).await?;
         if is_from_backup {
             // The backup's members are long gone, and any other test may have been given their ports.
             succeed(
@@ -103,7 +92,7 @@ async fn the_weights_and_the_catalog_from_before_negotiation_are_carried_over() 
             )
             .await?;
         } else {
-            fill_etcd(&cluster, serde_json::from_slice(&std::fs::read(left.join("etcd.json"))?)?).await?;
+            fill_etcd(&cluster, left).await?;
         }
 
         start_nodes(&cluster, (0..3).map(|host| (host, Disk::Same))).await?;
@@ -117,22 +106,6 @@ async fn the_weights_and_the_catalog_from_before_negotiation_are_carried_over() 
         assert!(client.policies().await?.iter().any(|it| it.name.as_str() == "sessions" && !it.enabled));
         publish(&cluster, "4").await?;
         cluster.caches[0].open("agent").await?.append(blocks(0..1, 100)).await?;
-    }
-    Ok(())
-}
-
-/// Puts the records, as often as it takes to reach the revision that the nodes' disks remember.
-async fn fill_etcd(cluster: &Fixture, saved: Value) -> Result<()> {
-    let records = saved["records"].as_array().context("it has no records")?;
-    let puts: Vec<_> = records.iter().map(|record| json!({ "request_put": record })).collect();
-    let (body, address) = (json!({ "success": puts }).to_string(), cluster.metadata().endpoints().remove(0));
-    for _ in 0..saved["revision"].as_u64().context("it has no revision")? {
-        let mut etcd = TcpStream::connect(address.trim_start_matches("http://")).await?;
-        let request = format!("POST /v3/kv/txn HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-        let mut answer = String::new();
-        etcd.write_all(request.as_bytes()).await?;
-        etcd.read_to_string(&mut answer).await?;
-        ensure!(answer.contains(r#""succeeded":true"#), "{answer}");
     }
     Ok(())
 }

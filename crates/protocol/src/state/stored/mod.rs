@@ -1,0 +1,299 @@
+//! Turns a checkpoint into the parts of a saved directory, and back.
+//!
+//! Every live type is taken apart and built without `..`, so a field that is added to one does not compile until it has
+//! been given a stored form here, or is left out on purpose.
+
+use std::num::{NonZeroU32, NonZeroU64};
+use std::time::Duration;
+
+use tensorkeel_core::engine::Retention;
+use tensorkeel_core::{
+    ChunkId, ChunkRef, ConfigId, Digest, KeyHash, KeyId, Name, Namespace, NodeId, NodeKey, SessionId,
+    ShardConfig, ShardId, Slot, Stamp, Stripe, Token,
+};
+use tensorkeel_stored::Unreadable;
+use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
+
+use super::receipts::{Account, Receipts};
+use super::{AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, Verdict};
+use crate::directory::Checkpoint;
+
+/// A part is closed once it has so many sessions, chunks and links. It then stays in the processor's cache.
+const PART_ENTRIES: usize = 1 << 12;
+
+type Result<T> = std::result::Result<T, Unreadable>;
+
+impl Checkpoint {
+    /// Appends its parts to the body of a saved directory.
+    pub fn store(&self, body: &mut Vec<u8>) {
+        let Self { config, member, state: ShardState { stamp, fence, sessions, links, receipts } } = self;
+        let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
+        let Receipts { accounts, readers } = receipts;
+        let mut writer = PartWriter::default();
+        writer.part.shard = Some(stored::Shard {
+            first_slot: shard.0.0,
+            last_slot: last.0,
+            generation: *generation,
+            epoch: *epoch,
+            attempt: config.0,
+            owner: (*owner).into(),
+            backups: backups.iter().map(|&backup| backup.into()).collect(),
+            member: (*member).into(),
+            stamp: (*stamp).into(),
+            fence: (*fence).into(),
+            accounts: accounts.iter().map(store_account).collect(),
+            readers: readers.iter().map(|(&key, &incarnation)| NodeId { key, incarnation }.into()).collect(),
+        });
+        let mut entries = 0;
+        let mut make_room = |writer: &mut PartWriter, more: usize| {
+            if entries >= PART_ENTRIES {
+                std::mem::take(writer).part.write(body);
+                entries = 0;
+            }
+            entries += more;
+        };
+        for (id, session) in sessions.iter() {
+            make_room(&mut writer, 1 + session.chunks.len());
+            store_session(&mut writer, id, session);
+        }
+        for (namespace, key, Link { chain, epoch }) in links.iter() {
+            make_room(&mut writer, 1);
+            writer.add_link(namespace.0.as_str(), key.0, chain.0, epoch.into());
+        }
+        writer.part.write(body);
+    }
+
+    /// The checkpoints that consist of `parts`.
+    pub fn load(parts: impl IntoIterator<Item = Result<Part>>) -> Result<Vec<Self>> {
+        let mut checkpoints = Vec::new();
+        for part in parts {
+            let Part { shard, namespaces, nodes, sessions, chunks, links } = part?;
+            checkpoints.extend(shard.map(load_shard).transpose()?);
+            let Self { state, .. } =
+                checkpoints.last_mut().ok_or_else(|| malformed("a part has no shard"))?;
+            let namespaces = namespaces.iter().map(|it| Namespace::new(it).map_err(Unreadable::malformed));
+            let namespaces = namespaces.collect::<Result<Vec<_>>>()?;
+            let mut chunks = load_chunks(&chunks)?;
+            for session in sessions {
+                let (id, session) = load_session(session, &namespaces, &nodes, &mut chunks)?;
+                check(state.sessions.get(&id).is_none(), "a session is listed twice")?;
+                state.sessions.extend(id, session);
+            }
+            check(chunks.len() == 0, "some chunks belong to no session")?;
+            for stored::Links { namespace, keys, chains, generations, indexes } in links {
+                let (namespace, lens) =
+                    (entry(&namespaces, namespace)?, [chains.len(), generations.len(), indexes.len()]);
+                check(lens == [keys.len(); _], "the columns of links differ in length")?;
+                for (at, key) in keys.into_iter().enumerate() {
+                    let epoch = Stamp { generation: generations[at], index: indexes[at] };
+                    state.links.insert(&namespace, KeyId(key), Link { chain: KeyId(chains[at]), epoch });
+                }
+            }
+        }
+        Ok(checkpoints)
+    }
+}
+
+fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
+    check(shard.first_slot <= shard.last_slot, "a shard ends before it begins")?;
+    let config = ShardConfig {
+        shard: ShardId(Slot(shard.first_slot)),
+        last: Slot(shard.last_slot),
+        token: Token { generation: shard.generation, epoch: shard.epoch, config: ConfigId(shard.attempt) },
+        owner: shard.owner.into(),
+        backups: shard.backups.into_iter().map(Into::into).collect(),
+    };
+    let state = ShardState {
+        stamp: shard.stamp.into(),
+        fence: shard.fence.into(),
+        sessions: Default::default(),
+        links: Default::default(),
+        receipts: Receipts {
+            accounts: shard.accounts.into_iter().map(load_account).collect::<Result<_>>()?,
+            readers: shard.readers.into_iter().map(NodeId::from).map(|it| (it.key, it.incarnation)).collect(),
+        },
+    };
+    Ok(Checkpoint { config, member: shard.member.into(), state })
+}
+
+fn store_account((&key, account): (&NodeKey, &Account)) -> stored::Account {
+    let Account { incarnation, floor, verdicts } = account;
+    let receipts = verdicts.iter().map(|&(request, verdict)| stored::Receipt {
+        request: request.0,
+        verdict: match verdict {
+            Verdict::Applied => 0,
+            Verdict::AlreadyThere => 1,
+            Verdict::Missing => 2,
+            Verdict::Superseded => 3,
+            Verdict::Conflict => 4,
+            Verdict::Frozen => 5,
+            Verdict::Cancelled => 6,
+            Verdict::Stale => 7,
+            Verdict::Full => 8,
+        },
+    });
+    let node = NodeId { key, incarnation: *incarnation }.into();
+    stored::Account { node, floor: floor.0, receipts: receipts.collect() }
+}
+
+fn load_account(account: stored::Account) -> Result<(NodeKey, Account)> {
+    let verdicts = account.receipts.into_iter().map(|stored::Receipt { request, verdict }| {
+        let verdict = match verdict {
+            0 => Verdict::Applied,
+            1 => Verdict::AlreadyThere,
+            2 => Verdict::Missing,
+            3 => Verdict::Superseded,
+            4 => Verdict::Conflict,
+            5 => Verdict::Frozen,
+            6 => Verdict::Cancelled,
+            7 => Verdict::Stale,
+            8 => Verdict::Full,
+            _ => return Err(Unreadable::LaterField),
+        };
+        Ok((RequestId(request), verdict))
+    });
+    let NodeId { key, incarnation } = account.node.into();
+    let verdicts = verdicts.collect::<Result<_>>()?;
+    Ok((key, Account { incarnation, floor: RequestId(account.floor), verdicts }))
+}
+
+fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &SessionId, session: &Session) {
+    let Session {
+        incarnation,
+        epoch,
+        opens,
+        truncated_in,
+        truncator_len,
+        home,
+        len: _,
+        inherited,
+        ref chunks,
+        ref holders,
+        moving,
+        retention,
+        attached_to,
+        origin,
+    } = *session;
+    for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in } in chunks {
+        writer.add_stripe(stripe.map_or(0, |stripe| stripe.0.get()));
+        let columns = &mut writer.part.chunks;
+        columns.ids.extend_from_slice(&id.0.0);
+        columns.first_keys.push(first_key.to_bits());
+        columns.blocks.push(blocks);
+        columns.bytes.push(bytes);
+        columns.claimed_in.push(claimed_in.map_or(0, NonZeroU32::get));
+    }
+    let (is_pinned, lifetime) = match retention {
+        Retention::Evictable => (false, None),
+        Retention::Pinned => (true, None),
+        Retention::WhileUsed(lifetime) => (false, Some(lifetime)),
+    };
+    let holders = holders.iter().map(|&Holder { node, blocks, needed }| stored::Holder {
+        node: writer.node(node.into()),
+        blocks,
+        is_needed: needed,
+    });
+    let session = stored::Session {
+        holders: holders.collect(),
+        name: name.as_str().into(),
+        namespace: writer.namespace(namespace.0.as_str()),
+        incarnation: incarnation.into(),
+        epoch: (epoch != incarnation).then(|| epoch.into()),
+        opens: opens.into(),
+        truncated_in: (truncated_in != Stamp::default()).then(|| truncated_in.into()),
+        truncator_len,
+        home: writer.node(home.into()),
+        inherited,
+        chunks: chunks.len() as u32,
+        moving: moving.map(|Move { id, target, frozen }| stored::Move {
+            id: id.into(),
+            target: writer.node(target.into()),
+            is_frozen: frozen,
+        }),
+        is_pinned,
+        lifetime: lifetime
+            .map(|it| stored::Duration { seconds: it.as_secs(), nanoseconds: it.subsec_nanos() }),
+        attached_to: attached_to.map(|AttachedTo { session, renewed }| stored::AttachedTo {
+            session: session.0,
+            renewed: renewed.into(),
+        }),
+        origin: origin.map_or(0, Origin::get),
+    };
+    writer.part.sessions.push(session);
+}
+
+fn load_session(
+    stored: stored::Session,
+    namespaces: &[Namespace],
+    nodes: &[stored::Node],
+    chunks: &mut impl Iterator<Item = ChunkRef>,
+) -> Result<(SessionId, Session)> {
+    let node = |place| entry(nodes, place).map(NodeId::from);
+    let chunks = Vec::from_iter(chunks.take(stored.chunks as usize));
+    check(chunks.len() == stored.chunks as usize, "a session lacks some chunks")?;
+    let len = chunks.iter().try_fold(0, |len: u32, chunk| len.checked_add(chunk.blocks));
+    let holder =
+        |it: stored::Holder| Ok(Holder { node: node(it.node)?, blocks: it.blocks, needed: it.is_needed });
+    let moving =
+        |it: stored::Move| Ok(Move { id: it.id.into(), target: node(it.target)?, frozen: it.is_frozen });
+    let session = Session {
+        incarnation: stored.incarnation.into(),
+        epoch: stored.epoch.unwrap_or(stored.incarnation).into(),
+        opens: stored.opens as u16,
+        truncated_in: stored.truncated_in.unwrap_or_default().into(),
+        truncator_len: stored.truncator_len,
+        home: node(stored.home)?,
+        len: len.ok_or_else(|| malformed("a session is too long"))?,
+        inherited: stored.inherited,
+        chunks,
+        holders: stored.holders.into_iter().map(holder).collect::<Result<_>>()?,
+        moving: stored.moving.map(moving).transpose()?,
+        retention: match stored.lifetime {
+            _ if stored.is_pinned => Retention::Pinned,
+            Some(it) => Retention::WhileUsed(
+                Duration::from_secs(it.seconds).saturating_add(Duration::from_nanos(it.nanoseconds.into())),
+            ),
+            None => Retention::Evictable,
+        },
+        attached_to: stored
+            .attached_to
+            .map(|it| AttachedTo { session: KeyId(it.session), renewed: it.renewed.into() }),
+        origin: NonZeroU64::new(stored.origin).map(Origin),
+    };
+    let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;
+    Ok((SessionId { name, namespace: entry(namespaces, stored.namespace)? }, session))
+}
+
+fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item = ChunkRef>> {
+    let stored::Chunks { ids, first_keys, blocks, bytes, stripe_changes, claimed_in } = columns;
+    let ((ids, rest), mut stripe) = (ids.as_chunks(), 0);
+    let lens = [first_keys.len(), blocks.len(), bytes.len(), stripe_changes.len(), claimed_in.len()];
+    check(rest.is_empty() && lens == [ids.len(); _], "the columns of chunks differ in length")?;
+    Ok(ids.iter().enumerate().map(move |(at, id)| {
+        stripe ^= stripe_changes[at];
+        ChunkRef {
+            id: ChunkId(Digest(*id)),
+            blocks: blocks[at],
+            bytes: bytes[at],
+            first_key: KeyHash::from_bits(first_keys[at]),
+            stripe: NonZeroU32::new(stripe).map(Stripe),
+            claimed_in: NonZeroU32::new(claimed_in[at]),
+        }
+    }))
+}
+
+/// What stands at `place` in one of a part's tables.
+fn entry<T: Clone>(table: &[T], place: u32) -> Result<T> {
+    table.get(place as usize).cloned().ok_or_else(|| malformed("it refers to a place beyond a table"))
+}
+
+fn check(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(malformed(otherwise)) }
+}
+
+fn malformed(reason: &str) -> Unreadable {
+    Unreadable::malformed(reason)
+}
+
+#[cfg(test)]
+mod tests;

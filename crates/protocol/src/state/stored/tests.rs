@@ -1,0 +1,120 @@
+use tensorkeel_core::{Incarnation, frame};
+use tensorkeel_stored::directory::{Header, read};
+
+use super::*;
+
+fn node(number: u64) -> NodeId {
+    NodeId { key: NodeKey(u64::MAX - number), incarnation: Incarnation((1 << 52) + number) }
+}
+
+fn stamp(index: u64) -> Stamp {
+    Stamp { generation: 3, index }
+}
+
+fn chunk(number: u32) -> ChunkRef {
+    let bare = ChunkRef::bare(ChunkId(Digest::of(&number.to_le_bytes())), 1 + number % 64, 1000 + number);
+    let stripe = NonZeroU32::new(number / 2 % 3 * 0x7000_0001).map(Stripe);
+    ChunkRef { stripe, claimed_in: NonZeroU32::new(number % 2 * 5), ..bare }
+}
+
+/// It has a different value in each field that format 9 had. The files beside this are what two formats made of it.
+fn sample() -> Checkpoint {
+    let namespaces = ["one", "other"].map(|it| Namespace::new(it).unwrap());
+    let mut state = ShardState { stamp: stamp(900), fence: stamp(800), ..ShardState::empty(3) };
+    let retentions = [Retention::Evictable, Retention::Pinned, Retention::WhileUsed(Duration::new(7, 8))];
+    for (number, retention) in (0..).zip(retentions) {
+        let plain = Session::new(stamp(10), node(4), (5 * number..6 * number).map(chunk).collect());
+        let session = Session {
+            epoch: stamp(11),
+            opens: 12,
+            truncated_in: stamp(13),
+            truncator_len: 14,
+            inherited: 15,
+            holders: vec![
+                Holder { node: node(5), blocks: 16, needed: true },
+                Holder { node: node(6), blocks: 17, needed: false },
+            ],
+            moving: Some(Move { id: stamp(18), target: node(7), frozen: number == 1 }),
+            retention,
+            origin: Some(Origin::of(KeyId(19), stamp(20))),
+            ..plain.clone()
+        };
+        let (namespace, key) = (&namespaces[number as usize % 2], KeyId(number.into()));
+        let name = Name::new(&format!("agent-{number}")).unwrap();
+        state.sessions.extend(SessionId { name, namespace: namespace.clone() }, session);
+        let attached_to = Some(AttachedTo { session: KeyId(21), renewed: stamp(22) });
+        state.sessions.extend(SessionId::chain(namespace, key), Session { attached_to, ..plain });
+        state.links.insert(namespace, key, Link { chain: KeyId(23), epoch: stamp(24) });
+    }
+    use Verdict::*;
+    let verdicts = [Applied, AlreadyThere, Missing, Superseded, Conflict, Frozen, Cancelled, Stale, Full];
+    let verdicts = (26..).map(RequestId).zip(verdicts).collect();
+    let account = Account { incarnation: node(8).incarnation, floor: RequestId(25), verdicts };
+    state.receipts.accounts.insert(node(8).key, account);
+    state.receipts.readers.insert(node(9).key, node(9).incarnation);
+    let config = ShardConfig {
+        shard: ShardId(Slot(40)),
+        last: Slot(41),
+        token: Token { generation: 3, epoch: 42, config: ConfigId(43) },
+        owner: node(1),
+        backups: [node(2), node(3)].into(),
+    };
+    Checkpoint { config, member: node(2), state }
+}
+
+fn body_of(checkpoints: &[Checkpoint]) -> Vec<u8> {
+    let mut body = Header { cluster: 1, node: 2 }.write();
+    checkpoints.iter().for_each(|checkpoint| checkpoint.store(&mut body));
+    body
+}
+
+fn load(body: &[u8]) -> Result<Vec<Checkpoint>> {
+    read(body)?.map_or(Ok(Vec::new()), |(_, parts)| Checkpoint::load(parts))
+}
+
+/// Unlike `==`, it also covers the chunks' hints.
+fn on_the_wire(checkpoints: &[Checkpoint]) -> Vec<u8> {
+    let mut wire = Vec::new();
+    frame::encode(&checkpoints, &mut wire);
+    wire
+}
+
+#[test]
+fn every_field_of_every_format_comes_back() {
+    for body in [&include_bytes!("format-9.bin")[..], include_bytes!("format-10.bin"), &body_of(&[sample()])]
+    {
+        let loaded = load(body).unwrap();
+        assert_eq!(loaded, [sample()]);
+        assert_eq!(on_the_wire(&loaded), on_the_wire(&[sample()]));
+    }
+}
+
+#[test]
+fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
+    let (mut large, namespace) = (sample(), Namespace::new("large").unwrap());
+    for number in 0..3 * PART_ENTRIES as u32 {
+        let chunks = if number == 7 { 2 * PART_ENTRIES as u32 } else { number % 4 };
+        let session = Session::new(stamp(number.into()), node(1), (0..chunks).map(chunk).collect());
+        large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
+        large.state.links.insert(&namespace, KeyId(number.into()), Link { chain: KeyId(1), epoch: stamp(1) });
+    }
+    let saved = [sample(), large, sample()];
+
+    let body = body_of(&saved);
+
+    assert!(on_the_wire(&load(&body).unwrap()) == on_the_wire(&saved));
+    assert!(body.len() < on_the_wire(&saved).len());
+}
+
+#[test]
+fn a_body_with_any_byte_changed_is_refused_or_gives_a_state_that_can_be_stored_again() {
+    for body in [include_bytes!("format-9.bin").to_vec(), body_of(&[sample()])] {
+        for (at, change) in (0..body.len()).flat_map(|at| [1, 8, 0x80].map(|change| (at, change))) {
+            let mut changed = body.clone();
+            changed[at] ^= change;
+            if let Ok(loaded) = load(&changed) {
+                assert_eq!(load(&body_of(&loaded)), Ok(loaded));
+            }
+        }
+    }
+}
