@@ -51,8 +51,8 @@ spec:
       automountServiceAccountToken: false
       # Their variables could be taken for settings.
       enableServiceLinks: false
-      # SIGTERM starts a handover, which takes up to 25 s.
-      terminationGracePeriodSeconds: 40
+      # SIGTERM starts a handover, which takes up to 25 s. Only the last live copy of saved weights can take longer.
+      terminationGracePeriodSeconds: 600
       securityContext:
         # Root, because the kubelet makes the host's directories for root. It has no capabilities.
         runAsUser: 0

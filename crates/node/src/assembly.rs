@@ -25,7 +25,7 @@ use crate::http::Http;
 use crate::inspect::Inspector;
 use crate::prefixes::{Prefixes, StaleReads};
 use crate::rdma::Cards;
-use crate::saves::{Disk, Saves};
+use crate::saves::{Disk, LastCopies, Saves};
 use crate::sessions::{Moves, Sessions, Spares};
 use crate::steering::{Shutdown, Steered, Steering};
 use crate::store::{Memory, Store, Watches};
@@ -201,7 +201,6 @@ async fn serve(
     ));
     let terminate = signal(SignalKind::terminate()).map_err(NodeError::doing("listen for signals"))?;
     let stop = async {
-        shutdown.begin();
         if config.cache_disk.is_none() {
             return steering.drain.stop(&catalog).await;
         }
@@ -215,17 +214,26 @@ async fn serve(
     };
     tokio::select! {
         error = membership::follow(updates, &links, &directory, &saves, &weights, &steering.rules) => Err(error),
-        () = stop_when_told(terminate, stop) => Ok(()),
+        outcome = stop_when_told(terminate, &shutdown, &saves, stop) => outcome,
     }
 }
 
-async fn stop_when_told(mut terminate: Signal, stop: impl Future<Output = ()>) {
+async fn stop_when_told(
+    mut terminate: Signal,
+    shutdown: &Shutdown,
+    saves: &Rc<Saves>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
     terminate.recv().await;
+    shutdown.begin();
+    let last_copies = LastCopies::begin(saves.clone());
     // A second signal cuts the handover short.
     tokio::select! {
-        () = stop => {}
+        () = shutdown.secure_beside(&last_copies, stop) => {}
         _ = terminate.recv() => {}
     }
+    let versions = last_copies.versions();
+    if versions.is_empty() { Ok(()) } else { Err(NodeError::LastCopies(versions)) }
 }
 
 /// Turns are already waiting for a node that `is_back` from a restart, so it serves while its memory is faulted in.

@@ -50,6 +50,12 @@ pub enum NodeError {
     /// The cluster has been told that this process is dead.
     #[error("this node was forgotten, or another process has joined under its name")]
     Expelled,
+    /// It has stopped as told, and could not make sure that another host has these versions.
+    #[error(
+        "this disk may have the last copy of {}, which could not be handed over: keep it, and start this node again",
+        .0.join(", ")
+    )]
+    LastCopies(Vec<String>),
 }
 
 impl NodeError {

@@ -7,6 +7,7 @@
 
 mod disk;
 mod feed;
+mod last_copies;
 mod models;
 mod order;
 mod partners;
@@ -40,8 +41,9 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 pub(crate) use self::disk::{BlobFile, Disk};
+pub(crate) use self::last_copies::LastCopies;
 use self::models::{Models, within};
-use self::order::{Asker, Keep, Refusal};
+use self::order::{Asker, Holding, Keep, Refusal};
 use self::repairer::Repairer;
 pub(crate) use self::repairer::Tally;
 use self::replica_writer::ReplicaWriter;
@@ -59,6 +61,7 @@ pub(crate) struct Saves {
     tally: Cell<Tally>,
     /// The placement groups that are in the tally, and how many calls to etcd had failed before it was read for that.
     tallied: RefCell<(BTreeSet<PlacementGroupId>, u64)>,
+    is_handing_over: Cell<bool>,
 }
 
 impl Saves {
@@ -90,6 +93,7 @@ impl Saves {
             members_changed: Notify::new(),
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs }),
             tallied: RefCell::new(tallied),
+            is_handing_over: Cell::new(false),
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
@@ -100,6 +104,11 @@ impl Saves {
     /// To be called when a member has joined, restarted, begun to drain or been forgotten.
     pub(crate) fn members_changed(&self) {
         self.members_changed.notify_one();
+    }
+
+    /// Whether this node is stopping, and copies what no other host keeps. Nothing else should use its link meanwhile.
+    pub(crate) fn is_handing_over(&self) -> bool {
+        self.is_handing_over.get()
     }
 
     /// This node's disk.
@@ -231,6 +240,22 @@ impl Saves {
         }
     }
 
+    /// An order to hold what this node has of a placement group whose record is unknown, unless that is just a manifest.
+    fn order_unrecorded(&self, placement_group: PlacementGroupId) -> Option<Keep> {
+        let (blobs, sources) = (self.disk().blobs_of(placement_group), vec![self.replica_writer.me]);
+        (blobs.len() > 1).then_some(Keep { placement_group, blobs, sources, supplied: false })
+    }
+
+    /// What `node` has of the blobs of `order`, if it answers.
+    async fn holding_of(&self, node: NodeId, order: &Keep) -> Option<Holding> {
+        let (id, blobs, streams) =
+            (order.placement_group, order.blobs.clone(), self.replica_writer.streams.clone());
+        if node == self.replica_writer.me {
+            return Some(self.disk().holding(id, &blobs));
+        }
+        blocking(move || wire::holding(&streams, node, id, blobs).ok()).await
+    }
+
     /// Gets a receipt from `holder`.
     async fn ask(
         &self,
@@ -242,7 +267,7 @@ impl Saves {
         blocking(move || replica_writer.ask(holder, &order, &mut asker)).await
     }
 
-    /// Those of `peers` that do not answer, or whose disks hang.
+    /// Those of `peers` that do not answer or are stopping, or whose disks hang.
     async fn silent_among(&self, peers: impl IntoIterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let ping = |peer| {
             let streams = self.replica_writer.streams.clone();

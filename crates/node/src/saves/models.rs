@@ -155,6 +155,15 @@ impl Models {
             .insert(upload.id, placement_groups.clone());
     }
 
+    /// The upload `id` as it was last read.
+    pub(super) fn recall_shipment(&self, id: UploadId) -> Option<Shipment> {
+        self.known.borrow().values().find_map(|known| {
+            let placement_groups = known.placement_groups.get(&id)?.clone();
+            let upload = known.model.versions.values().find(|upload| upload.id == id)?.clone();
+            Some(Shipment { upload, placement_groups })
+        })
+    }
+
     async fn look_up(&self, name: &ModelName, version: &VersionName, by: Instant) -> Result<Located> {
         // Half of the caller's time is left for loading what is recalled.
         let halfway = by - (by - Instant::now()) / 2;

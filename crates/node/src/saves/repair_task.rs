@@ -52,11 +52,7 @@ pub(super) async fn settle(
     lacking?;
     // The lock is taken before the transaction and kept until the files are gone. The transaction voids every
     // receipt that this node gave before, and it can give none in between, so no record can come to rely on them.
-    let lock = if leaving {
-        Some(saves.disk().try_lock(placement_group.id).ok_or(Setback::NotRecorded)?)
-    } else {
-        None
-    };
+    let lock = if leaving { Some(lock_to_give_up(saves, &order, holders).await?) } else { None };
     if saves.models.catalog.swap_placement_group(upload, placement_group, holders).await != Ok(true) {
         return Err(Setback::NotRecorded);
     }
@@ -66,6 +62,25 @@ pub(super) async fn settle(
         remove(lock).await;
     }
     Ok(())
+}
+
+/// The lock under which this node may delete its copy, if all of `holders` keep theirs.
+///
+/// Their receipts do not tell. One may have begun to stop since, or to give up its own copy, relying on this one. Each
+/// node withdraws its word before it asks for the others', so at least one of two finds out.
+async fn lock_to_give_up(
+    saves: &Saves,
+    order: &Keep,
+    holders: &[Member],
+) -> Result<PlacementGroupLock, Setback> {
+    let lock = saves.disk().try_lock(order.placement_group).ok_or(Setback::NotRecorded)?;
+    lock.note_going();
+    for holder in holders {
+        if !saves.holding_of(holder.id, order).await.is_some_and(|holding| holding.is_kept) {
+            return Err(Setback::NotRecorded);
+        }
+    }
+    Ok(lock)
 }
 
 /// Verifies this node's copy, and replaces what is damaged from the other holders. It needs no etcd.

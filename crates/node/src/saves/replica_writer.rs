@@ -78,7 +78,12 @@ impl ReplicaWriter {
         let filled = self.fill(&mut lock, order, no_room, asker);
         // Even after a failure: what has arrived lets an interrupted publish resume.
         let synced = lock.sync().map_err(from_disk);
-        filled.and(synced)
+        let outcome = filled.and(synced);
+        // An asker that has left says nothing about the files.
+        if !matches!(outcome, Err(Refusal::Silent(_))) {
+            lock.note_verified(outcome.is_ok());
+        }
+        outcome
     }
 
     /// Whoever has a claim waits for no lock and no other claim, and is waited for only while it advances.

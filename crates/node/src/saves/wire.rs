@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::{Blob, CHUNK_BYTES, MAX_BLOB_BYTES};
+use tensorkeel_core::weights::{Blob, CHUNK_BYTES, MAX_BLOB_BYTES, PlacementGroupId};
 use tensorkeel_transport::{Service, Stream, Streams, Urgency};
 
 use super::disk::{Disk, each_chunk};
-use super::order::{Asker, Keep, Refusal};
+use super::order::{Asker, Holding, Keep, Refusal};
 
 /// Frames are tiny and show that a node is alive, so they do not queue behind payloads.
 const FRAMES: Urgency = Urgency::Turn;
@@ -30,7 +30,7 @@ const MAX_READINGS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Order {
-    /// Answered by whether the disk still works.
+    /// Answered by whether the node stays, and its disk still works.
     Ping,
     /// Answered by whether the blob is there, and then by its bytes. Damage closes the stream.
     Fetch(Blob),
@@ -39,6 +39,8 @@ pub(super) enum Order {
     /// A chunk or the list of hashes, as the blob's files have it. Each reading follows a `true`, and the last is
     /// followed by `false`.
     ReadUnverified(Blob, Range<u64>),
+    /// Answered by a [`Holding`].
+    Holds(PlacementGroupId, Vec<Blob>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,9 +53,19 @@ enum Report {
     Waiting,
 }
 
-/// Whether the process `peer` answers, and its disk does not hang.
+/// Whether the process `peer` answers and is not stopping, and its disk does not hang.
 pub(super) fn ping(streams: &Streams, peer: NodeId) -> bool {
     exchange(streams, peer, &Order::Ping, |stream| stream.receive(FRAMES)).unwrap_or(false)
+}
+
+/// What `peer` has of a placement group's `blobs`.
+pub(super) fn holding(
+    streams: &Streams,
+    peer: NodeId,
+    placement_group: PlacementGroupId,
+    blobs: Vec<Blob>,
+) -> io::Result<Holding> {
+    exchange(streams, peer, &Order::Holds(placement_group, blobs), |stream| stream.receive(FRAMES))
 }
 
 /// Passes what `source` has of `blob` to `sink`, unverified. Returns whether it has it.
@@ -133,7 +145,8 @@ pub(super) fn serve(
 ) -> io::Result<()> {
     stream.set_timeout(REPLICA_WRITER_STALL)?;
     match stream.receive(FRAMES)? {
-        Order::Ping => stream.send(&!disk.is_hung(), FRAMES),
+        Order::Ping => stream.send(&disk.stays(), FRAMES),
+        Order::Holds(placement_group, blobs) => stream.send(&disk.holding(placement_group, &blobs), FRAMES),
         Order::ReadUnverified(blob, range) => {
             let len = range.end.checked_sub(range.start).filter(|_| blob.len <= MAX_BLOB_BYTES);
             if len.is_none_or(|len| len > blob.chunk_hashes_len().max(CHUNK_BYTES) as u64) {

@@ -18,7 +18,7 @@ use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig};
 use tensorkeel_protocol::copies::Role;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::directory::{Directory, News};
 use crate::saves::Saves;
@@ -33,10 +33,10 @@ const ORDER_TIMEOUT: Duration = Duration::from_secs(120);
 const SESSIONS_AT_ONCE: usize = 8;
 /// How many nodes are tried for one thing in one pass.
 const MAX_TRIES: usize = 8;
-/// A stop takes no longer than this, which is within the 30 s that Kubernetes allows by default.
+/// A stop takes no longer than this, apart from last copies of weights. Kubernetes allows 30 s by default.
 const STOP_TIME: Duration = Duration::from_secs(25);
 /// Nor does it wait longer than this for anything further to be handed over.
-const STOP_TIMEOUT: Duration = Duration::from_secs(8);
+pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// This node's departure.
 pub(crate) struct Drain {
@@ -154,7 +154,7 @@ impl Drain {
         Ok(())
     }
 
-    /// Hands over what is in memory, for as long as that makes progress. Saved weights stay for the next life.
+    /// Hands over what is in memory, for as long as that makes progress.
     pub(crate) async fn stop(&self, catalog: &Catalog) {
         self.stopping.set(true);
         self.changed.notify_one();
@@ -172,12 +172,24 @@ impl Drain {
             while least > 0 && since.elapsed() < STOP_TIMEOUT && !self.survey.targets().is_empty() {
                 sleep(PAUSE).await;
                 let left = self.remains().in_memory();
-                if left < least {
+                if left < least || self.saves.is_handing_over() {
                     (least, since) = (left, Instant::now());
                 }
             }
         };
-        drop(timeout(STOP_TIME, async { tokio::join!(announce, emptied) }).await);
+        let is_late = async {
+            let mut since = Instant::now();
+            while since.elapsed() < STOP_TIME {
+                sleep(PAUSE).await;
+                if self.saves.is_handing_over() {
+                    since = Instant::now();
+                }
+            }
+        };
+        tokio::select! {
+            _ = async { tokio::join!(announce, emptied) } => {}
+            () = is_late => {}
+        }
         tracing::info!(remains = ?self.remains(), "stopping");
     }
 
@@ -233,7 +245,8 @@ impl Drain {
     }
 
     async fn hand_over(&self, id: SessionId) -> Result<()> {
-        if self.is_mere_spare(&id, None).await {
+        // A session can be recomputed and saved weights cannot, so they have the link first.
+        if self.saves.is_handing_over() || self.is_mere_spare(&id, None).await {
             return Ok(());
         }
         let session = match self.sessions.look_up(&id, Instant::now() + ORDER_TIMEOUT).await {

@@ -2,21 +2,25 @@
 //!
 //! If nodes drained as their signals came, whoever got the last one would be handed everything. So a node that can
 //! save its part of the directory first only says that it stops, and goes on serving. A wrong verdict costs misses.
+//! For saved weights it would cost a version, so they take stronger evidence.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use tensorkeel_catalog::Catalog;
 use tensorkeel_core::{Member, NodeId};
-use tensorkeel_transport::{Channel, Links};
+use tensorkeel_transport::{Channel, Down, Links};
 use tokio::time::{Instant, sleep};
 
+use super::drain::STOP_TIMEOUT;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
+use crate::saves::LastCopies;
 
 /// Signals that follow each other within this time are taken for one stop.
 const SIGNAL_GAP: Duration = Duration::from_millis(500);
@@ -35,12 +39,19 @@ pub(crate) struct Shutdown {
     /// Do you stay?
     calls: Rc<Calls<(), bool>>,
     has_begun: Cell<bool>,
+    /// The processes that have since said that they stop too, or have refused a connection.
+    gone: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Shutdown {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, catalog: Catalog) -> Rc<Self> {
-        let (me, calls) = (links.id(), Calls::new(links, Channel::Shutdown));
-        let this = Rc::new(Self { me, directory, catalog, calls, has_begun: Cell::new(false) });
+        let (me, calls) = (links.id(), Calls::new(links.clone(), Channel::Shutdown));
+        let (has_begun, gone) = Default::default();
+        let this = Rc::new(Self { me, directory, catalog, calls, has_begun, gone });
+        let told = this.clone();
+        links.on_down(move |node, down| {
+            told.gone.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
+        });
         let asked = this.clone();
         this.calls.serve(move |(), _| std::future::ready(Ok(!asked.has_begun.get())));
         this
@@ -78,6 +89,53 @@ impl Shutdown {
         tracing::info!("the whole cluster is stopping");
     }
 
+    /// Runs `rest` of the stop, and meanwhile has other hosts keep this node's `last_copies`, unless all are stopping.
+    pub(crate) async fn secure_beside(&self, last_copies: &LastCopies, rest: impl Future<Output = ()>) {
+        let (has_relied_on_others, ()) = tokio::join!(self.secure(last_copies), rest);
+        // The rest may have taken many seconds, in which one of them has died.
+        if has_relied_on_others {
+            self.secure(last_copies).await;
+        }
+    }
+
+    /// Returns whether other hosts keep everything.
+    async fn secure(&self, last_copies: &LastCopies) -> bool {
+        let may_go_on = async || self.somebody_stays().await || self.has_silent_owner();
+        let verdict = self.await_other_signals().then(|()| may_go_on()).shared();
+        let hand_over = async {
+            if !last_copies.survey().await {
+                return;
+            }
+            match verdict.clone().await {
+                true => last_copies.hand_over(STOP_TIMEOUT).await,
+                false => std::future::pending().await,
+            }
+        };
+        let all_stop = async {
+            let mut goes_on = verdict.clone().await;
+            while goes_on {
+                sleep(SIGNAL_GAP).await;
+                goes_on = may_go_on().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = hand_over => last_copies.versions().is_empty(),
+            () = all_stop => {
+                last_copies.leave_in_place();
+                false
+            }
+        }
+    }
+
+    /// Whether the cluster may be going on where this node cannot hear it. A host that has long been dead owns no shard.
+    fn has_silent_owner(&self) -> bool {
+        let (owners, gone) = (self.owners(), self.gone.borrow());
+        let is_silent = |node: &NodeId| *node != self.me && owners.contains(node) && !gone.contains(node);
+        // One round of questions cannot reach all of a large cluster.
+        owners.intersection(&gone).count() < MAX_ASKED && self.unmarked().iter().any(is_silent)
+    }
+
     async fn announce(&self) {
         let me =
             self.directory.machine().topology().member(self.me.key).filter(|me| me.id == self.me).cloned();
@@ -103,10 +161,22 @@ impl Shutdown {
 
     async fn somebody_stays(&self) -> bool {
         let (mut others, deadline) = (self.unmarked(), Instant::now() + ANSWER_TIMEOUT);
-        others.retain(|node| *node != self.me);
-        let asked = others.choose_multiple(&mut rand::rng(), MAX_ASKED);
-        let answers: FuturesUnordered<_> = asked.map(|node| self.calls.call(*node, (), deadline)).collect();
-        answers.any(async |answer| matches!(answer, Some(Ok(true)))).await
+        others.retain(|node| *node != self.me && !self.gone.borrow().contains(node));
+        others.shuffle(&mut rand::rng());
+        // Those that own no shard may be dead, and may be many.
+        let owners = self.owners();
+        others.sort_by_key(|node| !owners.contains(node));
+        let asked = others.iter().take(MAX_ASKED);
+        let stays = async |&node| {
+            let answer = self.calls.call(node, (), deadline).await;
+            self.gone.borrow_mut().extend(matches!(answer, Some(Ok(false))).then_some(node));
+            matches!(answer, Some(Ok(true)))
+        };
+        asked.map(stays).collect::<FuturesUnordered<_>>().any(std::future::ready).await
+    }
+
+    fn owners(&self) -> BTreeSet<NodeId> {
+        self.directory.machine().topology().shards().map(|config| config.owner).collect()
     }
 
     /// The members whose records say nothing of leaving. Some may be dead.

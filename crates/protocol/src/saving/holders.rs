@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tensorkeel_core::weights::PlacementGroup;
+use tensorkeel_core::weights::{PlacementGroup, UploadId};
 use tensorkeel_core::{Digest, Member, Name, NodeId, NodeKey};
 
 use super::Safeguard;
@@ -169,6 +169,18 @@ impl Hosts {
     }
 }
 
+/// The nodes on which `me` can leave a copy of `upload` as it stops, best first. They are on other hosts, and not stopping.
+///
+/// The `holders` come first, even if they are being drained, since a drain waits for their copies. All nodes put the
+/// others in the same order, so two holders that stop together make one copy between them.
+pub fn receivers(mut members: Vec<Member>, me: NodeKey, holders: &[NodeId], upload: UploadId) -> Vec<Member> {
+    let host = members.iter().find(|member| member.id.key == me).map(|me| me.host.clone());
+    let is_holder = |member: &Member| holders.iter().any(|holder| holder.key == member.id.key);
+    members.retain(|it| Some(&it.host) != host.as_ref() && !it.stopping && (!it.draining || is_holder(it)));
+    members.sort_by_cached_key(|member| Reverse((is_holder(member), mix(upload.0, member.id.key.0))));
+    members
+}
+
 pub(super) fn mix(a: u64, b: u64) -> u64 {
     let digest = Digest::of([a.to_le_bytes(), b.to_le_bytes()].as_flattened());
     u128::from_le_bytes(digest.0) as u64
@@ -184,7 +196,7 @@ fn on_different_hosts<'a>(members: impl Iterator<Item = &'a Member>) -> Vec<&'a 
 #[cfg(test)]
 mod tests {
     use tensorkeel_core::Incarnation;
-    use tensorkeel_core::weights::{PlacementGroupId, UploadId};
+    use tensorkeel_core::weights::PlacementGroupId;
 
     use super::*;
 
@@ -278,6 +290,23 @@ mod tests {
         };
 
         assert_eq!([&[0][..], &[1], &[1, 2], &[1, 2, 3], &[2, 3, 1]].map(newcomer), [1, 2, 3, 1, 2]);
+    }
+
+    #[test]
+    fn a_last_copy_goes_to_another_host_that_stays_and_to_the_same_from_both_holders() {
+        let mut all = members("abacdefg");
+        let holders = [all[0].id, all[1].id];
+        let of = |all: &[Member], me| {
+            let receivers = receivers(all.to_vec(), NodeKey(me), &holders, UploadId(7));
+            Vec::from_iter(receivers.iter().map(|member| member.id.key.0))
+        };
+        (all[1].draining, all[3].draining, all[4].stopping) = (true, true, true);
+
+        let first = of(&all, 0);
+        assert_eq!((first[0], BTreeSet::from_iter(first[1..].to_vec())), (1, [5, 6, 7].into()));
+
+        (all[0].stopping, all[1].stopping, all[2].stopping) = (true, true, true);
+        assert!(of(&all, 0) == first[1..] && of(&all, 1) == first[1..]);
     }
 
     #[test]

@@ -9,6 +9,6 @@ mod placement_groups;
 mod safeguard;
 
 pub use edit::{Edit, Edited, MAX_MODEL_NAMES};
-pub use holders::{COPIES, Hosts};
+pub use holders::{COPIES, Hosts, receivers};
 pub use placement_groups::{Planned, plan_placement_groups};
 pub use safeguard::Safeguard;

@@ -70,6 +70,17 @@ impl PlacementGroupLock {
             awaits.then(Instant::now);
     }
 
+    /// Takes in whether an order has just found every file whole.
+    pub(in crate::saves) fn note_verified(&self, is_whole: bool) {
+        self.disk.index.lock().placement_groups.entry(self.placement_group).or_default().is_verified =
+            is_whole;
+    }
+
+    /// While this lock lasts, other nodes are told not to rely on the files.
+    pub(in crate::saves) fn note_going(&self) {
+        self.disk.index.lock().placement_groups.entry(self.placement_group).or_default().is_going = true;
+    }
+
     /// Makes sure that the directory exists.
     pub(in crate::saves) fn prepare(&self) -> io::Result<()> {
         if !self.disk.calls.make(|| self.disk.root.exists()) {
@@ -225,7 +236,7 @@ impl Drop for PlacementGroupLock {
         if self.removed {
             index.placement_groups.remove(&self.placement_group);
         } else if let Some(entry) = index.placement_groups.get_mut(&self.placement_group) {
-            (entry.taken, entry.last_used) = (false, Some(Instant::now()));
+            (entry.taken, entry.is_going, entry.last_used) = (false, false, Some(Instant::now()));
         }
     }
 }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -30,6 +30,8 @@ pub(super) use file::{BlobWriter, each_chunk};
 pub(super) use lock::PlacementGroupLock;
 use space::Claims;
 pub(super) use space::{Claim, Shortage};
+
+use super::order::Holding;
 
 /// The directory's name ends in the version of its format.
 const DIRECTORY_PREFIX: &str = "weights-";
@@ -50,6 +52,7 @@ pub(crate) struct Disk {
     root: PathBuf,
     /// The directories above `root` have been fsynced since it was made.
     is_root_durable: AtomicBool,
+    is_stopping: AtomicBool,
     index: Mutex<Index>,
     changed: Notify,
     calls: Arc<Calls>,
@@ -68,6 +71,10 @@ struct Index {
 struct Entry {
     /// Somebody has its [`PlacementGroupLock`].
     taken: bool,
+    /// Whoever has the lock means to delete the files.
+    is_going: bool,
+    /// The last order has found them whole, and no read has met damage since.
+    is_verified: bool,
     blobs: BTreeSet<Blob>,
     /// Those whose files have been found damaged under another placement group's name, and not intact since.
     shares_damage: BTreeSet<Blob>,
@@ -111,8 +118,8 @@ impl Disk {
             tracing::warn!(dir = %root.display(), %error, "cannot close the saved weights to other users");
         }
 
-        let (is_root_durable, index, changed, calls, claims, hung_after) = Default::default();
-        let disk = Self { root, is_root_durable, index, changed, calls, claims, hung_after };
+        let (is_root_durable, is_stopping, index, changed, calls, claims, hung_after) = Default::default();
+        let disk = Self { root, is_root_durable, is_stopping, index, changed, calls, claims, hung_after };
         for placement_group in names_in(&disk.root)?.iter().filter_map(|name| parse_placement_group(name)) {
             disk.index.lock().placement_groups.entry(placement_group).or_default();
             for name in names_in(&disk.dir(placement_group))? {
@@ -131,6 +138,27 @@ impl Disk {
     /// Whether `blob` is listed here. Only reading it tells whether it is intact.
     pub(crate) fn has(&self, blob: &Blob) -> bool {
         self.index.lock().blobs.contains_key(blob)
+    }
+
+    /// What another node is told about the `blobs` of `placement_group`.
+    pub(super) fn holding(&self, placement_group: PlacementGroupId, blobs: &[Blob]) -> Holding {
+        let index = self.index.lock();
+        let is_sound = index.placement_groups.get(&placement_group).is_some_and(|entry| {
+            entry.is_verified && !entry.is_going && blobs.iter().all(|blob| entry.blobs.contains(blob))
+        });
+        // Read under the index's lock, so that a stop which begins later finds these files.
+        let (has, stays) = (blobs.iter().map(|blob| index.blobs.contains_key(blob)).collect(), self.stays());
+        Holding { has, stays, is_kept: stays && is_sound }
+    }
+
+    /// From now on, other nodes are told not to rely on this disk.
+    pub(super) fn begin_to_stop(&self) {
+        self.is_stopping.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether other nodes may rely on this disk.
+    pub(super) fn stays(&self) -> bool {
+        !self.is_stopping.load(Ordering::SeqCst) && !self.is_hung()
     }
 
     /// Opens `blob` and verifies the hashes of its chunks. Blocks.
@@ -272,7 +300,7 @@ impl Disk {
         self.other_names(placement_group, blob)
             .into_iter()
             .for_each(|it| self.report_shared_damage(it, blob));
-        if self.index.lock().damaged.insert(placement_group) {
+        if self.index.lock().note_damage(placement_group) {
             tracing::warn!(dir = %self.dir(placement_group).display(), %error, "saved weights are damaged");
         }
         self.changed.notify_one();
@@ -293,7 +321,7 @@ impl Disk {
         let mut index = self.index.lock();
         let entry = index.placement_groups.get_mut(&placement_group).filter(|it| it.blobs.contains(&blob));
         if entry.is_some_and(|it| it.shares_damage.insert(blob)) {
-            index.damaged.insert(placement_group);
+            index.note_damage(placement_group);
             self.changed.notify_one();
         }
     }
@@ -316,6 +344,12 @@ impl Disk {
 }
 
 impl Index {
+    /// Returns whether the repairer has yet to hear of it.
+    fn note_damage(&mut self, placement_group: PlacementGroupId) -> bool {
+        self.placement_groups.entry(placement_group).and_modify(|entry| entry.is_verified = false);
+        self.damaged.insert(placement_group)
+    }
+
     fn add(&mut self, placement_group: PlacementGroupId, blob: Blob) {
         let entry = self.placement_groups.entry(placement_group).or_default();
         entry.is_left_over = false;

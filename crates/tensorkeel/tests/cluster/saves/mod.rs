@@ -6,6 +6,7 @@ mod lookups;
 pub(crate) mod publishing;
 mod repairs;
 mod small_disks;
+mod stops;
 pub(crate) mod upkeep;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,40 @@
+# Two holders left by SIGTERM, exited with 0, and a saved version was gone
+
+**How it showed.** Of six hosts, the two holders of a version got SIGTERM 10 s apart and were switched off, as an autoscaler does. Neither warned, and the version never loaded again.
+
+**Found by.** A fault test that replaced hosts by SIGTERM alone.
+
+**Cause.** A stop took for granted that the node would be back with its disk. The other holder repairs only after `repair_after` (30 s), and its own stop did not look either.
+
+**Fix.** A stopping node leaves a placement group behind only if a node on another host says that it *keeps* it: it is not stopping, has verified the files in this life, and is not giving them up.
+Otherwise the node copies the files to a host that stays, lists that host, and only then hands over sessions. If it cannot, it names the versions and exits with 1.
+
+The argument is that of two threads and two flags. A node withdraws its own word before it asks for another's, so of two that stop together at least one finds that it cannot rely on the other.
+Whoever has given its word goes over its whole disk at its own stop, listed or not. None of this needs etcd, which only lets loads find the new copy at once.
+
+## Options
+
+| option | why not |
+|---|---|
+| Drain at every SIGTERM | A rolling restart would move every model, once for each host |
+| Go by the members' marks in etcd | A crashed partner has no mark, and two holders can each read the other's before it is written. Without etcd there are none |
+| Have the other holder verify its files at each stop | A stop would take as long as reading the disk. It is asked to only if it has not done so since its start, or has met damage |
+| Repair at once when a holder stops | It costs a copy for each restart, and still loses the version when both stop together |
+| Give up after 25 s, as for sessions | 140 GB take about a minute at 20 Gbit/s. A copy that advances is now never given up, and the shipped unit and DaemonSet allow ten minutes |
+
+## Holes that the first design had
+
+All were found by reasoning about interleavings, before a test ran.
+
+- **The receiver could delete what it had taken.** Without etcd its copy is not listed, so it looks surplus. It would get receipts from both stopping holders, and give it up.
+  A node that gives up a copy now withdraws its word and asks for theirs, in the same way.
+- **A publish could commit on two holders that had already looked.** A stopping node now fails the ping before the commit, and reads the uploads only after its mark, which fails a commit that is on its way.
+  Without etcd it takes an open upload for a saved one.
+- **The partner could die during the 25 s that sessions take.** The node asks again before it exits.
+- **Silence looked like a stop of the whole cluster.** For the directory a wrong verdict costs misses, and here it would cost the version. So a node that is cut off must fail, while a cluster with a long dead host must stop well.
+  Counting the silent against the rest fails once many departed members are unforgotten. What tells them apart is ownership: a dead host's shards have been taken over, and those of a host beyond a partition have not, as far as this node knows.
+
+**Test.** `saves::stops`: holders that leave in turn and at once, with and without cache disks; a receiver that leaves halfway; no etcd; a damaged partner; no taker; a partition; a rolling restart; and whole clusters of two and three.
+
+**Cost.** A stop asks one question for each placement group, twice, and reads each upload's record. That runs beside the handover of sessions. A node without weights does nothing.
+Stopping a whole cluster host by host now moves the weights onto the last hosts. One SIGTERM and a crash of the other holder within `repair_after` still lose a version if the first disk never returns: that is two losses.
