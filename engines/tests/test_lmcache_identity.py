@@ -310,7 +310,14 @@ def test_a_request_that_was_looked_up_before_a_reset_loads_nothing():
     ],
 )
 def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_path, other):
-    from vllm.config import CacheConfig, LoadConfig, ModelConfig, MultiModalConfig
+    from vllm.config import (
+        AttentionConfig,
+        CacheConfig,
+        LoadConfig,
+        ModelConfig,
+        MultiModalConfig,
+        ParallelConfig,
+    )
 
     def mark(length=256, pictures=None, processor="{}", other_config="{}"):
         model = ModelConfig(str(TINY), max_model_len=length)
@@ -320,6 +327,8 @@ def test_the_name_covers_the_maximum_length_and_how_pictures_are_prepared(tmp_pa
         model.hf_config_path = str(tmp_path)
         config = MagicMock(model_config=model, load_config=LoadConfig(), cache_config=CacheConfig())
         config.kv_transfer_config.kv_connector_extra_config = {"weights": "one"}
+        config.speculative_config, config.parallel_config = None, ParallelConfig()
+        config.attention_config = AttentionConfig()
         return lmcache_salts._mark(config)
 
     assert mark() == mark() != mark(**other)

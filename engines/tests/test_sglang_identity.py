@@ -6,7 +6,9 @@ import os
 import pickle
 import shutil
 import urllib.request
+from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -110,15 +112,24 @@ def test_attaching_again_keeps_an_engine_in_the_cache_only_with_its_first_weight
         attach_again(engine)
 
 
-def namespace(weights=None, **arguments):
+def namespace(weights=None, *, dtype="float32", stage=(0, 1), meanwhile=lambda: None, **arguments):
     """That of an engine that starts with these arguments."""
-    config = SimpleNamespace(model_name="dtype_float32", is_rank_replicated=False)
+    config = SimpleNamespace(model_name=f"dtype_{dtype}", is_rank_replicated=False)
+    config.extra_config = {"socket": "no node", "weights": weights}
     vars(config).update(dict.fromkeys(("tp_rank", "pp_rank", "attn_cp_rank", "dcp_rank"), 0))
     vars(config).update(dict.fromkeys(("tp_size", "pp_size", "attn_cp_size", "dcp_size"), 1))
     pool = SimpleNamespace(layout="layer_first", storage_format_tag="", size_per_token=1, page_size=32)
-    with get_context().override_server_args(**{"model_path": str(TINY)} | arguments):
+    config.pp_rank, config.pp_size = stage
+    pool.start_layer = 0  # As in a hybrid's pool.
+    with (
+        get_context().override_server_args(**{"model_path": str(TINY)} | arguments),
+        patch.object(sglang.sglang_plugin, "process", sglang.sglang_plugin.Process()),
+        closing(TensorkeelStorage(config)) as storage,
+    ):
         sglang.sglang_plugin._before_load()
-        return sglang._namespace(config, pool, weights, 1)
+        meanwhile()
+        storage.register_mem_pool_host(pool)
+        return storage._namespace_in_use()
 
 
 def test_scales_count_by_their_contents(tmp_path):
@@ -201,8 +212,68 @@ def test_hooks_and_experts_from_elsewhere_must_be_named(setting):
         {"enable_precise_embedding_interpolation": True},
         {"enable_token_space_processor": True},
         {"enable_int8_mamba_checkpoint": True},
+        {"hicache_storage_head_partition": 2},
+        {"hicache_storage_layer_partition": 2},
+        {"enable_dsa_cache_layer_split": True},
+        {"enable_kv_cache_sharding": True},
+        {"speculative_draft_kv_cache_dtype": "fp8_e5m2"},
     ],
     ids=str,
 )
 def test_a_setting_that_decides_the_pages_is_in_the_namespace(setting):
     assert namespace(**setting) == namespace(**setting) != namespace()
+
+
+def test_an_ordinary_engine_keeps_the_namespace_of_its_stored_cache():
+    """It changes only with the version of SGLang."""
+    assert namespace("one") == "sglang/one/float32/b32/r0.0.0/66d8b716a16939e44448708604db9516"
+
+
+def test_a_middle_stage_is_known_by_its_layers(monkeypatch):
+    seen = []
+    for partition in ("15,15,15,16", "14,15,16,16", "15,15,15,16"):
+        monkeypatch.setenv("SGLANG_PP_LAYER_PARTITION", partition)
+        seen.append(namespace(stage=(1, 4)))
+
+    assert seen[0] == seen[2] != seen[1]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("SGLANG_AITER_KV_CACHE_LAYOUT", "vectorized_5d"), ("SGLANG_FP8_IGNORED_LAYERS", "q_proj")],
+)
+def test_a_variable_that_decides_the_pages_is_in_the_namespace(monkeypatch, name, value):
+    plain = namespace()
+    monkeypatch.setenv(name, value)
+
+    assert namespace() not in (plain, None)
+
+
+@pytest.mark.parametrize(("dtype", "kinds"), [("bfloat16", 1), ("float4_e2m1fn_x2", 3)])
+def test_only_a_quantized_cache_is_known_by_its_gpu_and_kernel(dtype, kinds):
+    seen = set()
+    for capability, kernel in [((9, 0), "triton"), ((10, 0), "triton"), ((10, 0), "flashinfer")]:
+        with (
+            patch("torch.cuda.is_available", lambda: True),
+            patch("torch.cuda.get_device_capability", return_value=capability),
+        ):
+            seen.add(namespace(dtype=dtype, attention_backend=kernel))
+
+    assert len(seen) == kinds
+
+
+def test_a_draft_counts_by_its_contents(tmp_path):
+    def with_draft(source, **options):
+        shutil.copytree(source, tmp_path, dirs_exist_ok=True)
+        return namespace(speculative_algorithm="EAGLE", speculative_draft_model_path=str(tmp_path), **options)
+
+    assert with_draft(TINY) == with_draft(TINY) not in (with_draft(TINY_RETRAINED), None)
+    assert with_draft(TINY, meanwhile=(tmp_path / "later.safetensors").touch) is None
+
+
+@pytest.mark.parametrize(
+    "record", ["return_routed_experts", "return_indexer_topk", "prefill_weight_versions"]
+)
+def test_an_engine_that_reports_on_each_token_what_no_page_holds_shares_nothing(record, caplog):
+    assert namespace(**{f"enable_{record}": True}) is None
+    assert record.replace("_", "-") in caplog.text

@@ -69,6 +69,7 @@ def test_weights_that_are_not_those_of_the_folder_must_be_named(load_format):
         model_config=SimpleNamespace(model=TINY, revision=None, model_weights=""),
         load_config=SimpleNamespace(load_format=load_format),
         kv_transfer_config=SimpleNamespace(kv_connector_extra_config=options),
+        speculative_config=None,
     )
 
     with pytest.raises(ValueError, match=r"tensorkeel cannot .* no local file"):
@@ -81,7 +82,10 @@ def test_a_length_that_was_fitted_to_the_memory_is_not_taken_for_one_that_was_gi
     from vllm.config import ModelConfig
 
     monkeypatch.setattr(layout, "iter_layer_specs", lambda _: [SimpleNamespace(block_size=32)])
-    config, caches = MagicMock(), MagicMock(kv_cache_groups=[MagicMock()], kv_tp_replicas=1)
+    config, caches = (
+        MagicMock(speculative_config=None),
+        MagicMock(kv_cache_groups=[MagicMock()], kv_tp_replicas=1),
+    )
     config.parallel_config.world_size = 1
 
     def namespace(length):

@@ -100,6 +100,16 @@ def weights_since(
     return weights if is_unchanged() else None
 
 
+def draft_since(before: str | None, model: str, revision: str | None) -> str | None:
+    """As `weights_since`, for a draft model. Its name stands in where its files cannot be told.
+
+    That is no reason to refuse an engine: the pages of another draft cost accepted guesses, and no token.
+    """
+    with suppress(OSError, ValueError):
+        return weights_since(stamp(model, revision) if before is None else before, model, revision)
+    return f"{model}@{revision}"
+
+
 def file_of(repository: str, revision: str | None, name: str) -> str:
     """The identity of one small file of a repository that has been downloaded."""
     return digest((_downloaded(repository, revision, name) / Path(name).name).read_text())
@@ -121,6 +131,11 @@ def model_settings(config: dict[str, object]) -> dict[str, object]:
         for name, value in config.items()
         if name != "_name_or_path"
     }
+
+
+def present(**settings: object) -> dict[str, object]:
+    """Those that are set. A layout that gains only these keeps its digest wherever none applies."""
+    return {name: value for name, value in settings.items() if value}
 
 
 def digest(value: object) -> str:

@@ -16,6 +16,7 @@ from itertools import islice
 from typing import Any, TypeVar
 
 import torch
+from sglang.srt.distributed.utils import get_pp_layer_partition
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     PoolHitPolicy,
@@ -26,7 +27,7 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.runtime_context import get_context, get_exec, get_lora, get_mm, get_model, get_observability
 
 import tensorkeel as tk
-from tensorkeel.engines import identity, sglang_plugin
+from tensorkeel.engines import identity, sglang_plugin, sglang_variations
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.layer import Layer
 
@@ -63,11 +64,17 @@ class TensorkeelStorage(HiCacheStorage):
         # measured, and no journal entry covers it.
         zero_copy = bool(self._options.get("interface_v1"))
         self._parts = len(pool.get_page_buffer_meta(torch.arange(pool.page_size))[0]) if zero_copy else 1
-        # `weights` names the weights, and so saves hashing them. Off because a name that outlives its
-        # contents gives stale blocks (journal/engine-adapters.md). Set it if they come from no local file,
-        # and change it with the weights. The gain was not measured.
-        self._namespace = _namespace(self._config, pool, self._options.get("weights"), self._parts)
-        if self._namespace is None:
+        self._namespace, flag = None, sglang_variations.record_of_each_token()
+        if not flag and (variations := sglang_variations.of(_dtype(self._config))) is not None:
+            # `weights` names the weights, and so saves hashing them. Off because a name that outlives its
+            # contents gives stale blocks (journal/engine-adapters.md). Set it if they come from no local
+            # file, and change it with the weights. The gain was not measured.
+            weights = self._options.get("weights")
+            self._namespace = _namespace(self._config, pool, weights, self._parts, **variations)
+        if flag:
+            logger.warning("tensorkeel: only computing a token tells what %s reports", flag)
+            self.clear()
+        elif self._namespace is None:
             logger.warning("tensorkeel: the weights or their files have changed since they were loaded")
             self.clear()
         else:
@@ -280,7 +287,12 @@ def _adapters() -> dict[str, str | None]:
     }
 
 
-def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str | None:
+def _dtype(config: Any) -> str:
+    """The pool holds every kind of 8-bit float as uint8, and only this name tells them apart."""
+    return str(config.model_name.rpartition("dtype_")[2])
+
+
+def _namespace(config: Any, pool: Any, weights: str | None, parts: int, **variations: object) -> str | None:
     """`None` if the engine may have other weights than any that could be named."""
     model, lora, media = get_model(), get_lora(), get_mm()
     if _must_leave():
@@ -335,12 +347,14 @@ def _namespace(config: Any, pool: Any, weights: str | None, parts: int) -> str |
         "parallel": [config.tp_size, config.pp_size, config.attn_cp_size, config.dcp_size],
         "adapters": [adapters, sorted(lora.lora_target_modules or ()) if adapters else None],
     }
+    # A page's size tells which layers the first and the last stage have. A hybrid's pool counts its own.
+    if 0 < config.pp_rank < config.pp_size - 1:
+        layout["layers"] = [pool.start_layer, get_pp_layer_partition(config.pp_size)]
     return identity.namespace(
         "sglang",
         weights,
-        # The pool holds every kind of 8-bit float as uint8, and only this name tells them apart.
-        dtype=config.model_name.rpartition("dtype_")[2],
+        dtype=_dtype(config),
         block_tokens=pool.page_size,
         rank=f"{rank}.{config.pp_rank}.{config.attn_cp_rank}",
-        layout=layout,
+        layout=layout | variations,
     )

@@ -41,11 +41,21 @@ def is_in_repository(model: Any) -> bool:
     return not os.path.isabs(model.decrypted_config_file.strip()) and not os.path.exists(model.model_path)
 
 
+def draft_path() -> str | None:
+    """Where a draft's weights are, if it has files of its own."""
+    from sglang.srt.runtime_context import get_model, get_spec
+
+    path = get_spec().speculative_algorithm and get_spec().speculative_draft_model_path
+    return path if path and path != get_model().model_path else None
+
+
 def _before_load(*_: Any, **__: Any) -> None:
-    from sglang.srt.runtime_context import get_lora, get_model
+    from sglang.srt.runtime_context import get_lora, get_model, get_spec
 
     model, lora = get_model(), get_lora()
     process.stamps[model.model_path] = identity.stamp(model.model_path, model.revision)
+    if draft := draft_path():
+        process.stamps[draft] = identity.stamp(draft, get_spec().speculative_draft_model_revision)
     if scales := model.quantization_param_path:
         process.stamps[scales] = identity.stamp(scales)
     if (file := config_file(model)) and not is_in_repository(model):

@@ -16,7 +16,7 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 from tensorkeel.engines.layer import DEFAULT_TIMEOUT_S, Layer
 from tensorkeel.engines.pages import Pages
-from tensorkeel.engines.vllm import layout, resets
+from tensorkeel.engines.vllm import embeddings, layout, resets
 from tensorkeel.engines.vllm.events import Announcer
 from tensorkeel.engines.vllm.groups import Groups, check_block_bytes
 from tensorkeel.engines.vllm.messages import Greeting, Orders, Reports, Save
@@ -40,7 +40,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         super().__init__(vllm_config, role, kv_cache_config)
         parallel = vllm_config.parallel_config
         if (
-            self._may_share()
+            not self._obstacle()
             and parallel.distributed_executor_backend == "external_launcher"
             and parallel.world_size > 1
         ):
@@ -48,7 +48,7 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
                 "tensorkeel cannot share the cache under the external launcher: each rank has a scheduler of "
                 "its own, and they would not find the same blocks. Start vLLM without this connector."
             )
-        self._groups = Groups.of(vllm_config, kv_cache_config) if self._may_share() else None
+        self._groups = None if self._obstacle() else Groups.of(vllm_config, kv_cache_config)
         # vLLM's default would fail a request over a cache. Its scheduler reads this after making us.
         self._kv_transfer_config.kv_load_failure_policy = "recompute"
         self.loaded: WeakSet[Any] = WeakSet()
@@ -67,9 +67,15 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
     def requires_kv_delivery(self) -> bool:
         return False
 
-    def _may_share(self) -> bool:
+    def _obstacle(self) -> str | None:
+        """Why this engine may not share blocks, if that is so."""
         # vLLM turns this off by itself for models and kernels whose cached blocks would give other tokens.
-        return bool(self._vllm_config.cache_config.enable_prefix_caching)
+        if not self._vllm_config.cache_config.enable_prefix_caching:
+            return "prefix caching is off"
+        # vLLM keeps each block's routing beside its own cache, and ends if it meets a block without one.
+        if self._vllm_config.aux_output_config.enabled:
+            return "only computing a token tells its routed experts"
+        return None
 
     # In the scheduler.
 
@@ -81,8 +87,9 @@ class TensorkeelConnector(KVConnectorBase_V1, SupportsHMA):
         timeout = float(self._kv_transfer_config.kv_connector_extra_config.get("timeout", DEFAULT_TIMEOUT_S))
         self._scheduler = Scheduler(kv_cache_manager, groups, workers, saves, timeout)
         resets.install()
+        embeddings.install()
         if not self._groups:
-            logger.warning("tensorkeel: prefix caching is off, so this engine does not use the shared cache")
+            logger.warning("tensorkeel: %s, so this engine does not use the shared cache", self._obstacle())
             self._scheduler.retire()
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Greeting]) -> None:

@@ -7,7 +7,7 @@ import vllm
 from vllm.v1.kv_cache_interface import MambaSpec, group_kernel_blocks, iter_layer_specs
 
 from tensorkeel.engines import identity
-from tensorkeel.engines.vllm import stamps
+from tensorkeel.engines.vllm import stamps, variations
 
 # The others take their weights from somewhere else than the model's folder, or may.
 _FORMATS_FROM_THE_FOLDER = frozenset(
@@ -45,6 +45,14 @@ def page_views(cache_config: Any, caches: dict[str, torch.Tensor]) -> list[list[
 
 def weights(config: Any) -> str | None:
     """The identity of the weights that were loaded, or `None` if their files have changed meanwhile."""
+    own, draft = _own_weights(config), variations.draft_model(config)
+    if not (own and draft):
+        return own
+    drafts = identity.draft_since(stamps.before_load(draft), draft.model, draft.revision)
+    return drafts and identity.digest([own, drafts])
+
+
+def _own_weights(config: Any) -> str | None:
     model, load_format = config.model_config, config.load_config.load_format
     # `weights` names the weights, and so saves hashing them. Off because a name that outlives its contents
     # gives stale blocks (journal/engine-adapters.md). Set it if they come from no local file, and change it
@@ -110,7 +118,7 @@ def namespace(
         dtype=model.dtype,
         block_tokens=specs[0].block_size,
         rank=f"{rank // replicas}of{parallel.world_size // replicas}",
-        layout=layout,
+        layout=layout | variations.of(config, specs),
     )
 
 

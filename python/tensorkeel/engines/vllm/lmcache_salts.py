@@ -15,6 +15,7 @@ from typing import Any
 import torch
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.vllm import embeddings
 
 _LMCACHES = "lmcache.integration.vllm.lmcache_mp_connector"
 _VLLMS = "vllm.distributed.kv_transfer.kv_connector.v1.lmcache_mp_connector"
@@ -47,15 +48,17 @@ def _complete(module: Any) -> None:
     connect, allocate = module.LMCacheMPConnector.__init__, module.LMCacheMPConnector.update_state_after_alloc
     # Where vLLM's module names LMCache's class, that is completed twice.
     leave = getattr(module.LMCacheMPConnector, "leave_shared_cache", lambda _: None)
-    engine, resets, numbers_media = os.urandom(16).hex(), 0, False
+    engine, resets, numbers_media, reports_experts = os.urandom(16).hex(), 0, False, False
 
     @wraps(connect)
     def make_connector(self: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
         from tensorkeel.engines.vllm.resets import install as watch_updates
 
-        nonlocal numbers_media
+        nonlocal numbers_media, reports_experts
         watch_updates()
+        embeddings.install()
         numbers_media |= _numbers_media(vllm_config)
+        reports_experts |= bool(vllm_config.aux_output_config.enabled)
         connect(self, vllm_config, *arguments, **options)
 
     @wraps(begin)
@@ -99,6 +102,8 @@ def _complete(module: Any) -> None:
         begun = self.request_trackers.get(request.request_id)
         if found[0] and begun and begun.tensorkeel_resets != resets:
             return 0, False  # These are the old weights' objects. LMCache unlocks what is not loaded.
+        if found[0] and reports_experts:
+            return 0, False  # vLLM has no routing for tokens that it has not computed, and would end.
         return found
 
     @wraps(allocate)
@@ -107,7 +112,7 @@ def _complete(module: Any) -> None:
         if begun and begun.allocated_block_ids and not request.num_computed_tokens:
             # Another connector's load has come to nothing, and these pages have been taken from the request.
             begun.allocated_block_ids.clear()
-            # Its counts of computed tokens are as old. vLLM's own copy of the connector heeds no limit.
+            # Its counts of computed tokens are as old.
             begun.max_offload_tokens, begun.cache_salt = 0, os.urandom(16).hex()
         is_first = begun and begun.state.name == "PREFETCHING"
         outcome = allocate(self, request, *arguments, **options)
@@ -122,8 +127,21 @@ def _complete(module: Any) -> None:
     module.LMCacheMPConnector.__init__ = make_connector
     module.LMCacheMPConnector.get_num_new_matched_tokens = get_num_new_matched_tokens
     _report_once(module.LMCacheMPConnector)
+    if module.__name__ == _VLLMS:
+        _heed_limit(module.LMCacheMPRequestMetadata)
     if name := getattr(module, "get_dcp_decorated_model_name", None):
         module.get_dcp_decorated_model_name = lambda *configs: name(*configs) + _mark(*configs)
+
+
+def _heed_limit(metadata: Any) -> None:
+    """vLLM's own copy of the connector knows no `max_offload_tokens`, by which we end a request's stores."""
+    store = metadata.GetStoreMetadata
+
+    def unless_ended(tracker: Any, *arguments: Any, **options: Any) -> Any:
+        has_ended = getattr(tracker, "max_offload_tokens", None) == 0
+        return None if has_ended else store(tracker, *arguments, **options)
+
+    metadata.GetStoreMetadata = staticmethod(unless_ended)
 
 
 def _report_once(connector: Any) -> None:
@@ -167,19 +185,19 @@ def _numbers_media(config: Any) -> bool:
 
 def _embeddings(request: Any) -> list[object]:
     """What the request has in place of tokens, for which LMCache sees zeros."""
-    if (embeddings := request.prompt_embeds) is None:
+    if (tensor := request.prompt_embeds) is None:
         return []
-    data = embeddings.detach().cpu().contiguous().view(torch.uint8).numpy()
-    return [hashlib.sha256(data).hexdigest(), embeddings.dtype, request.prompt_is_token_ids]
+    data = tensor.detach().cpu().contiguous().view(torch.uint8).numpy()
+    return [hashlib.sha256(data).hexdigest(), tensor.dtype, request.prompt_is_token_ids]
 
 
-def _arrangement(config: Any, cache_config: Any) -> list[object]:
-    """The CPU's kernels arrange a page by its size and by the instruction set. LMCache copies it as it is."""
-    if config.device_config.device_type != "cpu":
-        return []
+def _arrangement(config: Any, cache_config: Any, variations: dict[str, object]) -> list[object]:
+    """Some kernels arrange a page by its size, the CPU's also by the instruction set. LMCache only copies."""
     groups = cache_config.kv_cache_groups if cache_config else ()
     sizes = sorted({group.kv_cache_spec.block_size for group in groups})
-    return [sizes, platform.machine(), torch.cpu._is_amx_tile_supported()]
+    if config.device_config.device_type == "cpu":
+        return [sizes, platform.machine(), torch.cpu._is_amx_tile_supported()]
+    return [sizes] if "kernels" in variations else []
 
 
 def _mark(config: Any, cache_config: Any = None) -> str:
@@ -190,5 +208,6 @@ def _mark(config: Any, cache_config: Any = None) -> str:
         weights = layout.weights(config)
     except (OSError, ValueError):
         return identity.LMCACHE_MARK
-    settings = [stamps.settings(config), media, *_arrangement(config, cache_config)]
+    usual, variations = stamps.settings(config)
+    settings = [usual, media, *_arrangement(config, cache_config, variations), *variations.items()]
     return identity.LMCACHE_MARK + (identity.digest([weights, settings]) if weights else "")

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Any
 
 from tensorkeel.engines import identity
+from tensorkeel.engines.vllm import variations
 
 # The server reads the processor's files before it starts the workers, which inherit this.
 _VARIABLE = "TENSORKEEL_MODEL_STAMP"
 
 _of_workers: dict[str, str] = {}
-_settings_of_engines: dict[str, str] = {}
+_settings_of_engines: dict[str, tuple[str, dict[str, object]]] = {}
 
 
 def install() -> None:
@@ -28,7 +29,7 @@ def install() -> None:
     def create_engine_config(*arguments: Any, **options: Any) -> Any:
         config = make_config(*arguments, **options)
         if config.kv_transfer_config:
-            os.environ[_VARIABLE] = json.dumps({_place(config.model_config): _stamp(config.model_config)})
+            os.environ[_VARIABLE] = json.dumps({_place(model): _stamp(model) for model in _models(config)})
             if config.kv_transfer_config.has_connector("TensorkeelConnector"):
                 # Under `MultiConnector` ours gets only a copy, which the scheduler does not read.
                 config.kv_transfer_config.kv_load_failure_policy = "recompute"
@@ -38,8 +39,8 @@ def install() -> None:
     def __init__(worker: Any, *arguments: Any, **options: Any) -> None:
         make_worker(worker, *arguments, **options)
         if worker.vllm_config.kv_transfer_config:
-            model = worker.vllm_config.model_config
-            _of_workers[_place(model)] = _inherited().get(_place(model)) or _stamp(model)
+            for model in _models(worker.vllm_config):
+                _of_workers[_place(model)] = _inherited().get(_place(model)) or _stamp(model)
             settings(worker.vllm_config)
 
     EngineArgs.create_engine_config, WorkerBase.__init__ = create_engine_config, __init__
@@ -50,8 +51,8 @@ def before_load(model: Any) -> str | None:
     return (_inherited() | _of_workers).get(_place(model))
 
 
-def settings(config: Any) -> str:
-    """What computes a cache from the weights, as at the first call.
+def settings(config: Any) -> tuple[str, dict[str, object]]:
+    """What computes a cache from the weights, and its `variations`, as at the first call.
 
     Loading a model changes its worker's copy of these, and the scheduler must still agree.
     """
@@ -63,7 +64,12 @@ def settings(config: Any) -> str:
     numbers = [model.dtype, model.quantization, config.cache_config.cache_dtype]
     # It chooses some rotary embeddings. As it was asked for, since vLLM may fit it to the memory later.
     numbers.append(model.original_max_model_len)
-    return _settings_of_engines.setdefault(config.instance_id, identity.digest([overrides, loader, numbers]))
+    found = identity.digest([overrides, loader, numbers]), variations.without_pages(config)
+    return _settings_of_engines.setdefault(config.instance_id, found)
+
+
+def _models(config: Any) -> list[Any]:
+    return list(filter(None, (config.model_config, variations.draft_model(config))))
 
 
 def _config_at(path: str | None) -> object:

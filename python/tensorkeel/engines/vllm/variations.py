@@ -1,0 +1,104 @@
+"""Unusual settings that change what a cached byte means, for our namespaces and for LMCache's names.
+
+Each is named only where it applies. An engine that has none of them keeps its name, and so its stored cache.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+from vllm import envs
+from vllm.platforms import current_platform
+from vllm.v1.kv_cache_interface import AttentionSpec
+
+from tensorkeel.engines import identity
+
+_PLAIN_CACHES = (None, "auto", "float16", "bfloat16")
+# The first rearranges a page within the same kernel, and the others quantize the model while it loads.
+_VARIABLES = (
+    *("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "VLLM_MARLIN_INPUT_DTYPE"),
+    *("VLLM_HUMMING_ONLINE_QUANT_CONFIG", "VLLM_HUMMING_INPUT_QUANT_CONFIG"),
+)
+# These decide only how quickly the same tensors are read.
+_LOADER_TUNING = frozenset(
+    {"enable_multithread_load", "num_threads", "enable_weights_track"}
+    | {"concurrency", "distributed", "memory_limit"}
+)
+_ROCM_KERNELS = ("", "_MHA", "_MLA", "_UNIFIED_ATTENTION")
+
+
+def of(config: Any, specs: Sequence[Any] = ()) -> dict[str, object]:
+    """``specs`` are those of a worker's layers, which a model may quantize without being asked."""
+    model, loader = config.model_config, config.load_config.model_loader_extra_config
+    has_bytes = any(isinstance(spec, AttentionSpec) and spec.dtype.itemsize == 1 for spec in specs)
+    indexer, videos = config.attention_config.indexer_kv_dtype, envs.VLLM_VIDEO_LOADER_BACKEND
+    return identity.present(
+        device=(has_bytes or _is_quantized(config)) and _device(),
+        unquantized_layers=sorted(config.cache_config.kv_cache_dtype_skip_layers),
+        indexer=indexer != "auto" and indexer,
+        classes=model.model_class_overrides,
+        loader_options=isinstance(loader, dict) and {it: loader[it] for it in loader.keys() - _LOADER_TUNING},
+        variables=identity.present(**{name: getattr(envs, name) for name in _VARIABLES}),
+        # vLLM hashes a video's file, and this chooses its frames.
+        videos=model.multimodal_config and videos != "opencv" and videos,
+        platform_options=current_platform.is_out_of_tree() and config.additional_config,
+        draft=_draft(config),
+    )
+
+
+def without_pages(config: Any) -> dict[str, object]:
+    """As `of`, with what a namespace learns from a worker's pages. LMCache's scheduler sees none."""
+    model, parallel, cache = config.model_config, config.parallel_config, config.cache_config
+    attention, common = config.attention_config, of(config)
+    # A sparse model's indexer is quantized by default, and ROCm's kernels arrange even plain pages.
+    is_arranged = "device" in common or hasattr(model.hf_text_config, "index_topk")
+    kernels = [attention.backend, attention.backend_per_kind]
+    if current_platform.is_rocm():
+        is_arranged = True
+        kernels += [getattr(envs, f"VLLM_ROCM_USE_AITER{name}") for name in _ROCM_KERNELS]
+    contexts = [parallel.prefill_context_parallel_size, parallel.decode_context_parallel_size]
+    return common | identity.present(
+        kernels=is_arranged and [_device(), kernels],
+        stages=parallel.pipeline_parallel_size > 1 and envs.VLLM_PP_LAYER_PARTITION,
+        contexts=contexts != [1, 1] and contexts,
+        states=model.is_hybrid
+        and [cache.mamba_cache_dtype, cache.mamba_ssm_cache_dtype, envs.VLLM_SSM_CONV_STATE_LAYOUT],
+        online_quantization=model.quantization_config,
+        no_window=model.disable_sliding_window,
+    )
+
+
+def draft_model(config: Any) -> Any:
+    """The configuration of a draft that has layers in the blocks, and files of its own."""
+    if not _has_draft_layers(config):
+        return None
+    draft, model = config.speculative_config.draft_model_config, config.model_config
+    return None if draft.model == model.model and draft.revision in (None, model.revision) else draft
+
+
+def _has_draft_layers(config: Any) -> bool:
+    return bool(config.speculative_config and config.speculative_config.uses_draft_kv_cache())
+
+
+def _draft(config: Any) -> dict[str, object]:
+    if not _has_draft_layers(config):
+        return {}
+    speculation = config.speculative_config
+    draft = speculation.draft_model_config
+    return identity.present(
+        method=draft_model(config) and speculation.method,
+        quantization=draft.quantization != config.model_config.quantization and [draft.quantization],
+        cache=speculation.kv_cache_dtype,
+        # With `extract_hidden_states`, the pages hold the outputs of these layers.
+        sources=getattr(draft.hf_config, "eagle_aux_hidden_state_layer_ids", None),
+    )
+
+
+def _is_quantized(config: Any) -> bool:
+    drafts = config.speculative_config.kv_cache_dtype if _has_draft_layers(config) else None
+    return any(dtype not in _PLAIN_CACHES for dtype in (config.cache_config.cache_dtype, drafts))
+
+
+def _device() -> list[object]:
+    """`fp8` is another format on an MI300X, and the order of `nvfp4`'s scales goes by the generation."""
+    platform = current_platform
+    return [platform.device_name, platform.get_device_capability(), platform.fp8_dtype()]
