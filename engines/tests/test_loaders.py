@@ -6,12 +6,15 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+import transformers
 from harness.models import TINY, TINY_RETRAINED
 from safetensors.torch import load_file, save_file
 from support import cluster_of
 from tensorkeel.engines.checkout import checkout
+from tensorkeel.engines.identity import model_settings
 from tensorkeel.engines.transformers import load
 from tensorkeel.engines.vllm.loader import TensorkeelLoader
+from transformers import AutoConfig, AutoModelForCausalLM, GenerationConfig
 from vllm.config import ModelConfig
 from vllm.config.load import LoadConfig
 from vllm.model_executor.models.adapters import _load_st_projector
@@ -184,3 +187,85 @@ def test_vllm_finds_the_weights_that_it_reads_outside_its_loader(publish, tmp_pa
     folder = checkout(*publish({"model.safetensors": FINAL, name: {"one": torch.ones(1)}}))
 
     assert get_hf_file_bytes(name, str(folder)) == (tmp_path / name).read_bytes()
+
+
+def configure(folder, **settings):
+    (folder / "config.json").write_text(json.dumps(json.loads((TINY / "config.json").read_text()) | settings))
+
+
+def assert_loads_as_its_folder(published, folder, **options):
+    ours, theirs = load(*published, **options), AutoModelForCausalLM.from_pretrained(folder, **options)
+    tokens = torch.arange(100, 120).unsqueeze(0)
+
+    assert (type(ours), ours.dtype) == (type(theirs), theirs.dtype)
+    assert ours.generation_config.to_dict() == theirs.generation_config.to_dict()
+    assert model_settings(ours.config.to_dict()) == model_settings(theirs.config.to_dict())
+    assert torch.equal(ours(tokens).logits, theirs(tokens).logits)
+    assert ours.name_or_path == ours.config.name_or_path == str(checkout(*published))
+    return ours
+
+
+@pytest.mark.parametrize("has_own_file", [False, True])
+def test_transformers_generates_by_the_folder_s_settings(publish, tmp_path, has_own_file):
+    configure(tmp_path, num_beams=4, repetition_penalty=1.3)
+    if has_own_file:
+        GenerationConfig(num_beams=2).save_pretrained(tmp_path)
+
+    model = assert_loads_as_its_folder(publish({"model.safetensors": FINAL}), tmp_path)
+
+    assert model.generation_config.num_beams == (2 if has_own_file else 4)
+
+
+@pytest.mark.parametrize("named", [None, "float16"])
+def test_a_configuration_without_a_dtype_takes_that_of_the_index_or_the_tensors(publish, tmp_path, named):
+    configure(tmp_path, dtype=None)
+    shards = halves({name: tensor.bfloat16() for name, tensor in FINAL.items()})
+    index = {"metadata": {"dtype": named} if named else {}}
+    index["weight_map"] = {name: shard for shard in shards for name in shards[shard]}
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps(index))
+
+    model = assert_loads_as_its_folder(publish(shards), tmp_path)
+
+    assert model.dtype == getattr(torch, named or "bfloat16")
+
+
+@pytest.mark.parametrize("architectures", [None, ["LLaMAForCausalLM"], ["MistralForCausalLM"]])
+def test_a_folder_that_names_no_class_of_its_type_loads_by_the_type(publish, tmp_path, architectures):
+    configure(tmp_path, architectures=architectures)
+
+    assert_loads_as_its_folder(publish({"model.safetensors": FINAL}), tmp_path)
+
+
+def test_options_change_the_configuration_as_they_do_for_a_folder(publish, tmp_path):
+    published = publish({"model.safetensors": FINAL})
+    rope = {"rope_type": "linear", "factor": 4.0, "rope_theta": 10000.0}
+
+    assert_loads_as_its_folder(published, tmp_path, rope_parameters=rope, use_cache=False)
+    assert_loads_as_its_folder(published, tmp_path, config=AutoConfig.from_pretrained(TINY, rms_norm_eps=0.1))
+
+
+def test_a_model_finds_the_files_that_it_reads_by_itself(publish, tmp_path, monkeypatch):
+    """As Qwen2.5-Omni does with its speakers."""
+
+    class WithSpeakers(transformers.LlamaForCausalLM):
+        @classmethod
+        def from_pretrained(cls, folder, **options):
+            model = super().from_pretrained(folder, **options)
+            model.speakers = torch.load(f"{folder}/spk_dict.pt")
+            return model
+
+    monkeypatch.setattr(transformers, "WithSpeakers", WithSpeakers, raising=False)
+    configure(tmp_path, architectures=["WithSpeakers"])
+
+    model = load(*publish({"model.safetensors": FINAL, "spk_dict.pt": {"one": torch.ones(1)}}))
+
+    assert model.speakers == {"one": 1}
+    assert same(model.state_dict(), FINAL)
+
+
+def test_a_shard_that_the_index_names_and_the_version_lacks_is_refused(publish, tmp_path):
+    index = {"metadata": {}, "weight_map": dict.fromkeys(FINAL, "gone.safetensors")}
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps(index))
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot load .*gone"):
+        by_transformers(publish({"other.safetensors": FINAL}))

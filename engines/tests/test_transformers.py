@@ -1,6 +1,11 @@
 """Models and conversations in transformers."""
 
+import json
+import shutil
+import tempfile
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -192,3 +197,19 @@ def test_a_node_that_dies_during_a_turn_costs_only_the_cache(cluster, sessions):
 
     assert (answer, turn.cached_tokens, turn.save(answer)) == (cold(tokens), 640, False)
     assert take_turn(sessions[1], tokens) == (answer, 0, False)
+
+
+def test_a_model_with_other_code_has_another_namespace(tmp_path):
+    def namespace(code=None):
+        folder = shutil.copytree(TINY, tempfile.mkdtemp(dir=tmp_path), dirs_exist_ok=True)
+        config = json.loads((TINY / "config.json").read_text())
+        config["auto_map"] = {"AutoModelForCausalLM": "own.Own"}
+        Path(folder, "config.json").write_text(json.dumps(config))
+        Path(folder, "own.py").write_text(
+            f"import transformers\nclass Own(transformers.LlamaForCausalLM): {code}"
+        )
+        model = AutoModelForCausalLM.from_pretrained(folder, trust_remote_code=bool(code))
+        return Sessions(model, None).namespace
+
+    with patch("transformers.dynamic_module_utils.HF_MODULES_CACHE", str(tmp_path)):
+        assert namespace() != namespace("scale = 1") == namespace("scale = 1") != namespace("scale = 2")

@@ -27,6 +27,7 @@ from tensorkeel.engines.identity import CHECKOUT_MARKER, WEIGHT_SUFFIXES, cache_
 SHARD_TIMEOUT_S = 600
 # vLLM learns the tensors' names and dtypes from any `*.safetensors`. No loader can take this one for weights.
 _HEADERS = "tensorkeel.headers.safetensors"
+_METADATA = "__metadata__"
 # A larger file that nothing names is taken for another save of the model.
 _SIDE_FILE_BYTES = 64 << 20
 
@@ -96,6 +97,13 @@ def open_tensors(
     return client.weights(model, weights.version, shards=shards, timeout=SHARD_TIMEOUT_S)
 
 
+def hollow(shard: memoryview) -> bytes:
+    """A valid file with the metadata of a shard, and with its tensors' names and dtypes. They are empty."""
+    header, _ = _split(shard)
+    empty = {"shape": [0], "data_offsets": [0, 0]}
+    return _as_file({name: it if name == _METADATA else it | empty for name, it in header.items()})
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description="Prints a folder that engines accept as a published model.")
     parser.add_argument("model", metavar="MODEL[@VERSION]", help="the version or alias, latest by default")
@@ -161,23 +169,27 @@ def _headers(weights: tk.Weights) -> dict[str, bytes]:
     for name in _top_shards(weights):
         with suppress(ValueError):  # It is refused if it is loaded.
             tensors |= _split(weights.shards[name])[0]
-    header = json.dumps(tensors).encode()
-    return {_HEADERS: len(header).to_bytes(8, "little") + header} if tensors else {}
+    tensors.pop(_METADATA, None)
+    return {_HEADERS: _as_file(tensors)} if tensors else {}
+
+
+def _as_file(header: dict[str, Any]) -> bytes:
+    text = json.dumps(header).encode()
+    return len(text).to_bytes(8, "little") + text
 
 
 def _split(shard: memoryview) -> tuple[dict[str, Any], memoryview]:
-    """What its header says of each tensor, and their bytes."""
+    """Its header, and its tensors' bytes."""
     start = 8 + int.from_bytes(shard[:8], "little")
     if start > len(shard):
         raise ValueError("tensorkeel cannot load a shard that ends within its header")
-    header = json.loads(bytes(shard[8:start]))
-    header.pop("__metadata__", None)
-    return header, shard[start:]
+    return json.loads(bytes(shard[8:start])), shard[start:]
 
 
 def _tensors_in(shard: memoryview) -> dict[str, object]:
     """The dtype, shape and bytes of each."""
     header, data = _split(shard)
+    header.pop(_METADATA, None)
     return {name: (it["dtype"], it["shape"], data[slice(*it["data_offsets"])]) for name, it in header.items()}
 
 

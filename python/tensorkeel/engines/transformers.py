@@ -1,13 +1,13 @@
 """transformers: load a model from the layer, and keep a conversation's cache in a session."""
 
 import hashlib
+import inspect
 import re
 import threading
 from array import array
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
-from pathlib import PurePosixPath
 from typing import Any, NoReturn
 
 import torch
@@ -22,12 +22,14 @@ from transformers.cache_utils import (
 
 import tensorkeel as tk
 from tensorkeel.engines import identity
-from tensorkeel.engines.checkout import checkout, indexed_shards, open_tensors, open_weights
 from tensorkeel.engines.checkpoints import nearest
 from tensorkeel.engines.context import Context
 from tensorkeel.engines.layer import Layer
 from tensorkeel.engines.pages import copy_blocks
 from tensorkeel.engines.transformers_inputs import PROBED, Inputs, Rules
+from tensorkeel.engines.transformers_loader import load
+
+__all__ = ["Sessions", "Turn", "load"]
 
 # Not their other subclasses, which hold more than we would store.
 _KNOWN_LAYERS = (
@@ -39,46 +41,6 @@ _KNOWN_LAYERS = (
 )
 # The compiler's stance is the whole process's, so two threads could restore it in the wrong order.
 _STANCE = threading.RLock()
-
-
-# `shared` saves each process its own copy of the parameters. Off because a change in place then ends the
-# process. Turn it on where several processes only run one model (docs/transformers.md). No gain was measured,
-# and no journal entry covers it.
-def load(
-    client: tk.Client, model: str, version: str = "latest", *, shared: bool = False, **options: Any
-) -> Any:
-    """A published model. ``options`` go to ``from_pretrained``, and ``name_or_path`` has its tokenizer.
-
-    With ``shared``, parameters that need no conversion stay in the node's memory, one copy for all processes.
-    That memory is read-only: changing such a parameter in place ends the process.
-    Raises `ValueError` unless the version has safetensors for all parameters.
-    """
-    root, subfolder = checkout(client, model, version), options.pop("subfolder", None) or ""
-    folder = root / subfolder
-    config = transformers.AutoConfig.from_pretrained(folder)
-    if (folder / "adapter_config.json").exists():
-        raise ValueError(
-            f"tensorkeel cannot load {model}@{version}: it has an adapter, which would be left out"
-        )
-    has_code = getattr(config, "auto_map", None) or any(
-        (it / "custom_generate" / "generate.py").exists() for it in (root, folder)
-    )
-    if options.get("trust_remote_code") and has_code:
-        raise ValueError(f"tensorkeel cannot load {model}@{version}: its own code would not be run")
-    with open_weights(client, root) as weights:
-        shards = _shards_of(weights, config, PurePosixPath(subfolder), options.pop("variant", None))
-        with open_tensors(client, root, weights, shards) as chosen:
-            state = {name: t.torch() if shared else t.torch().clone() for name, t in chosen.tensors.items()}
-    if (folder / "generation_config.json").exists():
-        options.setdefault("generation_config", transformers.GenerationConfig.from_pretrained(folder))
-    architecture = getattr(transformers, config.architectures[0])
-    loaded, report = architecture.from_pretrained(
-        None, config=config, state_dict=state, output_loading_info=True, **options
-    )
-    if missing := report["missing_keys"]:
-        raise ValueError(f"tensorkeel cannot load {model}@{version}: it lacks the tensor {min(missing)}")
-    loaded.name_or_path = str(folder)
-    return loaded
 
 
 class Sessions:
@@ -142,7 +104,7 @@ class Sessions:
             dtype=model.dtype,
             block_tokens=block_tokens,
             rank="0",
-            layout=layout,
+            layout=layout | identity.present(code=_foreign_code(model)),
         )
 
     def restore(self, session: str | None, tokens: Sequence[int]) -> "Turn":
@@ -284,18 +246,6 @@ class Turn:
         return [b"%s/%d" % (self._keys[blocks - 1], index) for index in range(tensors)]
 
 
-def _shards_of(weights: tk.Weights, config: Any, folder: PurePosixPath, variant: str | None) -> list[str]:
-    """Those that ``from_pretrained`` would read from the folder."""
-    infix = f".{variant}" if variant else ""
-    names = [f"model{infix}.safetensors", f"model.safetensors.index{infix}.json"]
-    if explicit := getattr(config, "transformers_weights", None):
-        names = [explicit]
-    for name in names:
-        if (shard := str(folder / name)) in weights.shards:
-            return indexed_shards(weights, shard) if shard.endswith(".json") else [shard]
-    raise ValueError(f"tensorkeel cannot load version {weights.version}: it has no {' and no '.join(names)}")
-
-
 def _full_layers(cache: DynamicCache) -> list[Any]:
     return [layer for layer in cache.layers if isinstance(layer, DynamicLayer) and not layer.is_sliding]
 
@@ -386,6 +336,18 @@ def _keys(tokens: Sequence[int], block_tokens: int) -> list[bytes]:
 
 def _as_bytes(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.detach().cpu().contiguous().view(-1).view(torch.uint8)
+
+
+def _foreign_code(model: Any) -> list[str]:
+    """What the version of transformers does not cover: a folder's own code, and classes of the caller's."""
+    found = set()
+    for kind in {type(one) for one in model.modules()}:
+        package = kind.__module__.partition(".")[0]
+        if package == "transformers_modules":
+            found.add(identity.digest(inspect.getsource(inspect.getmodule(kind) or kind)))
+        elif issubclass(kind, transformers.PreTrainedModel) and package not in ("transformers", "torch"):
+            found.add(f"{kind.__module__}.{kind.__qualname__}")
+    return sorted(found)
 
 
 def _hash_parameters(model: Any) -> str:
