@@ -39,5 +39,5 @@ One within the model's own folder, as for MTP, was covered already and changes n
 
 **Test.** `test_vllm_keys.py`, and `test_a_model_with_other_code_has_another_namespace`. They start no engine. One pins the names that the last release gives an ordinary engine.
 
-**What remains.** A list of settings is only as good as its reading, which must be repeated for each version of vLLM. Blocks that an engine with one of the new settings stored earlier lie under the ordinary name until they are evicted or dropped.
+**What remains.** A list of settings is only as good as its reading, which must be repeated for each version of vLLM. Blocks that an engine with one of the new settings stored earlier lie under the ordinary name until they are evicted.
 With EAGLE, the draft's last entry in a block depends on the token after it. That too costs only guesses.

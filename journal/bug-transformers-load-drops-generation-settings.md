@@ -4,7 +4,7 @@
 
 **Found by.** A search for what users of other systems have met.
 
-**Cause.** `from_pretrained` takes a folder or tensors, and not both. `load` gave it tensors, and imitated what it does with a folder. This was the fourth gap in that imitation.
+**Cause.** `from_pretrained` takes a folder or tensors, and not both. `load` gave it tensors, and imitated what it does with a folder. Earlier bugs were gaps in the same imitation.
 Reading found more: the dtype in a sharded model's index was ignored, a model could not read files of its own such as Qwen2.5-Omni's speakers, and torchao got no metadata.
 
 **Options.**

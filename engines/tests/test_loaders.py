@@ -3,6 +3,7 @@
 import json
 import shutil
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -151,7 +152,7 @@ def test_vllm_learns_the_tensors_dtypes_from_a_checkout(publish, tmp_path, shard
     )
 
     assert get_safetensors_params_metadata(folder) == get_safetensors_params_metadata(str(tmp_path))
-    assert not is_mistral_model_repo(folder)
+    assert is_mistral_model_repo(folder) == is_mistral_model_repo(str(tmp_path))
 
 
 def test_a_dense_module_of_any_size_is_part_of_an_embedding_model(publish, tmp_path, monkeypatch):
@@ -269,3 +270,32 @@ def test_a_shard_that_the_index_names_and_the_version_lacks_is_refused(publish, 
 
     with pytest.raises(ValueError, match=r"tensorkeel cannot load .*gone"):
         by_transformers(publish({"other.safetensors": FINAL}))
+
+
+@pytest.mark.parametrize(
+    ("config_format", "expected"), [("auto", EARLIER), ("mistral", EARLIER), ("hf", FINAL)]
+)
+def test_vllm_gets_the_tensors_that_fit_the_configuration_it_reads(
+    publish, tmp_path, config_format, expected
+):
+    (tmp_path / "params.json").write_text("{}")
+    folder = str(checkout(*publish({"model.safetensors": FINAL, "consolidated.safetensors": EARLIER})))
+    loader = TensorkeelLoader(LoadConfig())
+    with patch.object(TensorkeelLoader.__base__, "load_weights"):
+        loader.load_weights(None, SimpleNamespace(config_format=config_format))
+
+    assert is_mistral_model_repo(folder)
+    assert same(dict(loader._get_weights_iterator(TensorkeelLoader.Source(folder, None))), expected)
+
+
+def test_narrow_floats_arrive_as_safetensors_reads_them(publish, tmp_path):
+    names = ["float4_e2m1fn_x2", "float8_e4m3fnuz", "float8_e5m2fnuz", "float8_e4m3fn", "float8_e8m0fnu"]
+    data = torch.arange(24, dtype=torch.uint8).view(8, 3)
+
+    loaded = by_vllm(
+        publish({"model.safetensors": {it: data.clone().view(getattr(torch, it)) for it in names}})
+    )
+
+    for name, expected in load_file(tmp_path / "model.safetensors").items():
+        assert (loaded[name].dtype, loaded[name].shape) == (expected.dtype, expected.shape)
+        assert torch.equal(loaded[name].view(torch.uint8), data)

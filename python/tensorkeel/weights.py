@@ -13,7 +13,9 @@ _DTYPES = {
     "BF16": "bfloat16",
     "C64": "complex64",
     "F8_E4M3": "float8_e4m3fn",
+    "F8_E4M3FNUZ": "float8_e4m3fnuz",
     "F8_E5M2": "float8_e5m2",
+    "F8_E5M2FNUZ": "float8_e5m2fnuz",
     "F8_E8M0": "float8_e8m0fnu",
     **{f"F{bits}": f"float{bits}" for bits in (16, 32, 64)},
     **{f"I{bits}": f"int{bits}" for bits in (8, 16, 32, 64)},
@@ -54,7 +56,7 @@ class Tensor:
         return numpy.frombuffer(self.data, dtype).reshape(self.shape)
 
     def torch(self) -> Any:
-        """A PyTorch tensor on the CPU."""
+        """A PyTorch tensor on the CPU. It has 4-bit floats in pairs, which halves its last dimension."""
         return import_module("torch").from_dlpack(self)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:

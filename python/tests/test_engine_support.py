@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import numpy
 import pytest
@@ -99,6 +100,18 @@ def test_a_checkout_keeps_its_version_when_the_alias_moves(client: tk.Client, fo
     assert checkout(client, "checked-out", "1") == old
 
 
+def test_a_checkout_is_as_open_as_any_new_folder(client: tk.Client, folder: Path) -> None:
+    client.publish("open", "1", folder)
+    umask = os.umask(0o027)
+    try:
+        made = checkout(client, "open", "1")
+    finally:
+        os.umask(umask)
+
+    assert made.stat().st_mode & 0o777 == 0o750
+    assert list(made.parent.iterdir()) == [made]
+
+
 def test_a_checkout_without_etcd_is_served_with_a_warning(
     folder: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -144,15 +157,32 @@ def test_a_context_finds_its_session_while_no_shard_has_a_quorum(small_cluster: 
 
 
 def test_a_context_whose_session_cannot_be_opened_still_finds_by_keys(
-    shared_cluster: tk.LocalCluster, cache: tk.Cache, namespace: str
+    shared_cluster: tk.LocalCluster, cache: tk.Cache, namespace: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     keys, buffers = fresh(2)
     cache.put(keys, buffers)
+    monkeypatch.setattr(tk.Cache, "turn", Mock(side_effect=tk.Unavailable("no owner")))
     with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:
-        context = Context(layer, namespace, 4 * KIB, "too long a name" * 100)
+        context = Context(layer, namespace, 4 * KIB, "chat")
 
         assert [block.data for block in context.find(keys)] == buffers
         assert not context.accepts(2)
+
+
+@pytest.mark.parametrize("name", ["x" * 513, "", "\ud800", "~chain/" + "0" * 16], ids=range(4))
+def test_a_name_that_no_session_can_have_counts_as_none(
+    shared_cluster: tk.LocalCluster, namespace: str, name: str
+) -> None:
+    keys, buffers = fresh(2)
+    with closing(Layer(shared_cluster.socket(0), TIMEOUT_S)) as layer:
+        writer = Context(layer, namespace, 4 * KIB, name)
+        assert writer.find(keys) == []
+        assert writer.save(0, keys, buffers)
+
+        for writes in (True, False):
+            reader = Context(layer, namespace, 4 * KIB, name, writes=writes)
+            assert [block.data for block in reader.find(keys)] == buffers
+            assert reader.session is None
 
 
 def test_a_context_that_only_reads_fences_nobody_off(shared_cluster: tk.LocalCluster, namespace: str) -> None:

@@ -29,17 +29,18 @@ pub(crate) struct Layout {
     pub(crate) shape: Vec<usize>,
 }
 
-/// A `DLDataType` with one lane.
+/// A `DLDataType`.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Element {
     pub(crate) code: u8,
     pub(crate) bits: u8,
+    pub(crate) lanes: u16,
 }
 
 impl Layout {
     /// One dimension of `uint8`.
     pub(crate) fn bytes(len: usize) -> Self {
-        Self { element: Element { code: 1, bits: 8 }, shape: vec![len] }
+        Self { element: Element { code: 1, bits: 8, lanes: 1 }, shape: vec![len] }
     }
 }
 
@@ -64,7 +65,7 @@ pub(crate) fn export<'py>(
         dimensions: dimensions as i32,
         type_code: layout.element.code,
         bits: layout.element.bits,
-        lanes: 1,
+        lanes: layout.element.lanes,
         shape,
         strides: shape.wrapping_add(dimensions),
         byte_offset: 0,

@@ -79,7 +79,7 @@ impl Weights {
         Ok(Call::new(async move {
             let tensor = weights.tensor(&name).await?;
             let (dtype, shape) = (tensor.dtype(), tensor.shape().to_vec());
-            let layout = element(dtype).map(|element| Layout { element, shape: shape.clone() });
+            let layout = layout(dtype, shape.clone());
             Ok::<_, Error>((Memory::with_layout(Bytes::from_owner(tensor), layout), dtype.to_string(), shape))
         }))
     }
@@ -106,8 +106,8 @@ impl Weights {
     }
 }
 
-/// The DLPack type of a dtype, unless its elements are smaller than a byte.
-fn element(dtype: Dtype) -> Option<Element> {
+/// What DLPack is told of a tensor, unless its elements cannot be grouped into bytes.
+fn layout(dtype: Dtype, mut shape: Vec<usize>) -> Option<Layout> {
     let code = match dtype {
         Dtype::I8 | Dtype::I16 | Dtype::I32 | Dtype::I64 => 0,
         Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64 => 1,
@@ -116,9 +116,17 @@ fn element(dtype: Dtype) -> Option<Element> {
         Dtype::C64 => 5,
         Dtype::BOOL => 6,
         Dtype::F8_E4M3 => 10,
+        Dtype::F8_E4M3FNUZ => 11,
         Dtype::F8_E5M2 => 12,
+        Dtype::F8_E5M2FNUZ => 13,
         Dtype::F8_E8M0 => 14,
+        Dtype::F4 => 17,
         _ => return None,
     };
-    Some(Element { code, bits: dtype.bitsize() as u8 })
+    // safetensors counts single 4-bit floats, and PyTorch knows them only as pairs along the last dimension.
+    let lanes = if dtype == Dtype::F4 { 2 } else { 1 };
+    if lanes == 2 {
+        *shape.last_mut().filter(|len| len.is_multiple_of(2))? /= 2;
+    }
+    Some(Layout { element: Element { code, bits: dtype.bitsize() as u8, lanes }, shape })
 }

@@ -11,7 +11,6 @@ import argparse
 import hashlib
 import json
 import logging
-import shutil
 import sys
 import tempfile
 from collections.abc import Sequence
@@ -135,7 +134,7 @@ def _side_files(weights: tk.Weights) -> dict[str, bytes]:
     named, top = {"adapters"} | _module_folders(weights), _top_shards(weights)
 
     def is_wanted(path: PurePosixPath) -> bool:
-        # By that name vLLM would expect Mistral's format, and the loader prefers the other.
+        # These are another save of the model, in Mistral's format.
         if path.suffix not in WEIGHT_SUFFIXES or str(path) in top or path.name.startswith("consolidated"):
             return False
         is_small = len(weights.shards[str(path)]) <= _SIDE_FILE_BYTES
@@ -170,7 +169,9 @@ def _headers(weights: tk.Weights) -> dict[str, bytes]:
         with suppress(ValueError):  # It is refused if it is loaded.
             tensors |= _split(weights.shards[name])[0]
     tensors.pop(_METADATA, None)
-    return {_HEADERS: _as_file(tensors)} if tensors else {}
+    # By such a name vLLM knows to read Mistral's configuration and tokenizer.
+    is_mistrals = any(name.startswith("consolidated") for name in _top_shards(weights))
+    return {("consolidated." if is_mistrals else "") + _HEADERS: _as_file(tensors)} if tensors else {}
 
 
 def _as_file(header: dict[str, Any]) -> bytes:
@@ -195,8 +196,9 @@ def _tensors_in(shard: memoryview) -> dict[str, object]:
 
 def _write_whole(folder: Path, files: dict[str, bytes]) -> None:
     folder.parent.mkdir(parents=True, exist_ok=True)
-    draft = Path(tempfile.mkdtemp(dir=folder.parent)).resolve()
-    try:
+    with tempfile.TemporaryDirectory(dir=folder.parent) as private:
+        # Unlike the temporary folder, this one has the permissions that the umask gives.
+        (draft := Path(private).resolve() / "draft").mkdir()
         for name, data in files.items():
             path = (draft / name).resolve()
             if not path.is_relative_to(draft):
@@ -208,5 +210,3 @@ def _write_whole(folder: Path, files: dict[str, bytes]) -> None:
         except OSError:
             if not folder.exists():  # Otherwise another process was quicker.
                 raise
-    finally:
-        shutil.rmtree(draft, ignore_errors=True)

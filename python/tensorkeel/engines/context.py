@@ -22,6 +22,7 @@ class Context:
 
     Each key must cover all tokens up to the end of its block, so that equal keys mean an equal prefix.
     It goes on by those keys where the session ends, and while the session's shard has no quorum.
+    A name that no session can have counts as none, since an engine's clients choose it.
     Unless it ``writes``, it saves nothing and leaves the session where it is, and to whoever has it open.
     What it saves without a session may be ``freed_with`` one, as in `tensorkeel.Cache.put`.
     """
@@ -123,13 +124,20 @@ class Context:
         keys, timeout = self._keys[self.stored :], self._layer.timeout
         return (self._turn or cache).stream(keys, timeout=timeout).batches() if keys else ()
 
-    def _open(self, cache: tk.Cache) -> tk.Turn:
-        return cache.turn(str(self._name), timeout=self._layer.timeout)
+    def _open(self, cache: tk.Cache) -> tk.Turn | None:
+        try:
+            return cache.turn(str(self._name), timeout=self._layer.timeout)
+        except ValueError:
+            self._name = None
+            return None
 
     def _read(self, cache: tk.Cache) -> Iterable[tk.Block]:
         try:
             return cache.read(str(self._name), timeout=self._layer.timeout)
         except tk.Miss:
+            return ()
+        except ValueError:
+            self._name = None
             return ()
 
     def _continue(self, blocks: Iterable[tk.Block], is_last: bool) -> Batch:

@@ -15,6 +15,12 @@ from tensorkeel.engines.checkout import indexed_shards, open_tensors, open_weigh
 class TensorkeelLoader(DefaultModelLoader):
     """vLLM's own loader, with its checks for missing tensors, and another source."""
 
+    _config_format = "auto"
+
+    def load_weights(self, model: Any, model_config: Any) -> None:
+        self._config_format = model_config.config_format
+        super().load_weights(model, model_config)
+
     def download_model(self, model_config: Any) -> None:
         with open_weights(tk.connect(), model_config.model) as weights:
             weights.wait()
@@ -24,14 +30,14 @@ class TensorkeelLoader(DefaultModelLoader):
         client, folder = tk.connect(), source.model_or_path
         with (
             open_weights(client, folder) as weights,
-            open_tensors(client, folder, weights, _shards_of(weights, source)) as chosen,
+            open_tensors(client, folder, weights, _shards_of(weights, source, self._config_format)) as chosen,
         ):
             for name, tensor in chosen.tensors.items():
                 # Some models change or keep what they are given, and the node's memory is read-only.
                 yield source.prefix + name, tensor.torch().clone()
 
 
-def _shards_of(weights: tk.Weights, source: Any) -> list[str]:
+def _shards_of(weights: tk.Weights, source: Any, config_format: str) -> list[str]:
     """Those that vLLM would read from the folder."""
     folder = PurePosixPath(source.subfolder or "")
 
@@ -42,11 +48,12 @@ def _shards_of(weights: tk.Weights, source: Any) -> list[str]:
 
     if source.allow_patterns_overrides is not None:
         return next(filter(None, map(matching, source.allow_patterns_overrides)), [])
-    if index := matching("model.safetensors.index.json"):
-        return indexed_shards(weights, *index)
-    # Mistral's folders have the model twice. A checkout gives vLLM no reason to expect their own format.
+    # Mistral's folders may have the model twice. The tensors must fit the configuration that vLLM has read.
     mistrals = matching("consolidated*.safetensors")
-    if shards := [name for name in matching("*.safetensors") if name not in mistrals]:
-        return shards
+    if not (mistrals and matching("params.json") and config_format != "hf"):
+        if index := matching("model.safetensors.index.json"):
+            return indexed_shards(weights, *index)
+        if shards := [name for name in matching("*.safetensors") if name not in mistrals]:
+            return shards
     index = matching("consolidated.safetensors.index.json")
     return indexed_shards(weights, *index) if index else mistrals

@@ -11,6 +11,7 @@ from array import array
 from collections import OrderedDict, deque
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -136,7 +137,11 @@ class Tokens:
                 msgspec.msgpack.encode(self._record(request, start + at)) for at in range(first, len(keys))
             ]:
                 after = keys[first - 1] if first else None
-                cache.put(keys[first:], records, after=after, freed_with=session, timeout=_TIMEOUT_S)
+                put = partial(cache.put, keys[first:], records, after=after, timeout=_TIMEOUT_S)
+                try:
+                    put(freed_with=session)
+                except ValueError:
+                    put()  # No session can have that name, so the blocks were saved by their keys too.
             return True
 
         return not keys or bool(self._layer.attempt(self._namespace, save))
