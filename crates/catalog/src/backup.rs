@@ -11,15 +11,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use prost::Message;
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadState};
 use tensorkeel_core::{ClusterId, Digest, Member};
+use tensorkeel_stored::{Unreadable, catalog as stored, decode_known};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::{decode, decode_member, encode};
+use crate::keys::{decode, decode_plain, encode, encode_plain};
 use crate::members::{FORMAT, Founding, RESTORING};
 use crate::model_record::{decode_model, encode_model};
+use crate::records::{Record, valid};
 use crate::{Catalog, CatalogError, Result};
 
 const MAGIC: &[u8] = b"tensorkeel catalog\n";
@@ -28,7 +30,7 @@ const MAX_BATCH_RECORDS: usize = 100;
 const MAX_BATCH_BYTES: usize = 512 << 10;
 
 /// The catalog at one moment.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Backup {
     /// The cluster, and its members at the time. They are kept only to see that none still runs.
     pub census: Census,
@@ -39,7 +41,7 @@ pub struct Backup {
 }
 
 /// A cluster and its members.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Census {
     /// The cluster.
     pub cluster: ClusterId,
@@ -63,9 +65,8 @@ impl Backup {
 
     /// Whether `earlier` knows a change of a quota or a switch that this one has lost.
     pub fn forgets_rules(&self, earlier: &Self) -> bool {
-        let rules = |backup: &Self| {
-            backup.rules.as_ref().and_then(|it| postcard::from_bytes::<Rules>(it).ok()).unwrap_or_default()
-        };
+        let rules =
+            |backup: &Self| backup.rules.as_ref().and_then(|it| Rules::read(it).ok()).unwrap_or_default();
         let (own, known) = (rules(self), rules(earlier));
         own.version <= known.version && own != known
     }
@@ -84,26 +85,90 @@ impl Backup {
     /// Reads what [`Self::encode`] gave.
     pub fn decode(file: &[u8]) -> Result<Self> {
         let invalid = |reason: &str| CatalogError::Invalid(format!("this backup {reason}"));
-        let (&format, rest) = file
-            .strip_prefix(MAGIC)
-            .and_then(<[u8]>::split_first_chunk)
-            .ok_or_else(|| invalid("was not made by `tensorkeel metadata backup`"))?;
-        let format = u16::from_le_bytes(format);
-        if format != FORMAT {
-            return Err(invalid(&format!(
-                "has format {format}, but this version of tensorkeel reads {FORMAT}"
-            )));
+        match Self::open(file).ok_or_else(|| invalid("was not made by `tensorkeel metadata backup`"))? {
+            Ok(backup) => Ok(backup),
+            Err(Unreadable::LaterFormat(format)) => {
+                Err(invalid(&format!("has format {format}, but this version of tensorkeel reads {FORMAT}")))
+            }
+            Err(error @ Unreadable::LaterField) => Err(invalid(&format!("cannot be read: {error}"))),
+            Err(Unreadable::Malformed(_)) => Err(invalid("is damaged")),
         }
-        let sound = rest.split_first_chunk().filter(|(digest, body)| Digest::of(body).0 == **digest);
-        sound.and_then(|(_, body)| postcard::from_bytes(body).ok()).ok_or_else(|| invalid("is damaged"))
     }
 
     /// Whether a later release has written `file`, which this one then cannot judge.
     pub fn is_of_later_format(file: &[u8]) -> bool {
-        let Some((&format, _)) = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk) else {
-            return false;
+        matches!(Self::open(file), Some(Err(Unreadable::LaterFormat(_) | Unreadable::LaterField)))
+    }
+
+    /// `None` if it is no backup at all.
+    fn open(file: &[u8]) -> Option<Result<Self, Unreadable>> {
+        let (&format, rest) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let sound = rest.split_first_chunk().filter(|(digest, body)| Digest::of(body).0 == **digest);
+        Some(match (u16::from_le_bytes(format), sound) {
+            (FORMAT, Some((_, body))) => Self::read(body),
+            (format, _) if format > FORMAT => Err(Unreadable::LaterFormat(format)),
+            _ => Err(Unreadable::malformed("its checksum is wrong")),
+        })
+    }
+}
+
+impl Record for Backup {
+    type Head = stored::Backup;
+    type Tail = stored::BackupTail;
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        fn head_of<R: Record>(record: &R, tails: &mut Vec<Vec<u8>>) -> R::Head {
+            let (head, tail) = record.store();
+            tails.push(tail.encode_to_vec());
+            head
+        }
+        let Self {
+            census: Census { cluster, initial_hosts, members },
+            rules,
+            models,
+            uploads,
+            placement_groups,
+        } = self;
+        let mut tails = Vec::new();
+        let head = stored::Backup {
+            cluster: cluster.0,
+            initial_hosts: *initial_hosts,
+            members: members.iter().map(|member| member.store().0.0).collect(),
+            rules: rules.as_deref().map(Vec::from),
+            models: models.iter().map(|(name, it)| (name.to_string(), head_of(it, &mut tails))).collect(),
+            uploads: uploads.iter().map(|it| head_of(it, &mut tails)).collect(),
+            placement_groups: placement_groups.iter().map(|it| head_of(it, &mut tails)).collect(),
         };
-        u16::from_le_bytes(format) > FORMAT
+        while tails.pop_if(|tail| tail.is_empty()).is_some() {}
+        (head, stored::BackupTail { tails })
+    }
+
+    fn load(head: Self::Head, stored::BackupTail { tails }: Self::Tail) -> Result<Self, Unreadable> {
+        fn next<R: Record>(
+            head: R::Head,
+            tails: &mut impl Iterator<Item = Vec<u8>>,
+        ) -> Result<R, Unreadable> {
+            R::load(head, decode_known(&tails.next().unwrap_or_default())?)
+        }
+        // The rules are kept as they are, but a restore must not bring in any that no node could read.
+        if head.rules.as_deref().is_some_and(|it| Rules::read(it) == Err(Unreadable::LaterField)) {
+            return Err(Unreadable::LaterField);
+        }
+        let tails = &mut tails.into_iter();
+        let members = head.members.into_iter().map(|it| Member::load((it, None, None), ()));
+        let members = members.collect::<Result<_, _>>()?;
+        let models = head.models.into_iter().map(|(name, it)| Ok((valid(name.parse())?, next(it, tails)?)));
+        Ok(Self {
+            census: Census { cluster: ClusterId(head.cluster), initial_hosts: head.initial_hosts, members },
+            rules: head.rules.map(Bytes::from),
+            models: models.collect::<Result<_, _>>()?,
+            uploads: head.uploads.into_iter().map(|it| next(it, tails)).collect::<Result<_, _>>()?,
+            placement_groups: head
+                .placement_groups
+                .into_iter()
+                .map(|it| next(it, tails))
+                .collect::<Result<_, _>>()?,
+        })
     }
 }
 
@@ -154,7 +219,7 @@ impl Catalog {
     ) -> Result<ClusterId> {
         let key = self.keys.cluster();
         let before = self.get(key.clone()).await?;
-        let present = before.as_ref().and_then(|record| decode::<Founding>(record).ok());
+        let present = before.as_ref().and_then(|record| decode_plain::<Founding>(record).ok());
         let discarded = present.as_ref().map(|it| it.id);
         let known = present.map_or(0, |it| it.id.generation()).max(backup.census.cluster.generation());
         let latest = backup.census.cluster.in_generation(known.max(after_generation));
@@ -162,7 +227,7 @@ impl Catalog {
             CatalogError::Invalid(format!("there is no generation after {}", latest.generation()))
         })?;
         let [marker, founding] =
-            [RESTORING, FORMAT].map(|format| encode(&Founding { format, id, initial_hosts }));
+            [RESTORING, FORMAT].map(|format| encode_plain(&Founding { format, id, initial_hosts }));
 
         let unchanged = Compare::modified_at(key.clone(), before.map_or(0, |record| record.mod_revision));
         let clear = self.keys.contents().map(Op::delete_prefix);
@@ -203,11 +268,11 @@ impl Catalog {
         let Some(record) = records.iter().find(|record| record.key == self.keys.cluster()) else {
             return Ok(None);
         };
-        if decode::<u16>(record)? == RESTORING {
+        if decode_plain::<u16>(record)? == RESTORING {
             return Ok(None);
         }
         let Founding { id: cluster, initial_hosts, .. } = Founding::read(record)?;
-        let members = under(records, self.keys.members()).map(decode_member).collect::<Result<_>>()?;
+        let members = under(records, self.keys.members()).map(decode).collect::<Result<_>>()?;
         Ok(Some(Census { cluster, initial_hosts, members }))
     }
 
@@ -248,6 +313,27 @@ mod tests {
             let mut changed = file.clone();
             changed[at] ^= 1;
             assert!(Backup::decode(&changed).is_err() && Backup::decode(&file[..at]).is_err(), "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_file_with_a_later_field_in_any_record_is_refused_as_later_and_not_as_damaged() {
+        let census = Census { cluster: ClusterId::first(7), initial_hosts: 3, members: Vec::new() };
+        let models = [("model".parse().unwrap(), Model::default())].into();
+        let backup =
+            Backup { census, rules: None, models, uploads: Vec::new(), placement_groups: Vec::new() };
+        let field = vec![15 << 3, 1];
+        let rules = Some([Rules::default().write(), field.clone()].concat().into());
+
+        for body in [
+            [backup.write(), field.clone()].concat(),
+            stored::write(&backup.store().0, &stored::BackupTail { tails: vec![field] }),
+            Backup { rules, ..backup }.write(),
+        ] {
+            let file = [MAGIC, &FORMAT.to_le_bytes(), &Digest::of(&body).0, &body].concat();
+
+            assert!(Backup::is_of_later_format(&file));
+            assert!(Backup::decode(&file).unwrap_err().to_string().contains("a later release"));
         }
     }
 }

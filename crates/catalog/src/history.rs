@@ -17,7 +17,7 @@ use tensorkeel_core::{ClusterId, Digest};
 use tokio::sync::watch;
 
 use crate::etcd::kv::{KeyValue, Op, Txn};
-use crate::keys::{decode, encode};
+use crate::keys::{decode_plain, encode_plain};
 use crate::{Catalog, Result};
 
 /// Bounds the keys. Two writers that share one can hide a loss, and cannot feign one.
@@ -67,7 +67,7 @@ impl History {
 impl Signature {
     /// The signature in a record that names the latest writer.
     pub(crate) fn of(record: &KeyValue) -> Result<Self> {
-        Ok(Self { revision: record.mod_revision, writer: decode(record)? })
+        Ok(Self { revision: record.mod_revision, writer: decode_plain(record)? })
     }
 
     /// The note in a node's data directory, if there is a sound one of `cluster`.
@@ -80,7 +80,7 @@ impl Signature {
 
     /// Overwrites less than a sector, which needs neither a second file nor the file system's journal.
     fn save(self, data_dir: &Path, cluster: ClusterId) -> io::Result<()> {
-        let mut note = encode(&(cluster, self)).to_vec();
+        let mut note = encode_plain(&(cluster, self)).to_vec();
         note.resize(NOTE_BYTES, 0);
         note.extend(Digest::of(&note).0);
         let file = File::options().write(true).create(true).truncate(false).open(data_dir.join(NOTE_FILE))?;
@@ -117,7 +117,7 @@ impl Catalog {
         let for_watchers = writes_under(&self.keys.map()).then(|| self.keys.map_writer());
         let keys = [self.keys.signature(writer), self.keys.latest_writer()].into_iter().chain(for_watchers);
         // Nested, because an etcd that is full still takes nested writes, and must go on taking those that it did.
-        ops.push(Txn::when([], keys.map(|key| Op::put(key, encode(&writer))), []).into());
+        ops.push(Txn::when([], keys.map(|key| Op::put(key, encode_plain(&writer))), []).into());
         Signing(Some(&self.guard.history))
     }
 

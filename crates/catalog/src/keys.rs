@@ -16,7 +16,7 @@
 //! | `weights/u/<upload>` | an upload, or its tombstone | no, only by holders |
 //! | `weights/p/<upload>/<index>` | a placement group's shards and holders | no |
 //!
-//! Values are postcard, which is compact and gives one value one encoding, so etcd can compare them.
+//! One value has one encoding, so etcd can compare them: see [`crate::records`].
 
 use std::fmt::Arguments;
 use std::sync::Arc;
@@ -25,9 +25,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::weights::{ModelName, PlacementGroupId, UploadId};
-use tensorkeel_core::{Member, Name, NodeKey, Protocols, ShardId};
+use tensorkeel_core::{NodeKey, ShardId};
+use tensorkeel_stored::Unreadable;
 
 use crate::etcd::kv::KeyValue;
+use crate::records::Record;
 use crate::{CatalogError, Result};
 
 /// The keys of one cluster.
@@ -171,27 +173,28 @@ impl Keys {
     }
 }
 
-pub(crate) fn encode(value: &(impl Serialize + ?Sized)) -> Bytes {
+pub(crate) fn encode(value: &impl Record) -> Bytes {
+    value.write().into()
+}
+
+pub(crate) fn decode<T: Record>(record: &KeyValue) -> Result<T> {
+    T::read(&record.value).map_err(|error| unreadable(record, error))
+}
+
+/// For a few numbers that are no [`Record`], and never grow.
+pub(crate) fn encode_plain(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("records are plain data").into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(record: &KeyValue) -> Result<T> {
-    postcard::from_bytes(&record.value).map_err(|error| {
-        CatalogError::Invalid(format!("etcd's record {} is damaged: {error}", record.key.escape_ascii()))
+/// It ignores whatever follows them.
+pub(crate) fn decode_plain<T: DeserializeOwned>(record: &KeyValue) -> Result<T> {
+    postcard::from_bytes(&record.value).map_err(|error| unreadable(record, Unreadable::malformed(error)))
+}
+
+pub(crate) fn unreadable(record: &KeyValue, error: Unreadable) -> CatalogError {
+    let key = record.key.escape_ascii();
+    CatalogError::Invalid(match error {
+        Unreadable::Malformed(reason) => format!("etcd's record {key} is damaged: {reason}"),
+        error => format!("cannot read etcd's record {key}: {error}"),
     })
-}
-
-/// A record ends with the last optional field that it has, so those of earlier releases still compare as equal.
-pub(crate) fn encode_member(member: &Member) -> Bytes {
-    match (&member.rack, &member.protocols) {
-        (rack, protocols @ Some(_)) => encode(&(member, rack, protocols)),
-        (rack @ Some(_), None) => encode(&(member, rack)),
-        (None, None) => encode(member),
-    }
-}
-
-pub(crate) fn decode_member(record: &KeyValue) -> Result<Member> {
-    let absent = encode(&(None::<Name>, None::<Protocols>));
-    let padded = KeyValue { value: [&record.value[..], &absent].concat().into(), ..record.clone() };
-    decode(&padded).map(|(member, rack, protocols)| Member { rack, protocols, ..member })
 }

@@ -16,6 +16,7 @@ mod members;
 mod model_record;
 mod quorum;
 mod receipt;
+mod records;
 mod rules;
 mod shards;
 mod watch;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey, Protocols};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::{decode, decode_member, encode, encode_member};
+use crate::keys::{decode, decode_plain, encode, encode_plain};
 use crate::{Catalog, CatalogError, Result, Watermark};
 
 /// Raised whenever a key or a record changes its meaning.
@@ -52,8 +52,8 @@ pub(crate) struct Founding {
 
 impl Founding {
     pub(crate) fn read(record: &KeyValue) -> Result<Self> {
-        match decode(record)? {
-            FORMAT => decode(record),
+        match decode_plain(record)? {
+            FORMAT => decode_plain(record),
             RESTORING => {
                 Err(CatalogError::Unavailable("`tensorkeel metadata restore` has not finished".into()))
             }
@@ -124,7 +124,7 @@ impl Catalog {
         if record.is_none() && applicant.remembered.is_none() {
             let id = ClusterId::first(rand::random());
             let founding = Founding { format: FORMAT, id, initial_hosts: applicant.initial_hosts };
-            let put = Op::put(key.clone(), encode(&founding));
+            let put = Op::put(key.clone(), encode_plain(&founding));
             let create = Txn::when([Compare::modified_at(key.clone(), 0)], [put], []);
             record = self.transact(vec![create.into(), Op::get(key)]).await?.records.pop();
         }
@@ -171,7 +171,7 @@ impl Catalog {
             let record = reply.records.last();
             let after = change(member_in(record, name)?.as_ref(), reply.revision.unsigned_abs());
             let writes = match &after {
-                Some(member) => vec![Op::put(key.clone(), encode_member(member))],
+                Some(member) => vec![Op::put(key.clone(), encode(member))],
                 None => vec![Op::delete(key.clone()), Op::delete(self.keys.intent(NodeKey::of(name)))],
             };
             let unchanged = Compare::modified_at(key.clone(), record.map_or(0, |record| record.mod_revision));
@@ -187,7 +187,7 @@ impl Catalog {
 }
 
 fn member_in(record: Option<&KeyValue>, name: &Name) -> Result<Option<Member>> {
-    match record.map(decode_member).transpose()? {
+    match record.map(decode::<Member>).transpose()? {
         Some(other) if other.name != *name => Err(CatalogError::Invalid(format!(
             "the name {name} hashes to the same key as the member {}; choose another",
             other.name
@@ -202,8 +202,9 @@ mod tests {
 
     #[test]
     fn a_store_of_another_format_is_refused_by_both_numbers_and_one_being_restored_is_waited_for() {
-        let read =
-            |format: u16| Founding::read(&KeyValue { value: encode(&format), ..KeyValue::default() }).err();
+        let read = |format: u16| {
+            Founding::read(&KeyValue { value: encode_plain(&format), ..KeyValue::default() }).err()
+        };
 
         let refusal = read(FORMAT + 1).unwrap();
         assert!(refusal.to_string().contains("format 2, but this version of tensorkeel reads 1"));
@@ -223,10 +224,10 @@ mod tests {
     #[test]
     fn a_record_from_before_there_were_racks_has_none() {
         let id = NodeId { key: NodeKey(1), incarnation: Incarnation(1) };
-        let value = encode(&(id, "name", "host", "a:1", true, true));
+        let value = encode_plain(&(id, "name", "host", "a:1", true, true));
 
-        let member = decode_member(&KeyValue { value: value.clone(), ..KeyValue::default() }).unwrap();
+        let member: Member = decode(&KeyValue { value: value.clone(), ..KeyValue::default() }).unwrap();
 
-        assert_eq!((encode_member(&member), member.rack), (value, None));
+        assert_eq!((encode(&member), member.rack), (value, None));
     }
 }

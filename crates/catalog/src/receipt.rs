@@ -8,7 +8,7 @@ use tensorkeel_core::Digest;
 use tensorkeel_core::weights::ModelName;
 
 use crate::etcd::kv::{KeyValue, Op};
-use crate::keys::{Keys, decode, encode};
+use crate::keys::{Keys, decode_plain, encode_plain};
 use crate::{CatalogError, Result};
 
 const SLOTS: u64 = 64;
@@ -28,7 +28,7 @@ impl Receipt {
 
     /// Goes with the write, under its comparison.
     pub(crate) fn put(&self) -> Op {
-        Op::put(self.key.clone(), encode(&(self.number, self.digest.0)))
+        Op::put(self.key.clone(), encode_plain(&(self.number, self.digest.0)))
     }
 
     pub(crate) fn get(&self) -> Op {
@@ -38,7 +38,7 @@ impl Receipt {
     /// Whether the write has landed, by what [`Self::get`] has read.
     pub(crate) fn is_among(&self, records: &[KeyValue]) -> Result<bool> {
         let Some(record) = records.iter().find(|record| record.key == self.key) else { return Ok(false) };
-        let (number, digest) = decode::<(u64, _)>(record)?;
+        let (number, digest) = decode_plain::<(u64, _)>(record)?;
         if number > self.number {
             return Err(CatalogError::Unavailable(
                 "too many changes have followed to tell whether this one was made".into(),

@@ -6,7 +6,7 @@ use tensorkeel_core::{NodeId, ShardConfig, ShardId, Swap};
 
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::history::TOKEN_NOTE_TIMEOUT;
-use crate::keys::{decode, encode};
+use crate::keys::{decode, encode, encode_plain};
 use crate::{Catalog, CatalogError, Result};
 
 /// Each shard costs a write and a read, and etcd allows 128 operations along any path of a transaction.
@@ -17,7 +17,7 @@ impl Catalog {
     ///
     /// It is a real write, so success shows that the store can commit before anything is sealed.
     pub async fn declare_intent(&self, node: NodeId, shards: &[ShardId]) -> Result<Vec<ShardConfig>> {
-        let mut ops = vec![Op::put(self.keys.intent(node.key), encode(&(node, shards)))];
+        let mut ops = vec![Op::put(self.keys.intent(node.key), encode_plain(&(node, shards)))];
         let mut current = BTreeMap::new();
         let mut batches = shards.chunks(SHARDS_PER_TXN);
         let first = batches.next().unwrap_or_default();

@@ -10,7 +10,7 @@ use tensorkeel_core::{Member, NodeKey, ShardConfig, ShardId};
 use crate::etcd::kv::{KeyValue, Op};
 use crate::etcd::{Changes, Watched};
 use crate::history::{Signature, TOKEN_NOTE_TIMEOUT};
-use crate::keys::{MapKey, decode, decode_member};
+use crate::keys::{MapKey, decode};
 use crate::{Catalog, CatalogError, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -151,7 +151,7 @@ impl Batch {
                 self.members.insert(key, None);
                 Ok(())
             }
-            Some(MapKey::Member(key)) => decode_member(record).map(|member| {
+            Some(MapKey::Member(key)) => decode(record).map(|member: Member| {
                 self.members.insert(key, Some(member));
             }),
             Some(MapKey::Shard) if !deleted => decode(record).map(|config: ShardConfig| {

@@ -23,8 +23,9 @@ use tokio::sync::watch;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
 use crate::history::{History, Signature};
-use crate::keys::encode;
+use crate::keys::{encode, encode_plain};
 use crate::model_record::decode_model;
+use crate::records::Record;
 use crate::{Catalog, CatalogError, Result};
 
 const FILE_NAME: &str = "watermark";
@@ -78,7 +79,7 @@ impl Watermark {
     /// Replaces the mark in a node's data directory, atomically.
     pub fn save(&self, data_dir: &Path) -> io::Result<()> {
         let line = format!("{:016x} {}\n", self.cluster.0, self.revision);
-        let rest = encode(&(self.has_refused, &self.models, Retired::default(), self.signature));
+        let rest = encode_plain(&(self.has_refused, &self.models, Retired::default(), self.signature));
         let body = [line.as_bytes(), &rest].concat();
         let draft = data_dir.join(FILE_NAME).with_extension("new");
         let mut file = File::create(&draft)?;
@@ -345,7 +346,7 @@ impl Guard {
 }
 
 fn read(known: &Bytes) -> Model {
-    postcard::from_bytes(known).unwrap_or_default()
+    Model::read(known).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -354,8 +355,8 @@ mod tests {
 
     #[test]
     fn the_last_shard_in_a_mark_from_before_signatures_is_not_taken_for_one() {
-        let fields = encode(&(false, BTreeMap::<ModelName, Bytes>::new(), Some((40i64, 1u32 << 30))));
-        for latest_write in [Bytes::new(), encode(&41i64)] {
+        let fields = encode_plain(&(false, BTreeMap::<ModelName, Bytes>::new(), Some((40i64, 1u32 << 30))));
+        for latest_write in [Bytes::new(), encode_plain(&41i64)] {
             let body = [b"0000000700000001 42\n", &fields[..], &latest_write].concat();
 
             let mark = Watermark::parse(&[&body[..], &Digest::of(&body).0].concat()).unwrap();

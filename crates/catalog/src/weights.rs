@@ -12,7 +12,7 @@ use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadI
 
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::etcd::{Changes, Watched};
-use crate::keys::{decode, encode, encode_member};
+use crate::keys::{decode, encode};
 use crate::model_record::{decode_model, encode_model};
 use crate::receipt::Receipt;
 use crate::{Catalog, Result};
@@ -177,6 +177,6 @@ impl Catalog {
     }
 
     fn unchanged(&self, members: &[Member]) -> impl Iterator<Item = Compare> {
-        members.iter().map(|member| Compare::value(self.keys.member(member.id.key), encode_member(member)))
+        members.iter().map(|member| Compare::value(self.keys.member(member.id.key), encode(member)))
     }
 }

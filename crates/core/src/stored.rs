@@ -2,6 +2,7 @@
 
 use tensorkeel_stored::{self as stored, directory::Node};
 
+use crate::weights::{Blob, Hash};
 use crate::{Incarnation, NodeId, NodeKey, Stamp};
 
 impl From<Stamp> for stored::Stamp {
@@ -25,5 +26,17 @@ impl From<NodeId> for Node {
 impl From<Node> for NodeId {
     fn from(Node { key, incarnation }: Node) -> Self {
         Self { key: NodeKey(key), incarnation: Incarnation(incarnation) }
+    }
+}
+
+impl From<Blob> for stored::catalog::Blob {
+    fn from(Blob { hash, len }: Blob) -> Self {
+        (hash.0, len)
+    }
+}
+
+impl From<stored::catalog::Blob> for Blob {
+    fn from((hash, len): stored::catalog::Blob) -> Self {
+        Self { hash: Hash(hash), len }
     }
 }

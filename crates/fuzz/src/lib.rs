@@ -9,6 +9,7 @@ mod machines;
 mod packing;
 mod script;
 mod sockets;
+mod stored;
 
 use sockets::Door;
 
@@ -24,6 +25,7 @@ pub fn run(target: &str, input: &[u8]) {
         "directory" => directory::run(input),
         "machines" => machines::run(input),
         "files" => files::run(input),
+        "stored" => stored::run(input),
         "packing" => packing::run(input),
         other => panic!("there is no target called {other}"),
     }

@@ -4,6 +4,7 @@
 //! refuses whatever has a field that it does not know, since it cannot tell what ignoring that would lose.
 //! `CONTRIBUTING.md` has the rules for a change, and `journal/stored-formats.md` the reasons.
 
+pub mod catalog;
 pub mod directory;
 mod format9;
 pub mod label;
@@ -71,7 +72,7 @@ pub fn check_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// Decodes `bytes`, unless any message in them has a field that `M` lacks.
-fn decode_known<M: Message + Default>(bytes: &[u8]) -> Result<M, Unreadable> {
+pub fn decode_known<M: Message + Default>(bytes: &[u8]) -> Result<M, Unreadable> {
     let message = M::decode(bytes).map_err(Unreadable::malformed)?;
     // prost skips unknown fields, and gives a value only one length. So bytes that are unaccounted for were skipped.
     if message.encoded_len() == bytes.len() { Ok(message) } else { Err(Unreadable::LaterField) }

@@ -1,6 +1,9 @@
 //! What a version consists of. A manifest is a blob too, and is stored beside the shards that it lists.
 
+use std::fmt::Display;
+
 use serde::{Deserialize, Serialize};
+use tensorkeel_stored::catalog as stored;
 
 use super::{Blob, MAX_BLOB_BYTES, ShardName};
 use crate::{Error, Result, frame};
@@ -59,14 +62,20 @@ impl Manifest {
 
     /// The bytes whose [`Blob`] identifies the version.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, MAGIC.to_vec()).expect("a manifest is serialisable")
+        let shards = self.0.iter().map(|Shard { name, blob }| (name.to_string(), (*blob).into()));
+        postcard::to_extend(&stored::Manifest::from_iter(shards), MAGIC.to_vec())
+            .expect("a manifest is serialisable")
     }
 
     /// Reads what [`Self::encode`] wrote. The caller has checked `bytes` against their hash.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let body = bytes.strip_prefix(MAGIC);
         let body = body.ok_or_else(|| Error::Invalid("not a manifest of a known format".into()))?;
-        frame::decode(body).map_err(|error| Error::Invalid(format!("not a manifest: {error}")))
+        let invalid = |error: &dyn Display| Error::Invalid(format!("not a manifest: {error}"));
+        let shards: stored::Manifest = frame::decode(body).map_err(|error| invalid(&error))?;
+        let shards =
+            shards.into_iter().map(|(name, blob)| Ok(Shard { name: name.parse()?, blob: blob.into() }));
+        shards.collect::<Result<_>>().and_then(Self::new).map_err(|error| invalid(&error))
     }
 }
 

@@ -30,6 +30,8 @@ use tokio::time::{Instant, timeout_at};
 
 pub use self::arrival::{Arrival, FetchError};
 pub(crate) use self::disk::Disks;
+#[cfg(feature = "fuzzing")]
+pub(crate) use self::disk::label::Label;
 pub use self::memory::{Allowance, Cached, Memory, Need};
 pub(crate) use self::memory::{Ticket, Watches};
 pub use self::peer::Want;

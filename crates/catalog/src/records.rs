@@ -1,0 +1,252 @@
+//! Turns the live types into their stored forms, and back. `tensorkeel_stored::catalog` says how those grow.
+//!
+//! Every live type is taken apart and built without `..`, so a field that is added to one does not compile until it has
+//! been given a place in the record's tail, or is left out on purpose.
+
+use prost::Message;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tensorkeel_core::policy::Rules;
+use tensorkeel_core::weights::{Model, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
+use tensorkeel_core::{
+    ConfigId, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols, ShardConfig,
+    ShardId, Slot, Token,
+};
+use tensorkeel_stored::{Unreadable, catalog as stored};
+
+/// What etcd or a backup keeps.
+pub(crate) trait Record: Sized {
+    type Head: Serialize + DeserializeOwned;
+    type Tail: Message + Default;
+
+    fn store(&self) -> (Self::Head, Self::Tail);
+
+    fn load(head: Self::Head, tail: Self::Tail) -> Result<Self, Unreadable>;
+
+    fn write(&self) -> Vec<u8> {
+        let (head, tail) = self.store();
+        stored::write(&head, &tail)
+    }
+
+    fn read(bytes: &[u8]) -> Result<Self, Unreadable> {
+        stored::read(bytes).and_then(|(head, tail)| Self::load(head, tail))
+    }
+}
+
+impl Record for Member {
+    type Head = stored::MemberInEtcd;
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { id, name, host, address, draining, stopping, rack, protocols } = self;
+        let member = stored::Member {
+            id: store_node(id),
+            name: name.to_string(),
+            host: host.to_string(),
+            address: address.clone(),
+            is_draining: *draining,
+            is_stopping: *stopping,
+        };
+        ((member, rack.as_ref().map(Name::to_string), protocols.map(|it| (it.oldest.0, it.newest.0))), ())
+    }
+
+    fn load((member, rack, protocols): Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        Ok(Self {
+            id: load_node(member.id),
+            name: valid(Name::new(&member.name))?,
+            host: valid(Name::new(&member.host))?,
+            address: member.address,
+            draining: member.is_draining,
+            stopping: member.is_stopping,
+            rack: valid(rack.as_deref().map(Name::new).transpose())?,
+            protocols: protocols
+                .map(|(oldest, newest)| Protocols { oldest: Protocol(oldest), newest: Protocol(newest) }),
+        })
+    }
+
+    fn write(&self) -> Vec<u8> {
+        let (head, tail) = self.store();
+        stored::write_member(&head, &tail)
+    }
+
+    fn read(bytes: &[u8]) -> Result<Self, Unreadable> {
+        stored::read_member(bytes).and_then(|(head, tail)| Self::load(head, tail))
+    }
+}
+
+impl Record for ShardConfig {
+    type Head = stored::Shard;
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { shard, last, token: Token { generation, epoch, config }, owner, backups } = self;
+        let head = stored::Shard {
+            first_slot: shard.0.0,
+            last_slot: last.0,
+            token: (*generation, *epoch, config.0),
+            owner: store_node(owner),
+            backups: backups.iter().map(store_node).collect(),
+        };
+        (head, ())
+    }
+
+    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        if head.first_slot > head.last_slot {
+            return Err(Unreadable::malformed("a shard ends before it begins"));
+        }
+        let (generation, epoch, attempt) = head.token;
+        Ok(Self {
+            shard: ShardId(Slot(head.first_slot)),
+            last: Slot(head.last_slot),
+            token: Token { generation, epoch, config: ConfigId(attempt) },
+            owner: load_node(head.owner),
+            backups: head.backups.into_iter().map(load_node).collect(),
+        })
+    }
+}
+
+impl Record for Rules {
+    type Head = stored::Rules;
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { version, disabled, quotas } = self;
+        let head = stored::Rules {
+            version: *version,
+            disabled: disabled.iter().map(Name::to_string).collect(),
+            quotas: quotas.iter().map(|(namespace, bytes)| (namespace.to_string(), *bytes)).collect(),
+        };
+        (head, ())
+    }
+
+    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        Ok(Self {
+            version: head.version,
+            disabled: valid(head.disabled.iter().map(|it| Name::new(it)).collect())?,
+            quotas: valid(head.quotas.iter().map(|(it, bytes)| Ok((Namespace::new(it)?, *bytes))).collect())?,
+        })
+    }
+}
+
+impl Record for Model {
+    type Head = stored::Model;
+    /// It must also carry the tails of its uploads, once those have any.
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { generation, versions, retired, aliases } = self;
+        let versions = versions.iter().map(|(name, upload)| {
+            let (head, ()) = upload.store();
+            (name.to_string(), head)
+        });
+        let head = stored::Model {
+            generation: *generation,
+            versions: versions.collect(),
+            retired: retired.iter().map(|(name, &manifest)| (name.to_string(), manifest.into())).collect(),
+            aliases: aliases
+                .iter()
+                .map(|(alias, version)| (alias.to_string(), version.to_string()))
+                .collect(),
+        };
+        (head, ())
+    }
+
+    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        let versions =
+            head.versions.into_iter().map(|(name, it)| Ok((valid(name.parse())?, Upload::load(it, ())?)));
+        Ok(Self {
+            generation: head.generation,
+            versions: versions.collect::<Result<_, _>>()?,
+            retired: valid(
+                head.retired.iter().map(|(name, it)| Ok((name.parse()?, (*it).into()))).collect(),
+            )?,
+            aliases: valid(
+                head.aliases.iter().map(|(alias, it)| Ok((alias.parse()?, it.parse()?))).collect(),
+            )?,
+        })
+    }
+}
+
+impl Record for Upload {
+    type Head = stored::Upload;
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { id, ref model, ref version, manifest, shards, bytes, state } = *self;
+        let state = match state {
+            UploadState::Open => 0,
+            UploadState::Saved => 1,
+            UploadState::Deleted => 2,
+        };
+        let contents = stored::Contents { manifest: manifest.into(), shards, bytes, state };
+        (stored::Upload { id: id.0, model: model.to_string(), version: version.to_string(), contents }, ())
+    }
+
+    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        let stored::Contents { manifest, shards, bytes, state } = head.contents;
+        let state = match state {
+            0 => UploadState::Open,
+            1 => UploadState::Saved,
+            2 => UploadState::Deleted,
+            _ => return Err(Unreadable::LaterField),
+        };
+        let (model, version) = (valid(head.model.parse())?, valid(head.version.parse())?);
+        Ok(Self { id: UploadId(head.id), model, version, manifest: manifest.into(), shards, bytes, state })
+    }
+}
+
+impl Record for PlacementGroup {
+    type Head = stored::PlacementGroup;
+    type Tail = ();
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { id: PlacementGroupId { upload, index }, stamp, blobs, holders } = self;
+        let head = stored::PlacementGroup {
+            upload: upload.0,
+            index: *index,
+            stamp: *stamp,
+            blobs: blobs.iter().map(|&blob| blob.into()).collect(),
+            holders: holders.iter().map(store_node).collect(),
+        };
+        (head, ())
+    }
+
+    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+        Ok(Self {
+            id: PlacementGroupId { upload: UploadId(head.upload), index: head.index },
+            stamp: head.stamp,
+            blobs: head.blobs.into_iter().map(Into::into).collect(),
+            holders: head.holders.into_iter().map(load_node).collect(),
+        })
+    }
+}
+
+/// The outcome of checking stored names.
+pub(crate) fn valid<T>(checked: tensorkeel_core::Result<T>) -> Result<T, Unreadable> {
+    checked.map_err(Unreadable::malformed)
+}
+
+fn store_node(NodeId { key, incarnation }: &NodeId) -> stored::Node {
+    (key.0, incarnation.0)
+}
+
+fn load_node((key, incarnation): stored::Node) -> NodeId {
+    NodeId { key: NodeKey(key), incarnation: Incarnation(incarnation) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_of_any_release_keeps_its_bytes_and_one_with_a_later_field_is_refused() {
+        let member = (1u64, 2u64, "name", "host", "a:1", true, false);
+        let whole = stored::write(&(member, Some("rack"), Some((9u16, 10u16))), &());
+        for bytes in [stored::write(&member, &()), stored::write(&(member, Some("rack")), &()), whole.clone()]
+        {
+            assert_eq!(Member::read(&bytes).map(|it| it.write()), Ok(bytes));
+        }
+
+        assert_eq!(Member::read(&[&whole[..], &[1 << 3, 1]].concat()), Err(Unreadable::LaterField));
+    }
+}

@@ -1,0 +1,177 @@
+//! etcd's records, the catalog's backups, and the manifests of weights.
+//!
+//! A record is a *head* in postcard and then a *tail* in Protocol Buffers. The heads here are frozen: they are what every
+//! release has written, and etcd compares records by their bytes, so one value must keep one encoding. A record grows
+//! by its tail, which takes no bytes while all its fields have their defaults. A record without such fields has `()`.
+
+use prost::Message;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Unreadable, decode_known};
+
+/// A process: its node's key, and its incarnation.
+pub type Node = (u64, u64);
+/// Some bytes of weights: their BLAKE3 hash, and their length.
+pub type Blob = ([u8; 32], u64);
+/// A version's shards by name. Its hash is the version's identity, so it has no tail: another kind needs another magic.
+pub type Manifest = Vec<(String, Blob)>;
+
+/// A member, as a backup has it.
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    /// Its newest process.
+    pub id: Node,
+    /// Its name.
+    pub name: String,
+    /// Its failure domain.
+    pub host: String,
+    /// Where peers connect.
+    pub address: String,
+    /// It is being emptied.
+    pub is_draining: bool,
+    /// Its process is about to end.
+    pub is_stopping: bool,
+}
+
+/// A member as etcd has it: with its rack, and its oldest and newest protocol. Early releases left those out.
+pub type MemberInEtcd = (Member, Option<String>, Option<(u16, u16)>);
+
+/// A shard's configuration.
+#[derive(Serialize, Deserialize)]
+pub struct Shard {
+    /// The first slot that it covers.
+    pub first_slot: u32,
+    /// The last.
+    pub last_slot: u32,
+    /// Its token's generation, epoch and attempt.
+    pub token: (u32, u64, u64),
+    /// Its owner.
+    pub owner: Node,
+    /// Its backups.
+    pub backups: Vec<Node>,
+}
+
+/// What operators have laid down.
+#[derive(Serialize, Deserialize)]
+pub struct Rules {
+    /// Rises with each change.
+    pub version: u64,
+    /// The policies that are off.
+    pub disabled: Vec<String>,
+    /// The bytes that a namespace may hold on each node.
+    pub quotas: Vec<(String, u64)>,
+}
+
+/// A model's versions and aliases.
+#[derive(Serialize, Deserialize)]
+pub struct Model {
+    /// Rises with every write.
+    pub generation: u64,
+    /// By their names.
+    pub versions: Vec<(String, Upload)>,
+    /// The manifests of deleted versions.
+    pub retired: Vec<(String, Blob)>,
+    /// Each alias with its version.
+    pub aliases: Vec<(String, String)>,
+}
+
+/// One attempt to save a version.
+#[derive(Serialize, Deserialize)]
+pub struct Upload {
+    /// Its id.
+    pub id: u64,
+    /// The model's name.
+    pub model: String,
+    /// The version's.
+    pub version: String,
+    /// The rest.
+    pub contents: Contents,
+}
+
+/// An upload without the names that its model's record has already: its id, and the rest.
+pub type CompactUpload = (u64, Contents);
+
+/// What an upload has, and how far it has come.
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    /// Its manifest.
+    pub manifest: Blob,
+    /// How many shards that lists.
+    pub shards: u32,
+    /// Their size together.
+    pub bytes: u64,
+    /// From 0: open, saved, deleted.
+    pub state: u32,
+}
+
+/// Shards of one upload that are saved together.
+#[derive(Serialize, Deserialize)]
+pub struct PlacementGroup {
+    /// The upload's id.
+    pub upload: u64,
+    /// Its place in the upload.
+    pub index: u32,
+    /// Drawn afresh for every write.
+    pub stamp: u64,
+    /// The shards' contents.
+    pub blobs: Vec<Blob>,
+    /// The processes that vouched for a copy.
+    pub holders: Vec<Node>,
+}
+
+/// The catalog at one moment.
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    /// The cluster's id.
+    pub cluster: u64,
+    /// How many hosts it waited for when it began.
+    pub initial_hosts: u32,
+    /// Its members.
+    pub members: Vec<Member>,
+    /// The whole record of the [`Rules`].
+    pub rules: Option<Vec<u8>>,
+    /// By their names.
+    pub models: Vec<(String, Model)>,
+    /// All but the open ones.
+    pub uploads: Vec<Upload>,
+    /// Those of the uploads.
+    pub placement_groups: Vec<PlacementGroup>,
+}
+
+/// The tail of a [`Backup`].
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct BackupTail {
+    /// The tails of its models, uploads and placement groups, in that order. Empty ones at the end are left out.
+    #[prost(bytes, repeated, tag = "1")]
+    pub tails: Vec<Vec<u8>>,
+}
+
+/// The bytes of a record.
+pub fn write(head: &impl Serialize, tail: &impl Message) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(head).expect("records are plain data");
+    tail.encode(&mut bytes).expect("a vector grows");
+    bytes
+}
+
+/// Reads what [`write()`] gave.
+pub fn read<H: DeserializeOwned, T: Message + Default>(bytes: &[u8]) -> Result<(H, T), Unreadable> {
+    let (head, tail) = postcard::take_from_bytes(bytes).map_err(Unreadable::malformed)?;
+    Ok((head, decode_known(tail)?))
+}
+
+/// As [`write()`]. A record ends with the last field that it has, so those of early releases still compare as equal.
+pub fn write_member(head: &MemberInEtcd, tail: &impl Message) -> Vec<u8> {
+    match head {
+        (member, None, None) if tail.encoded_len() == 0 => write(member, tail),
+        (member, rack, None) if tail.encoded_len() == 0 => write(&(member, rack), tail),
+        _ => write(head, tail),
+    }
+}
+
+/// Reads what [`write_member`] gave.
+pub fn read_member<T: Message + Default>(bytes: &[u8]) -> Result<(MemberInEtcd, T), Unreadable> {
+    // A zero is an absent option.
+    let padded = |zeros: &[u8]| read(&[bytes, zeros].concat());
+    read(bytes).or_else(|error| padded(&[0]).or_else(|_| padded(&[0, 0])).map_err(|_| error))
+}
