@@ -36,6 +36,11 @@ pub enum Exit {
     Signal(i32),
 }
 
+impl Exit {
+    /// By `abort`.
+    pub const ABORTED: Self = Self::Signal(libc::SIGABRT);
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Event {
     /// It is void unless the thread still has this ticket.

@@ -1,0 +1,41 @@
+//! Sessions on the drives.
+
+use tensorkeel_simcluster::{Shape, Sim, blocks, story};
+
+#[test]
+fn a_session_outlasts_its_home_and_then_a_second_host() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+
+        sim.lose_power(0);
+        sim.rest(60).await;
+        sim.lose_power(1);
+        sim.rest(5).await;
+
+        assert_eq!(sim.cache(2).read("agent").await?.len(), 100);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_stop_of_the_whole_cluster_keeps_sessions_and_a_free_erases_them() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        sim.cache(0).open("agent").await?.append(blocks(0..100)).await?;
+
+        futures::future::try_join_all((0..4).map(|host| sim.terminate(host))).await?;
+        (0..4).for_each(|host| sim.restart(host));
+        sim.ready().await?;
+        assert_eq!(sim.cache(1).read("agent").await?.len(), 100);
+        assert!(!sim.blocks_on_drives(2)?.is_empty() || !sim.blocks_on_drives(3)?.is_empty());
+
+        sim.cache(1).free("agent").await?;
+        sim.rest(130).await;
+        for host in 0..4 {
+            assert_eq!(sim.blocks_on_drives(host)?, [].into());
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,6 @@
+//! Fault stories of whole clusters, in virtual time.
+
+#![cfg(all(target_os = "linux", target_arch = "x86_64"))]
+
+mod drives;
+mod simulator;
