@@ -110,6 +110,11 @@ impl Kernel {
         self.share(descriptor).map(|id| self.install(id))
     }
 
+    pub(crate) fn set_nonblocking(&mut self, descriptor: u64, is_nonblocking: bool) -> Outcome {
+        self.object(descriptor)?.is_nonblocking = is_nonblocking;
+        Ok(0)
+    }
+
     pub(crate) fn close(&mut self, descriptor: u64) -> Outcome {
         let id = self.id(descriptor)?;
         self.process().descriptors[descriptor as u32 as usize] = None;

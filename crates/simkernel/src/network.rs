@@ -346,11 +346,11 @@ impl Kernel {
                 }
             }
             State::Connected if socket.options.resets_on_close || !socket.received.is_empty() => {
+                // What is on the wire already stays ahead of the reset.
+                socket.unsent.iter_mut().for_each(|segment| segment.due = 0);
+                self.deliver(id, host, peer_host);
                 if self.passes(host, peer_host, 0) {
-                    // What is on the wire already stays ahead of the reset.
                     let time = self.now + self.latency(host, peer_host);
-                    self.socket(id).unsent.iter_mut().for_each(|segment| segment.due = 0);
-                    self.deliver(id, host, peer_host);
                     self.at(time, Event::Reset(peer));
                 }
             }

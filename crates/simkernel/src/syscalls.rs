@@ -61,6 +61,12 @@ pub(crate) fn real<const N: usize>(number: i64, args: [u64; N]) -> Outcome {
     }
 }
 
+/// Succeeds, with `value` written to the address `at`.
+fn give<T>(at: u64, value: T) -> Outcome {
+    Address(at).write(value);
+    Ok(0)
+}
+
 #[expect(non_upper_case_globals, reason = "they are the C library's names")]
 impl Kernel {
     pub(crate) fn attempt(&mut self, call: &mut Call) -> Step {
@@ -119,7 +125,7 @@ impl Kernel {
                 let timeout = Address(c).nanos().map(|time| time.saturating_sub(origin));
                 call.wait_for(self.now, timeout).and_then(done)
             }
-            SYS_clock_gettime => done(Address(b).write(self.read_clock(a as i32))),
+            SYS_clock_gettime => give(b, self.read_clock(a as i32)),
             SYS_getrandom => {
                 self.rng.fill_bytes(Address(a).slice(b));
                 Ok(b as i64)
@@ -132,12 +138,12 @@ impl Kernel {
                 handlers.extend((b != 0).then(|| (a as i32, Address(b).read())));
                 Ok(0)
             }
-            SYS_rt_sigprocmask => done(Address(c).write(0u64)),
+            SYS_rt_sigprocmask => give(c, 0u64),
             SYS_sched_getaffinity => {
                 Address(c).write((1u64 << PROCESSORS) - 1);
                 Ok(8)
             }
-            SYS_prlimit64 => done(Address(d).write([MAX_DESCRIPTORS; 2])),
+            SYS_prlimit64 => give(d, [MAX_DESCRIPTORS; 2]),
             // Without the address of the vDSO, nobody finds the real clock.
             SYS_prctl if a as i32 == PR_GET_AUXV => {
                 Address(b).write([AT_PAGESZ, 4096, AT_CLKTCK, 100, AT_NULL, 0]);
@@ -160,10 +166,8 @@ impl Kernel {
             SYS_fcntl if b as i32 == F_GETFL && !self.is_file(a) => {
                 Ok(i64::from(O_RDWR | if self.object(a)?.is_nonblocking { O_NONBLOCK } else { 0 }))
             }
-            SYS_fcntl if b as i32 == F_SETFL => {
-                done(self.object(a)?.is_nonblocking = c as i32 & O_NONBLOCK != 0)
-            }
-            SYS_ioctl if b == FIONBIO => done(self.object(a)?.is_nonblocking = Address(c).read::<i32>() != 0),
+            SYS_fcntl if b as i32 == F_SETFL => self.set_nonblocking(a, c as i32 & O_NONBLOCK != 0),
+            SYS_ioctl if b == FIONBIO => self.set_nonblocking(a, Address(c).read::<i32>() != 0),
             SYS_ioctl if b == TCGETS => Err(Stop::Errno(ENOTTY)),
             SYS_eventfd2 => Ok(self.open(Kind::Counter(a), b as i32 & EFD_NONBLOCK != 0)),
             SYS_epoll_create1 => Ok(self.open(Kind::Epoll(Default::default()), false)),
