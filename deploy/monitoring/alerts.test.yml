@@ -8,6 +8,9 @@ tests:
       - {series: 'tensorkeel_ready{job="tensorkeel",instance="gpu-17"}', values: 1x59 0x60}
       - {series: 'tensorkeel_directory_exposed_shards{job="tensorkeel",instance="gpu-17"}', values: 0x59 4x60}
       - {series: 'tensorkeel_weights_unsettled_shards{job="tensorkeel",instance="gpu-17"}', values: 0x59 9x60}
+      - {series: 'tensorkeel_weights_lost_versions{job="tensorkeel",instance="gpu-17"}', values: 0x29 1 0x28 1x60}
+      - {series: 'tensorkeel_weights_lost_versions{job="tensorkeel",instance="gpu-18"}', values: 0x120}
+      - {series: 'tensorkeel_weights_unreachable_versions{job="tensorkeel",instance="gpu-17"}', values: 0x29 1 0x28 2x60}
       - {series: 'tensorkeel_metadata_failures_total{job="tensorkeel",instance="gpu-17"}', values: 0x29 3x29 3+5x60}
       - {series: 'tensorkeel_takeovers_total{job="tensorkeel",instance="gpu-17"}', values: 0x29 4x29 4+1x60}
       - {series: 'tensorkeel_turn_wait_seconds_bucket{job="tensorkeel",instance="gpu-17",le="0.262144"}', values: 0+100x59 5990+90x60}
@@ -34,6 +37,8 @@ tests:
           - {labels: '{alertname="TensorkeelNodeNotReady"}', value: 1}
           - {labels: '{alertname="TensorkeelShardsLackBackups"}', value: 1}
           - {labels: '{alertname="TensorkeelWeightsShortOfACopy"}', value: 1}
+          - {labels: '{alertname="TensorkeelWeightsLost"}', value: 1}
+          - {labels: '{alertname="TensorkeelWeightsOutOfReach"}', value: 1}
           - {labels: '{alertname="TensorkeelEtcdUnavailable"}', value: 1}
           - {labels: '{alertname="TensorkeelRepeatedTakeovers"}', value: 1}
           - {labels: '{alertname="TensorkeelSlowTurns"}', value: 1}

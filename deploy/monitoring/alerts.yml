@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: "Saved weights have only one copy, and repair is not keeping up. Take no holder away."
 
+      - alert: TensorkeelWeightsLost
+        expr: max by (job) (tensorkeel_weights_lost_versions) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} saved versions have no copy left, and their loads miss. `tensorkeel status` names them."
+
+      - alert: TensorkeelWeightsOutOfReach
+        expr: max by (job) (tensorkeel_weights_unreachable_versions) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No holder of {{ $value }} saved versions answers. Keep those hosts' disks, and start their nodes."
+
       - alert: TensorkeelEtcdUnavailable
         expr: sum by (job) (increase(tensorkeel_metadata_failures_total[2m])) > 0
         for: 5m

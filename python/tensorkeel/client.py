@@ -59,7 +59,10 @@ class Client(ClientHandle):
         return self._native.publish(model, version, source, progress, timeout).wait()
 
     def models(self, *, timeout: float | None = None) -> list[dict[str, Any]]:
-        """Every version of every model, with its aliases. An unfinished upload has ``saved`` false."""
+        """Every version of every model, with its aliases. An unfinished upload has ``saved`` false.
+
+        So has a version of which no host has a copy any more, and its ``lost`` is true.
+        """
         return self._native.models(timeout).wait()
 
     def alias(self, model: str, alias: str, version: str | None, *, timeout: float | None = None) -> None:

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import struct
 import subprocess
 import sys
@@ -185,6 +186,21 @@ def test_a_version_loads_after_either_holder_is_wiped(small_cluster: tk.LocalClu
         until(lambda: settled_copies(small_cluster) == 2 * len(files))
         small_cluster.restart(host, wipe=True)
         assert loaded(small_cluster, "smol", "1", host) == files
+
+
+def test_a_version_without_a_copy_is_listed_as_lost(small_cluster: tk.LocalCluster) -> None:
+    small_cluster.connect(0).publish("smol", "1", {"w": b"weights"})
+    assert [(it["saved"], it["lost"]) for it in small_cluster.connect(0).models()] == [(True, False)]
+
+    small_cluster.stop()
+    for host in range(3):
+        shutil.rmtree(small_cluster.data_dir(host) / "weights-1", ignore_errors=True)
+    small_cluster.start()
+
+    client = small_cluster.connect(0)
+    until(lambda: [(it["saved"], it["lost"]) for it in client.models()] == [(False, True)])
+    with pytest.raises(tk.Miss):
+        client.weights("smol", "1")
 
 
 def settled_copies(cluster: tk.LocalCluster) -> int:

@@ -264,7 +264,7 @@ impl Catalog {
         after.filter(|record| record.value == founding).map(|_| id).ok_or_else(interfered)
     }
 
-    fn census_in(&self, records: &[KeyValue]) -> Result<Option<Census>> {
+    pub(crate) fn census_in(&self, records: &[KeyValue]) -> Result<Option<Census>> {
         let Some(record) = records.iter().find(|record| record.key == self.keys.cluster()) else {
             return Ok(None);
         };
@@ -289,7 +289,7 @@ impl Catalog {
     }
 }
 
-fn under(records: &[KeyValue], prefix: Bytes) -> impl Iterator<Item = &KeyValue> {
+pub(crate) fn under(records: &[KeyValue], prefix: Bytes) -> impl Iterator<Item = &KeyValue> {
     records.iter().filter(move |record| record.key.starts_with(&prefix))
 }
 

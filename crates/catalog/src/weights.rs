@@ -10,12 +10,13 @@ use futures::Stream;
 use tensorkeel_core::Member;
 use tensorkeel_core::weights::{Model, ModelName, PlacementGroup, Upload, UploadId, UploadState};
 
+use crate::backup::under;
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::keys::{decode, encode};
 use crate::model_record::{decode_model, encode_model};
 use crate::receipt::Receipt;
-use crate::{Catalog, Result};
+use crate::{Catalog, CatalogError, Census, Result};
 
 /// How many members one transaction compares. etcd allows 128 comparisons, nested ones included.
 const MAX_COMPARED_MEMBERS: usize = 100;
@@ -71,6 +72,34 @@ impl Catalog {
             upload: decode(upload)?,
             placement_groups: placement_groups.iter().map(decode).collect::<Result<_>>()?,
         }))
+    }
+
+    /// The saved uploads, or `only` that one, and the cluster's members, all at one moment.
+    pub async fn saved_shipments(&self, only: Option<UploadId>) -> Result<(Vec<Shipment>, Census)> {
+        let keys = &self.keys;
+        let (uploads, placement_groups) = match only {
+            Some(id) => (keys.upload(id), keys.placement_groups(id)),
+            None => (keys.uploads(), keys.all_placement_groups()),
+        };
+        let reads = [uploads.clone(), placement_groups.clone(), keys.members()].map(Op::get_prefix);
+        let records =
+            self.transact(reads.into_iter().chain([Op::get(keys.cluster())]).collect()).await?.records;
+        let mut shipments = BTreeMap::new();
+        for record in under(&records, uploads) {
+            let upload: Upload = decode(record)?;
+            if upload.state == UploadState::Saved {
+                shipments.insert(upload.id, Shipment { upload, placement_groups: Vec::new() });
+            }
+        }
+        for record in under(&records, placement_groups) {
+            let placement_group: PlacementGroup = decode(record)?;
+            if let Some(shipment) = shipments.get_mut(&placement_group.id.upload) {
+                shipment.placement_groups.push(placement_group);
+            }
+        }
+        let census = self.census_in(&records)?;
+        let census = census.ok_or_else(|| CatalogError::Unavailable("etcd holds no cluster".into()))?;
+        Ok((shipments.into_values().collect(), census))
     }
 
     /// Replaces a model's record and writes `uploads`, if the record is still `before` and each of `holders` was

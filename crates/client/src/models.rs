@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tensorkeel_core::Result;
 use tensorkeel_core::engine::{ModelsRequest, Request, Response};
-use tensorkeel_core::weights::{Located, Model, ModelName, VersionName};
+use tensorkeel_core::weights::{Located, Model, ModelName, Upload, VersionName};
 
 use crate::Client;
 use crate::connection::{Effect, answered};
@@ -14,6 +14,12 @@ impl Client {
     pub async fn models(&self) -> Result<BTreeMap<ModelName, Model>> {
         let response = self.call(Request::Models(ModelsRequest::List), Effect::Reads).await?;
         answered!(response, Response::Models(models) => models)
+    }
+
+    /// The versions that were saved, and that have a shard which no member has any more.
+    pub async fn lost_versions(&self) -> Result<Vec<Upload>> {
+        let response = self.call(Request::Models(ModelsRequest::Lost), Effect::Reads).await?;
+        answered!(response, Response::Lost(uploads) => uploads)
     }
 
     /// A saved version by its name or an alias, and the nodes whose disks hold it. For operators.

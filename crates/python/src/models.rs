@@ -53,13 +53,16 @@ impl Client {
     fn models(&self, timeout: Timeout) -> PyResult<Call> {
         let client = self.within(timeout)?;
         Ok(Call::new(async move {
+            let (models, lost) = futures::try_join!(client.models(), client.lost_versions())?;
             let mut versions = Vec::new();
-            for model in client.models().await?.values() {
+            for model in models.values() {
                 versions.extend(model.versions.values().map(|upload| {
                     let aliases = model.aliases_of(&upload.version).map(|alias| alias.as_str()).collect();
+                    let is_lost = lost.contains(upload);
+                    let is_saved = upload.state == UploadState::Saved && !is_lost;
                     describe(
                         upload,
-                        [("aliases", aliases), ("saved", (upload.state == UploadState::Saved).into())],
+                        [("aliases", aliases), ("saved", is_saved.into()), ("lost", is_lost.into())],
                     )
                 }));
             }

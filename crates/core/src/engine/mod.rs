@@ -36,7 +36,7 @@ pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
 
-use crate::weights::{Located, Model, ModelName};
+use crate::weights::{Located, Model, ModelName, Upload};
 use crate::{
     BlockInfo, ChunkId, ClusterId, Key, Name, Namespace, NodeId, Protocol, Result, SessionId, Version,
 };
@@ -153,7 +153,7 @@ impl Request {
                 | Self::DiskKeys(..)
                 | Self::Weights(WeightsRequest::Open(_) | WeightsRequest::Await(_))
                 | Self::Admin(AdminRequest::Status | AdminRequest::Map)
-                | Self::Models(ModelsRequest::List | ModelsRequest::Locate { .. })
+                | Self::Models(ModelsRequest::List | ModelsRequest::Lost | ModelsRequest::Locate { .. })
                 | Self::Policy(PolicyRequest::List | PolicyRequest::Observe | PolicyRequest::Log)
                 | Self::Operator(
                     OperatorRequest::Retain(..)
@@ -209,6 +209,8 @@ pub enum Response {
     Map(ClusterMap),
     /// Every model.
     Models(BTreeMap<ModelName, Model>),
+    /// The versions that are lost.
+    Lost(Vec<Upload>),
     /// A saved version and its holders.
     Located(Box<Located>),
     /// About policies.

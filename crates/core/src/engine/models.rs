@@ -12,6 +12,8 @@ use crate::weights::{ModelName, VersionName};
 pub enum ModelsRequest {
     /// Answers every model.
     List,
+    /// Answers the saved versions of which no member has a whole copy.
+    Lost,
     /// Answers a saved version and its holders.
     Locate {
         /// Which model.

@@ -185,7 +185,7 @@ fn is_listing(request: &Request) -> bool {
                 | OperatorRequest::MoreSessions(..)
                 | OperatorRequest::Namespaces
                 | OperatorRequest::Remains(_)
-        ) | Request::Models(ModelsRequest::List)
+        ) | Request::Models(ModelsRequest::List | ModelsRequest::Lost)
             | Request::Inspect(_)
     )
 }

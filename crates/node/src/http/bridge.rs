@@ -46,6 +46,7 @@ pub(super) enum Silence {
 enum Question {
     Figures(oneshot::Sender<Figures>),
     Inspect(InspectRequest, oneshot::Sender<InspectResponse>),
+    CountLosses,
 }
 
 /// The last answer to a question, and until when it will do.
@@ -59,6 +60,10 @@ impl Bridge {
             while let Some(question) = questions.recv().await {
                 match question {
                     Question::Figures(reply) => drop(reply.send(inspector.figures())),
+                    Question::CountLosses => {
+                        let inspector = inspector.clone();
+                        spawn_local(async move { inspector.count_losses().await });
+                    }
                     Question::Inspect(request, reply) => {
                         let inspector = inspector.clone();
                         spawn_local(async move { drop(reply.send(inspector.serve(request).await)) });
@@ -75,6 +80,16 @@ impl Bridge {
             this.figures.get(FIGURES_REST, ask).await
         })
         .await
+    }
+
+    /// The figures for a scrape. What takes etcd and peers to find out is renewed for the next one.
+    pub(super) async fn metrics(self: &Arc<Self>) -> Result<Arc<Figures>, Silence> {
+        let figures = self.figures().await;
+        // A crowd of scrapes must leave the queue to the questions that are waited for.
+        if let Some(control) = self.control.get().filter(|control| control.capacity() == MAX_QUEUED) {
+            control.try_send(Question::CountLosses).ok();
+        }
+        figures
     }
 
     /// The overview, as JSON.

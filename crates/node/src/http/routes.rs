@@ -89,7 +89,7 @@ impl Routes {
                 StatusCode::UNAUTHORIZED,
                 "give the token of --http-token-file, as a bearer token or as a password",
             ),
-            "/metrics" => Ok((metrics::CONTENT_TYPE, metrics::render(&*self.bridge.figures().await?).into())),
+            "/metrics" => Ok((metrics::CONTENT_TYPE, metrics::render(&*self.bridge.metrics().await?).into())),
             _ if !self.public && !is_local(request, client) => refuse(
                 StatusCode::FORBIDDEN,
                 "this is served only to localhost: use a tunnel, or start the node with --http-public",

@@ -6,7 +6,7 @@ mod activity;
 mod overview;
 mod story;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{InspectRequest, InspectResponse, NodeStatus, PolicyRequest, PolicyResponse};
 use tensorkeel_core::inspect::{Event, EventKind, ReplicaView, ShardView, Vitals};
 use tensorkeel_core::policy::{Action, Decision};
-use tensorkeel_core::{Name, NodeId, SessionId, ShardConfig};
+use tensorkeel_core::{Name, NodeId, SessionId, ShardConfig, Slot};
 use tensorkeel_protocol::directory::Topology;
 use tensorkeel_transport::Channel;
+use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +32,8 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 /// Peers are asked a few at a time, so that hundreds of answers do not land on the control thread at once.
 const PEERS_AT_ONCE: usize = 8;
 const PAUSE_BETWEEN_PEERS: Duration = Duration::from_millis(2);
+/// However often a node is scraped, it leaves etcd alone for so long between two counts of lost versions.
+const COUNT_REST: Duration = Duration::from_secs(5);
 /// How many events of each kind a node tells of.
 const EVENTS_OF_EACH_KIND: usize = 4;
 
@@ -43,6 +46,9 @@ pub(crate) struct Inspector {
     policies: Rc<Policies>,
     calls: Rc<Calls<Question, Answer>>,
     catalog: RefCell<Option<overview::CatalogReading>>,
+    /// How many versions were lost and out of reach at the last count, and when the next may begin.
+    losses: Cell<(u64, u64)>,
+    next_count: Mutex<Option<Instant>>,
 }
 
 /// All that this node knows without asking anybody.
@@ -56,6 +62,8 @@ pub(crate) struct Figures {
     pub(crate) shards: usize,
     /// Shards owned that have fewer backups than the cluster has hosts for.
     pub(crate) exposed_shards: usize,
+    pub(crate) lost_versions: u64,
+    pub(crate) unreachable_versions: u64,
     pub(crate) metadata_failures: u64,
     pub(crate) certificate_expiry: Option<SystemTime>,
     pub(crate) revoked_certificates: usize,
@@ -83,8 +91,9 @@ impl Inspector {
         policies: Rc<Policies>,
     ) -> Rc<Self> {
         let calls = Calls::new(admin.links.clone(), Channel::Inspect);
-        let (activity, catalog) = Default::default();
-        let this = Rc::new(Self { activity, name, admin, weights, policies, calls, catalog });
+        let (activity, catalog, losses, next_count) = Default::default();
+        let this =
+            Rc::new(Self { activity, name, admin, weights, policies, calls, catalog, losses, next_count });
         let inspector = this.clone();
         this.calls.serve(move |question, _| std::future::ready(Ok(inspector.answer(&question))));
         this
@@ -114,9 +123,29 @@ impl Inspector {
             members: topology.members().len(),
             shards: topology.shards().len(),
             exposed_shards: topology.shards().filter(is_exposed).count(),
+            lost_versions: self.losses.get().0,
+            unreachable_versions: self.losses.get().1,
             metadata_failures: self.admin.catalog.failures(),
             certificate_expiry: self.admin.certificates.expiry(),
             revoked_certificates: self.admin.certificates.revoked(),
+        }
+    }
+
+    /// Renews the figures on versions without a copy.
+    ///
+    /// That reads the whole catalog, so only the group of the first shard does it. Takeovers keep that on running nodes.
+    pub(crate) async fn count_losses(&self) {
+        let me = self.admin.links.id();
+        let is_mine = |config: &ShardConfig| config.members().any(|node| node == me);
+        if !self.admin.directory.machine().topology().shard_at(Slot(0)).is_some_and(is_mine) {
+            return self.losses.set((0, 0));
+        }
+        let Ok(mut next) = self.next_count.try_lock() else { return };
+        if next.is_none_or(|next| next <= Instant::now()) {
+            if let Ok(losses) = self.admin.saves.losses().await {
+                self.losses.set((losses.lost.len() as u64, losses.unreachable));
+            }
+            *next = Some(Instant::now() + COUNT_REST);
         }
     }
 

@@ -10,7 +10,7 @@ use tensorkeel_core::inspect::{HotSession, MemberView, Overview, SavedVersion};
 use tensorkeel_core::weights::{Located, Model, ModelName, PlacementGroup, VersionName};
 use tensorkeel_core::{Error, NodeId};
 use tensorkeel_protocol::directory::Topology;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Answer, Inspector, Question, TIMEOUT, newest, shard_view};
 use crate::history::unix_ms;
@@ -24,9 +24,15 @@ const CONCURRENT_LOOKUPS: usize = 16;
 /// The last reading of the catalog.
 pub(super) struct CatalogReading {
     models: BTreeMap<ModelName, Model>,
-    /// Every saved version, with its aliases.
-    versions: Rc<[(Located, Vec<VersionName>)]>,
+    versions: Rc<[Version]>,
     good_until: Instant,
+}
+
+/// A version that has been saved.
+struct Version {
+    located: Located,
+    aliases: Vec<VersionName>,
+    is_lost: bool,
 }
 
 impl Inspector {
@@ -61,7 +67,7 @@ impl Inspector {
         let members = members.into_iter().zip(answers).map(view).collect();
         let directory = self.admin.directory.machine();
         let topology = directory.topology();
-        let saved = |(located, aliases): &(_, Vec<_>)| saved_version(located, aliases, topology, &answering);
+        let saved = |version: &Version| saved_version(version, topology, &answering);
         Overview {
             node: self.name.clone(),
             unix_ms: unix_ms(SystemTime::now()),
@@ -88,7 +94,7 @@ impl Inspector {
         hot.collect()
     }
 
-    async fn read_catalog(&self) -> Option<Rc<[(Located, Vec<VersionName>)]>> {
+    async fn read_catalog(&self) -> Option<Rc<[Version]>> {
         let saves = &self.admin.saves;
         let listed = saves.serve(ModelsRequest::List, Instant::now() + TIMEOUT).await;
         let Ok(Response::Models(models)) = listed else { return None };
@@ -97,12 +103,14 @@ impl Inspector {
         {
             return Some(last.versions.clone());
         }
+        let lost = &timeout(2 * TIMEOUT, saves.lost(None)).await.ok()?.ok()?;
         let all =
             models.iter().flat_map(|(name, model)| model.versions.keys().map(move |it| (name, model, it)));
         let mut lookups = stream::iter(all)
             .map(|(name, model, version)| async move {
                 let located = saves.locate(name, version, Instant::now() + TIMEOUT).await?;
-                Ok((located, model.aliases_of(version).cloned().collect()))
+                let is_lost = lost.iter().any(|(upload, _)| *upload == located.upload);
+                Ok(Version { located, aliases: model.aliases_of(version).cloned().collect(), is_lost })
             })
             .buffered(CONCURRENT_LOOKUPS);
         let mut versions = Vec::new();
@@ -123,8 +131,7 @@ impl Inspector {
 }
 
 fn saved_version(
-    located: &Located,
-    aliases: &[VersionName],
+    Version { located, aliases, is_lost }: &Version,
     topology: &Topology,
     answering: &BTreeSet<NodeId>,
 ) -> SavedVersion {
@@ -142,5 +149,6 @@ fn saved_version(
         shards: located.upload.shards,
         holders: holders.map(|member| member.name.to_string()).collect(),
         copies: located.placement_groups.iter().map(copies).min().unwrap_or(0),
+        lost: *is_lost,
     }
 }

@@ -8,6 +8,7 @@
 mod disk;
 mod feed;
 mod last_copies;
+mod losses;
 mod models;
 mod order;
 mod partners;
@@ -62,6 +63,8 @@ pub(crate) struct Saves {
     /// The placement groups that are in the tally, and how many calls to etcd had failed before it was read for that.
     tallied: RefCell<(BTreeSet<PlacementGroupId>, u64)>,
     is_handing_over: Cell<bool>,
+    /// Until then, the holders that a restored catalog lists may still be starting.
+    awaits_holders_until: Instant,
 }
 
 impl Saves {
@@ -94,6 +97,7 @@ impl Saves {
             tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs }),
             tallied: RefCell::new(tallied),
             is_handing_over: Cell::new(false),
+            awaits_holders_until: Instant::now() + config.upkeep.repair_after,
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
@@ -150,7 +154,8 @@ impl Saves {
 
     /// Answers an engine's request about the catalog.
     pub(crate) async fn serve(&self, request: ModelsRequest, deadline: Instant) -> Result<Response> {
-        self.models.serve(request, deadline).await
+        let lost = async { Ok(self.lost(None).await?.into_iter().map(|(upload, _)| upload).collect()) };
+        self.models.serve(request, lost, deadline).await
     }
 
     /// What this node holds.

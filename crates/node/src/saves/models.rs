@@ -9,7 +9,7 @@ use std::time::Duration;
 use tensorkeel_catalog::{Catalog, CatalogError, Shipment};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::{
-    Located, Model, ModelName, PlacementGroup, UploadId, UploadState, VersionName,
+    Located, Model, ModelName, PlacementGroup, Upload, UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{Error, Member, Result};
 use tensorkeel_protocol::saving::Edit;
@@ -43,11 +43,18 @@ impl Models {
         Self { catalog, known: RefCell::default() }
     }
 
-    pub(super) async fn serve(&self, request: ModelsRequest, deadline: Instant) -> Result<Response> {
+    /// `lost` is awaited only if the request asks for that.
+    pub(super) async fn serve(
+        &self,
+        request: ModelsRequest,
+        lost: impl Future<Output = Result<Vec<Upload>>>,
+        deadline: Instant,
+    ) -> Result<Response> {
         let (name, before, generation, edit) = match request {
             ModelsRequest::List => {
                 return Ok(Response::Models(within(deadline, self.catalog.models()).await?.map_err(failed)?));
             }
+            ModelsRequest::Lost => return Ok(Response::Lost(within(deadline, lost).await??)),
             ModelsRequest::Locate { model, version } => {
                 return Ok(Response::Located(Box::new(self.locate(&model, &version, deadline).await?)));
             }

@@ -56,7 +56,7 @@ pub(crate) struct Weights {
     cache: Arc<WeightCache>,
     tracker: RefCell<Tracker>,
     spreads: RefCell<HashMap<Topic, Weak<Spread>>>,
-    /// Told whenever a load that has stalled finds its version deleted.
+    /// Told whenever a load that has stalled finds its version deleted or lost.
     stalled_for_good: Notify,
     declared: Declared,
     orders: Rc<Calls<(Order, Selection), LoadProgress>>,
@@ -201,7 +201,7 @@ impl Weights {
                 tokio::select! {
                     biased;
                     pieces = resident.completion() => Ok(pieces),
-                    () = self.loss_of(blob) => Err(Error::Miss("the version was deleted while it was loading".into())),
+                    () = self.loss_of(blob) => Err(Error::Miss("the version has been deleted, or has no copy left".into())),
                 }
             };
             *place = timeout_at(deadline, outcome).await.map_err(|_| {
@@ -214,7 +214,7 @@ impl Weights {
         Ok(places)
     }
 
-    /// Waits until every load that wants `blob` has stalled, and has found its version deleted.
+    /// Waits until every load that wants `blob` has stalled, and has found its version deleted or lost.
     async fn loss_of(&self, blob: &Blob) {
         loop {
             self.stalled_for_good.notified().await;

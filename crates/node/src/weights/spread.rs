@@ -3,7 +3,7 @@
 //! A topic is named by contents, so versions with the same files are one topic, each with holders of its own.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +19,7 @@ use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
 };
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::Resident;
@@ -41,7 +41,7 @@ pub(super) struct Load {
 struct Want {
     name: (ModelName, VersionName),
     shards: ShardSet,
-    /// Nothing arrives any more, and the version was not saved when it was last looked up.
+    /// Nothing arrives any more, and at the last lookup the version was not saved, or one of these shards was lost.
     is_in_vain: Cell<bool>,
 }
 
@@ -145,7 +145,7 @@ impl Spread {
         }
     }
 
-    /// For each load that wants `blob`, whether it has stalled because its version is deleted.
+    /// For each load that wants `blob`, whether it has stalled because its version is deleted or lost.
     pub(super) fn wants_in_vain(&self, blob: &Blob) -> Vec<bool> {
         let has_it = |want: &&Rc<Want>| want.shards.iter().any(|shard| self.blobs[shard as usize] == *blob);
         self.wants.borrow().iter().filter(has_it).map(|want| want.is_in_vain.get()).collect()
@@ -303,13 +303,24 @@ impl Spread {
                 let mut wants = this.wants.borrow().clone();
                 wants.retain(|want| want.name == *name);
                 let outcome = this.weights.saves.locate(model, version, Instant::now() + STALL).await;
-                let is_gone = matches!(outcome, Err(Error::Miss(_)));
-                wants.iter().for_each(|want| want.is_in_vain.set(is_gone));
-                if is_gone {
-                    this.weights.stalled_for_good.notify_waiters();
-                } else if let Ok(located) = outcome {
+                let (is_deleted, mut lost) = (matches!(outcome, Err(Error::Miss(_))), BTreeSet::new());
+                if let Ok(located) = outcome {
+                    let upload = (!located.stale).then_some(located.upload.id);
                     this.has_stalled.set(true);
                     this.relocate(located);
+                    if upload.is_some()
+                        && let Ok(Ok(losses)) = timeout(STALL, this.weights.saves.lost(upload)).await
+                    {
+                        lost.extend(losses.into_iter().flat_map(|(_, blobs)| blobs));
+                    }
+                }
+                let is_lost = |shard: u32| {
+                    let blob = &this.blobs[shard as usize];
+                    lost.contains(blob) && this.weights.cache.get(blob).is_none_or(|it| !it.is_complete())
+                };
+                wants.iter().for_each(|it| it.is_in_vain.set(is_deleted || it.shards.iter().any(is_lost)));
+                if wants.iter().any(|want| want.is_in_vain.get()) {
+                    this.weights.stalled_for_good.notify_waiters();
                 }
             } else {
                 this.wants.borrow().iter().for_each(|want| want.is_in_vain.set(false));

@@ -9,6 +9,7 @@ use serde::Serialize;
 use tensorkeel_core::Name;
 use tensorkeel_core::inspect::{CopyView, DiskView, Overview, ReplicaView, SavedVersion, SessionStory};
 
+use super::models::LOST_ADVICE;
 use crate::output::{Output, counted, table};
 use crate::target::{NodeTarget, SessionTarget};
 use crate::version_name;
@@ -147,7 +148,12 @@ impl fmt::Display for Model {
             let aliases: String = saved.aliases.iter().map(|alias| format!(" ({alias})")).collect();
             let (size, shards) = (ByteSize(saved.bytes), counted(saved.shards, "shard"));
             writeln!(f, "{}@{}{aliases}, {size} in {shards}", saved.model, saved.version)?;
-            writeln!(f, "  on disk    {}; {} of 2 copies count", list(&saved.holders), saved.copies)?;
+            match saved.lost {
+                true => writeln!(f, "  on disk    lost: {LOST_ADVICE}")?,
+                false => {
+                    writeln!(f, "  on disk    {}; {} of 2 copies count", list(&saved.holders), saved.copies)?
+                }
+            }
             let (whole, loading): (Vec<_>, Vec<_>) =
                 replicas.iter().partition(|it| it.loaded_bytes == it.total_bytes);
             writeln!(f, "  in memory  {}", list(whole.iter().map(|it| &it.node)))?;

@@ -1,6 +1,7 @@
 //! `tensorkeel models`: lists saved versions and their holders, moves aliases and deletes versions.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -13,6 +14,9 @@ use crate::version_name;
 
 /// The table names no more holders than this. `--json` has them all.
 const SHOWN_HOLDERS: usize = 4;
+const LOST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const LOST_ADVICE: &str =
+    "start a former holder with its disk, publish the same files again, or delete the version";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -47,6 +51,7 @@ struct Version {
     model: String,
     version: String,
     saved: bool,
+    lost: bool,
     aliases: Vec<String>,
     digest: String,
     shards: u32,
@@ -75,11 +80,12 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             client.delete_version(&model, &version).await.map(|()| (Some(model), None))?
         }
     };
-    let (models, map, mut versions) = (client.models().await?, client.map().await?, Vec::new());
+    let (models, lost, map) = tokio::try_join!(client.models(), client.lost_versions(), client.map())?;
+    let mut versions = Vec::new();
     for (_, model) in models.iter().filter(|(name, _)| only.as_ref().is_none_or(|only| only == name.as_str()))
     {
         for upload in model.versions.values() {
-            versions.push(describe(&client, &map, model, upload).await?);
+            versions.push(describe(&client, &map, model, upload, lost.contains(upload)).await?);
         }
     }
     versions.retain(|it| {
@@ -89,11 +95,18 @@ pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The names of the lost versions, or `None` if etcd does not answer soon. A node's own figures need no etcd.
+pub(super) async fn lost_names(client: &Client) -> Option<Vec<String>> {
+    let lost = client.with_timeout(LOST_TIMEOUT).lost_versions().await.ok()?;
+    Some(lost.iter().map(|upload| format!("{}@{}", upload.model, upload.version)).collect())
+}
+
 async fn describe(
     client: &Client,
     map: &ClusterMap,
     model: &Model,
     upload: &Upload,
+    lost: bool,
 ) -> anyhow::Result<Version> {
     let holders = match client.locate(upload.model.as_str(), upload.version.as_str()).await {
         Err(Error::Miss(_)) => Vec::new(),
@@ -105,7 +118,8 @@ async fn describe(
     Ok(Version {
         model: upload.model.to_string(),
         version: upload.version.to_string(),
-        saved: upload.state == UploadState::Saved,
+        saved: upload.state == UploadState::Saved && !lost,
+        lost,
         aliases: model.aliases_of(&upload.version).map(ToString::to_string).collect(),
         digest: upload.manifest.hash.to_string(),
         shards: upload.shards,
@@ -121,6 +135,7 @@ impl fmt::Display for Report {
         }
         let rows = self.versions.iter().map(|it| {
             let holders = match it.holders.len() {
+                _ if it.lost => "(lost)".into(),
                 _ if !it.saved => "(not yet saved)".into(),
                 0..=SHOWN_HOLDERS => it.holders.join(", "),
                 many => format!("{many} nodes"),

@@ -9,6 +9,7 @@ use tensorkeel_client::{ClusterMap, Name, NodeStatus};
 use tensorkeel_core::NodeId;
 use tensorkeel_core::engine::RdmaStatus;
 
+use super::models::{LOST_ADVICE, lost_names};
 use crate::output::{Output, counted, table};
 use crate::target::NodeTarget;
 
@@ -23,7 +24,7 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = args.target.connect().await?;
     let (status, map) = tokio::try_join!(client.status(), client.map())?;
-    output.print(&Report::new(client.node(), status, map));
+    output.print(&Report::new(client.node(), status, map, lost_names(&client).await));
     Ok(())
 }
 
@@ -49,6 +50,8 @@ struct Report {
     status: NodeStatus,
     hosts: usize,
     shards: usize,
+    /// `None` if etcd does not answer.
+    lost_versions: Option<Vec<String>>,
     members: Vec<Member>,
     caveat: Option<&'static str>,
 }
@@ -65,7 +68,7 @@ struct Member {
 }
 
 impl Report {
-    fn new(node: Name, status: NodeStatus, map: ClusterMap) -> Self {
+    fn new(node: Name, status: NodeStatus, map: ClusterMap, lost_versions: Option<Vec<String>>) -> Self {
         let mut seats = HashMap::<NodeId, (usize, usize)>::new();
         for config in &map.shards {
             seats.entry(config.owner).or_default().0 += 1;
@@ -87,7 +90,7 @@ impl Report {
         let mut members: Vec<_> = members.collect();
         // By length first, so that host-2 comes before host-10.
         members.sort_by_key(|member| (member.name.as_str().len(), member.name.clone()));
-        Self { node, status, hosts, shards: map.shards.len(), members, caveat: caveat(hosts) }
+        Self { node, status, hosts, shards: map.shards.len(), lost_versions, members, caveat: caveat(hosts) }
     }
 }
 
@@ -141,6 +144,9 @@ impl fmt::Display for Report {
             "  traffic    {sent} sent, {fetched} fetched, {} to etcd",
             counted(s.metadata_requests, "request")
         )?;
+        if let Some(lost) = self.lost_versions.as_ref().filter(|lost| !lost.is_empty()) {
+            writeln!(f, "  lost       {}: {LOST_ADVICE}", lost.join(", "))?;
+        }
         s.rdma.iter().try_for_each(|rdma| write_rdma(f, rdma))?;
         writeln!(f)?;
 

@@ -45,11 +45,7 @@ impl Site {
     }
 
     async fn send(&self, method: &str, path: &str) -> Result<(u16, String)> {
-        let (mut stream, mut response) = (TcpStream::connect(&self.address).await?, String::new());
-        stream.write_all(format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").as_bytes()).await?;
-        stream.read_to_string(&mut response).await?;
-        let (head, body) = response.split_once("\r\n\r\n").context("it has no body")?;
-        Ok((head["HTTP/1.1 ".len()..][..3].parse()?, body.into()))
+        send(&self.address, method, path).await
     }
 
     async fn json(&self, path: &str) -> Result<Value> {
@@ -57,6 +53,15 @@ impl Site {
         ensure!(status == 200, "{path}: {status} {body}");
         Ok(serde_json::from_str(&body)?)
     }
+}
+
+/// Gives the status and the body.
+pub(crate) async fn send(address: &str, method: &str, path: &str) -> Result<(u16, String)> {
+    let (mut stream, mut response) = (TcpStream::connect(address).await?, String::new());
+    stream.write_all(format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").as_bytes()).await?;
+    stream.read_to_string(&mut response).await?;
+    let (head, body) = response.split_once("\r\n\r\n").context("it has no body")?;
+    Ok((head["HTTP/1.1 ".len()..][..3].parse()?, body.into()))
 }
 
 #[tokio::test]

@@ -58,16 +58,18 @@ function showState(tone, text) {
 function showHealth({ members, versions, node }) {
   const silent = members.filter(({ vitals }) => !vitals).length;
   const unready = members.filter(({ vitals }) => vitals && !vitals.ready).length;
-  const short = versions?.filter(({ copies }) => copies < 2).length;
+  const lost = versions?.filter((it) => it.lost).length;
+  const short = versions?.filter((it) => it.copies < 2 && !it.lost).length;
   const drives = sum(members, ({ vitals }) => vitals?.troubled_drives ?? 0);
   const troubles = [
+    lost && `${count(lost, "version")} lost`,
     silent && `${count(silent, "node")} silent`,
     unready && `${count(unready, "node")} not ready`,
     drives && `${count(drives, "drive")} slow or failing`,
     short && `${count(short, "version")} short of a copy`,
     !versions && "etcd does not answer",
   ].filter(Boolean);
-  showState(silent || !versions ? "bad" : troubles.length ? "warm" : "good", troubles.join(" · ") || `${count(members.length, "node")} ready`);
+  showState(lost || silent || !versions ? "bad" : troubles.length ? "warm" : "good", troubles.join(" · ") || `${count(members.length, "node")} ready`);
   byId("via").textContent = `seen from ${node}`;
 }
 
@@ -146,8 +148,8 @@ function showModels({ members, versions }) {
         : make(`span.pill.${whole ? "good" : ""}`, whole ? `in memory on ${count(whole, "node")}` : "not in use");
     const onDisk = record && [
       ...record.aliases.map((alias) => make("span.pill.cool", alias)),
-      make("small", `${bytes(record.bytes)} in ${count(record.shards, "shard")} · saved on ${record.holders.slice(0, 6).join(", ")}${record.holders.length > 6 ? " and more" : ""}`),
-      make(`span.pill.${["bad", "warm"][record.copies] ?? "good"}`, record.copies === 1 ? "1 copy" : `${record.copies} copies`),
+      make("small", `${bytes(record.bytes)} in ${count(record.shards, "shard")}${record.lost ? "" : ` · saved on ${record.holders.slice(0, 6).join(", ")}${record.holders.length > 6 ? " and more" : ""}`}`),
+      make(`span.pill.${["bad", "warm"][record.copies] ?? "good"}`, record.lost ? "lost" : record.copies === 1 ? "1 copy" : `${record.copies} copies`),
     ];
     return make("div.model", make("p", make("b", name), ...(onDisk ?? []), inMemory));
   });

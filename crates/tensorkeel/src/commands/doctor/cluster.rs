@@ -12,6 +12,7 @@ use tensorkeel_node::Config;
 
 use super::Finding;
 use super::machine::numbers;
+use crate::commands::models::{LOST_ADVICE, lost_names};
 use crate::output::counted;
 use crate::target::listening;
 
@@ -33,9 +34,10 @@ pub(super) struct Node {
 pub(super) async fn node(config: &Config, is_named: bool) -> Node {
     let status = async {
         let client = Client::connect_lightly(&config.socket, TIMEOUT).await?.with_timeout(TIMEOUT);
-        client.status().await.map(|status| (client.node(), status))
+        let (status, lost) = tokio::join!(client.status(), lost_names(&client));
+        status.map(|status| (client.node(), (status, lost.unwrap_or_default())))
     };
-    let status = match status.await {
+    let (status, lost) = match status.await {
         Ok((name, _)) if is_named && name != config.name => {
             let found = Finding::new("socket", format!("{name} answers at {}", config.socket.display()));
             return Node { is_running: false, findings: vec![found.fail_if(true, "give another --socket")] };
@@ -66,6 +68,10 @@ pub(super) async fn node(config: &Config, is_named: bool) -> Node {
             "take no holder away until repair is done; it needs a second host",
         ),
     ];
+    if !lost.is_empty() {
+        let found = format!("no copy is left of {}", lost.join(", "));
+        findings.push(Finding::new("versions", found).fail_if(true, LOST_ADVICE));
+    }
     findings.extend(drives(&status.disk));
     findings.extend(status.rdma.as_ref().map(super::rdma::of_node));
     Node { is_running: true, findings }

@@ -3,6 +3,7 @@
 mod catalog;
 pub(crate) mod crashes;
 mod lookups;
+mod losses;
 pub(crate) mod publishing;
 mod repairs;
 mod small_disks;
