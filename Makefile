@@ -5,31 +5,34 @@ VENV := $(CURDIR)/.venv
 # As if it were activated, which is how maturin and PyO3 find it.
 IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
 
-# The demo and Python's tests use the optimised build if there is one, and otherwise do not wait for it.
-AT_HAND := $(if $(wildcard target/release/tensorkeel),build,quick)
+# Targets may run side by side, and two installs into one environment may not.
+PIP := flock .venv .venv/bin/python -m pip install --quiet
 
-.PHONY: engines test-engines demo-llm bench-llm
+# Of Cargo.toml. `ci` is optimised too, and builds in a third of the time.
+PROFILE := release
+# The demo and Python's tests use an optimised build if there is one or it is asked for, and otherwise do not wait for it.
+AT_HAND := $(if $(wildcard target/release/tensorkeel)$(filter command,$(origin PROFILE)),build,quick)
+
+.PHONY: engines engine-packages test-engines demo-llm bench-llm
 .PHONY: dist docs test-upgrade test-page test-deploy test-rdma test-known-issues fuzz
-.PHONY: build quick wheel test demo bench lint test-rust test-python etcd clean
-.NOTPARALLEL:
+.PHONY: build quick wheel test demo bench lint test-programs test-rust test-python etcd clean
 
 # Both leave the command and the Python package in .venv.
-build: PROFILE := release
-quick: PROFILE := quick
+quick: override PROFILE := quick
 build quick: etcd .venv/installed
-	cargo build --profile $(PROFILE) --locked --package tensorkeel
-	$(IN_VENV) maturin develop --profile $(PROFILE) --locked
+	nice cargo build --profile $(PROFILE) --locked --package tensorkeel
+	$(IN_VENV) flock .venv nice maturin develop --profile $(PROFILE) --locked
 	ln -sf ../../target/$(PROFILE)/tensorkeel .venv/bin/tensorkeel
 
 # Leaves in target/wheels a wheel that also installs the binary. maturin finds the staging folder by its name.
 # With --strip it would compile the extension again, and so would the next `make build`.
 wheel: build
-	install -D --strip target/release/tensorkeel tensorkeel._native.data/scripts/tensorkeel
-	trap 'rm -r tensorkeel._native.data' EXIT; $(IN_VENV) maturin build --release --locked
+	install -D --strip target/$(PROFILE)/tensorkeel tensorkeel._native.data/scripts/tensorkeel
+	trap 'rm -r tensorkeel._native.data' EXIT; $(IN_VENV) maturin build --profile $(PROFILE) --locked
 
 # A manylinux wheel with the binary in it, a source archive and their checksums, in dist.
 dist: .venv/installed
-	.venv/bin/python -m pip install --quiet auditwheel cargo-zigbuild ziglang
+	$(PIP) auditwheel cargo-zigbuild ziglang
 	$(IN_VENV) tools/dist
 
 test: lint test-rust test-python docs
@@ -43,7 +46,11 @@ bench:
 	$(PYTHON) bench/compare.py $(BENCH)
 
 # The real engines, on the CPU. They take about 7 GB in .tools.
-engines: wheel
+engines: wheel engine-packages
+	.venv/bin/uv pip install --quiet --no-deps --reinstall --python .tools/engines/bin/python "$$(ls -t target/wheels/tensorkeel-*.whl | head -1)"
+
+engine-packages: .venv/installed
+	$(PIP) 'uv>=0.9'
 	engines/install
 
 test-engines: engines
@@ -57,12 +64,15 @@ bench-llm: engines
 
 lint:
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
+	nice cargo clippy --target-dir target/lint --workspace --all-targets --locked -- -D warnings
 	$(PYTHON) tools/check-licences
 
-test-rust: etcd
+test-programs: etcd
 	@tools/install-promtool
-	cargo test --workspace --locked
+	nice cargo test --workspace --locked --no-run
+
+test-rust: test-programs
+	cargo test --workspace --locked --no-fail-fast
 	[ "$$(id -u)" != 0 ] || cargo test --workspace --locked --test cluster -- --ignored security::users
 
 test-python: $(AT_HAND) .venv/dev-installed
@@ -76,7 +86,7 @@ docs: $(AT_HAND) .venv/dev-installed
 
 # A rolling upgrade and a rollback, with a second build whose protocol differs. Before a release, also try the real
 # predecessor: make test-upgrade FROM=path/to/its/tensorkeel
-test-upgrade: etcd
+test-upgrade: test-programs
 	tools/test-upgrade $(FROM)
 
 # The live page in Chromium, which must be installed. PAGE_HOSTS=400 tries a large cluster.
@@ -89,7 +99,7 @@ test-deploy: .venv/installed
 	$(IN_VENV) deploy/check
 
 # Real verbs, over Soft-RoCE in three emulated guests, in about five minutes. For some: make test-rdma RDMA="-k link"
-test-rdma: etcd .venv/dev-installed
+test-rdma: test-programs .venv/dev-installed
 	@guests/install
 	.venv/bin/pytest --timeout=0 guests $(RDMA)
 
@@ -107,13 +117,13 @@ etcd:
 
 .venv/installed: pyproject.toml
 	$(PYTHON) -m venv .venv
-	.venv/bin/python -m pip install --quiet 'maturin>=1.9.4,<2'
+	$(PIP) 'maturin>=1.9.4,<2'
 	touch $@
 
 .venv/dev-installed: .venv/installed
 	.venv/bin/python -c 'import sys, tomllib; print(*tomllib.load(sys.stdin.buffer)["project"]["optional-dependencies"]["dev"], sep="\n")' \
 		<pyproject.toml >.venv/dev.txt
-	.venv/bin/python -m pip install --quiet --requirement .venv/dev.txt
+	$(PIP) --requirement .venv/dev.txt
 	touch $@
 
 clean:
