@@ -7,6 +7,10 @@ IN_VENV := VIRTUAL_ENV="$(VENV)" PATH="$(VENV)/bin:$$PATH"
 
 # Targets may run side by side, and two installs into one environment may not.
 PIP := flock .venv .venv/bin/python -m pip install --quiet
+# Side by side, whatever has the shortest timeouts goes first: emulated guests, then nodes, then engines, then compilers.
+NODES := nice -n 5
+ENGINES := nice -n 8
+COMPILE := nice -n 15
 
 # Of Cargo.toml. `ci` is optimised too, and builds in a third of the time.
 PROFILE := release
@@ -20,8 +24,8 @@ AT_HAND := $(if $(wildcard target/release/tensorkeel)$(filter command,$(origin P
 # Both leave the command and the Python package in .venv.
 quick: override PROFILE := quick
 build quick: etcd .venv/installed
-	nice cargo build --profile $(PROFILE) --locked --package tensorkeel
-	$(IN_VENV) flock .venv nice maturin develop --profile $(PROFILE) --locked
+	$(COMPILE) cargo build --profile $(PROFILE) --locked --package tensorkeel
+	$(IN_VENV) flock .venv $(COMPILE) maturin develop --profile $(PROFILE) --locked
 	ln -sf ../../target/$(PROFILE)/tensorkeel .venv/bin/tensorkeel
 
 # Leaves in target/wheels a wheel that also installs the binary. maturin finds the staging folder by its name.
@@ -54,7 +58,7 @@ engine-packages: .venv/installed
 	engines/install
 
 test-engines: engines
-	engines/test
+	$(ENGINES) engines/test
 
 demo-llm: engines
 	@engines/run engines/demo.py
@@ -64,21 +68,21 @@ bench-llm: engines
 
 lint:
 	cargo fmt --all --check
-	nice cargo clippy --target-dir target/lint --workspace --all-targets --locked -- -D warnings
+	$(COMPILE) cargo clippy --target-dir target/lint --workspace --all-targets --locked -- -D warnings
 	$(PYTHON) tools/check-licences
 
 test-programs: etcd
 	@tools/install-promtool
-	nice cargo test --workspace --locked --no-run
+	$(COMPILE) cargo test --workspace --locked --no-run
 
 test-rust: test-programs
-	cargo test --workspace --locked --no-fail-fast
+	$(NODES) cargo test --workspace --locked --no-fail-fast
 	[ "$$(id -u)" != 0 ] || cargo test --workspace --locked --test cluster -- --ignored security::users
 
 test-python: $(AT_HAND) .venv/dev-installed
 	.venv/bin/ruff format --check . && .venv/bin/ruff check .
 	.venv/bin/mypy
-	.venv/bin/pytest
+	$(NODES) .venv/bin/pytest
 
 # The site, in target/docs/site. It fails on a broken link.
 docs: $(AT_HAND) .venv/dev-installed
@@ -87,7 +91,7 @@ docs: $(AT_HAND) .venv/dev-installed
 # A rolling upgrade and a rollback, with a second build whose protocol differs. Before a release, also try the real
 # predecessor: make test-upgrade FROM=path/to/its/tensorkeel
 test-upgrade: test-programs
-	tools/test-upgrade $(FROM)
+	$(NODES) tools/test-upgrade $(FROM)
 
 # The live page in Chromium, which must be installed. PAGE_HOSTS=400 tries a large cluster.
 test-page: $(AT_HAND) .venv/dev-installed

@@ -19,7 +19,9 @@ pub(crate) fn etcd() -> Result<PathBuf> {
 /// `$TENSORKEEL_BINARY`, or this very program, or the checkout's, or the one on PATH.
 pub(crate) fn tensorkeel() -> Result<PathBuf> {
     let itself = env::current_exe().ok().filter(|path| path.ends_with("tensorkeel"));
-    let built = ["target/release/tensorkeel", "target/quick/tensorkeel"].into_iter().flat_map(in_checkout);
+    let built = ["target/release/tensorkeel", "target/ci/tensorkeel", "target/quick/tensorkeel"]
+        .into_iter()
+        .flat_map(in_checkout);
     let candidates = itself.into_iter().chain(built).chain(on_path("tensorkeel"));
     find("tensorkeel", "TENSORKEEL_BINARY", candidates, "install the wheel or run `make build`")
 }
