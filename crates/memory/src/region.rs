@@ -171,4 +171,6 @@ pub(crate) enum Advice {
     Collapse = 25,
     /// Keeps the range out of core dumps.
     LeaveOutOfDumps = libc::MADV_DONTDUMP,
+    /// Leaves the range unmapped in a forked child.
+    LeaveOutOfChildren = libc::MADV_DONTFORK,
 }
