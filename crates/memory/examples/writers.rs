@@ -1,6 +1,6 @@
 //! Compares ways to write a reservation: `cargo run --release --example writers BUSY_THREADS [small-pages]`.
 //!
-//! Each cell is the mean time of one append's copy in µs, from a cold source to a cold place.
+//! Each cell is the median time of one append's copy in µs, from a cold source to a cold place.
 
 use std::hint::black_box;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -15,7 +15,7 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const ARENA_BYTES: usize = 1024 * MIB;
 const CELL: Duration = Duration::from_millis(50);
-const WAYS: [Way; 9] = [
+const WAYS: [Way; 13] = [
     Way::Copy,
     Way::Standing,
     Way::Protect(4 << 10),
@@ -23,7 +23,11 @@ const WAYS: [Way; 9] = [
     Way::Map(4 << 10),
     Way::Map(2 << 20),
     Way::Write(64 * KIB),
-    Way::Write(256 * KIB),
+    Way::Warm(64 * KIB, KIB),
+    Way::Warm(128 * KIB, KIB),
+    Way::Warm(256 * KIB, KIB),
+    Way::Warm(128 * KIB, 2 * KIB),
+    Way::Warm(128 * KIB, 8 * KIB),
     Way::WriteThenHash,
 ];
 /// The bytes of a block, the blocks of an append, its threads, and the appends at once.
@@ -53,15 +57,22 @@ fn main() {
     let trials = WAYS.map(|way| Trial::new(arena.descriptors()[0], way));
     let (is_over, cursor) = (AtomicBool::new(false), AtomicUsize::new(0));
     thread::scope(|scope| {
-        for _ in 0..busy {
-            scope.spawn(|| until(|| is_over.load(SeqCst)));
+        for number in 0..busy {
+            let is_over = &is_over;
+            scope.spawn(move || {
+                pin(8 + number);
+                until(|| is_over.load(SeqCst));
+            });
         }
         for shape @ (len, blocks, threads, appends) in SHAPES {
             print!("{}Kx{blocks} t{threads} a{appends}:", len / KIB);
             for trial in &trials {
-                let each = Vec::from_iter((0..appends).map(|_| {
+                let each = Vec::from_iter((0..appends).map(|core| {
                     let (source, cursor) = (&source, &cursor);
-                    scope.spawn(move || append(trial, source, cursor, shape))
+                    scope.spawn(move || {
+                        pin(core);
+                        append(trial, source, cursor, shape)
+                    })
                 }));
                 print!(" {:.0}", each.into_iter().map(|it| it.join().unwrap()).sum::<f64>() / appends as f64);
             }
@@ -86,6 +97,7 @@ fn append(trial: &Trial, source: &[u8], cursor: &AtomicUsize, shape: (usize, usi
         for number in 1..threads {
             let (round, done, share) = (&round, &done, &share);
             scope.spawn(move || {
+                pin(number);
                 for seen in 0.. {
                     until(|| round.load(SeqCst) > seen);
                     if round.load(SeqCst) == usize::MAX {
@@ -96,8 +108,9 @@ fn append(trial: &Trial, source: &[u8], cursor: &AtomicUsize, shape: (usize, usi
                 }
             });
         }
-        let (began, mut rounds) = (Instant::now(), 0);
+        let (began, mut rounds, mut times) = (Instant::now(), 0, Vec::new());
         while began.elapsed() < CELL {
+            let start = Instant::now();
             let at = cursor.fetch_add(1, SeqCst) % (ARENA_BYTES / bytes) * bytes;
             *job.write() = Some((at, trial.open(at as u64..(at + bytes) as u64)));
             rounds += 1;
@@ -105,9 +118,11 @@ fn append(trial: &Trial, source: &[u8], cursor: &AtomicUsize, shape: (usize, usi
             share(0);
             until(|| done.load(SeqCst) == rounds * (threads - 1));
             *job.write() = None;
+            times.push(start.elapsed());
         }
         round.store(usize::MAX, SeqCst);
-        began.elapsed().as_secs_f64() * 1e6 / rounds as f64
+        times.sort();
+        times[rounds / 2].as_secs_f64() * 1e6
     })
 }
 
@@ -116,4 +131,11 @@ fn until(condition: impl Fn() -> bool) {
         // No pause, which a hypervisor takes for a thread that waits for a lock.
         black_box(());
     }
+}
+
+/// A scheduler that packs threads would put two that spin on one core.
+fn pin(core: usize) {
+    let mut cores = rustix::thread::CpuSet::new();
+    cores.set(core);
+    rustix::thread::sched_setaffinity(None, &cores).unwrap();
 }

@@ -25,6 +25,8 @@ pub enum Way {
     Map(u64),
     /// `pwrite` from a snapshot of this size, which is what is hashed.
     Write(usize),
+    /// The same, and the place is fetched into the cache in steps of this size while the snapshot is taken.
+    Warm(usize, usize),
     /// `pwrite` from the source, and a hash of the read-only mapping.
     WriteThenHash,
 }
@@ -55,7 +57,7 @@ impl Trial {
         let open = match self.way {
             Way::Copy | Way::Standing => run,
             Way::Protect(unit) | Way::Map(unit) => run.start.next_multiple_of(unit)..run.end / unit * unit,
-            Way::Write(_) | Way::WriteThenHash => 0..0,
+            Way::Write(_) | Way::Warm(..) | Way::WriteThenHash => 0..0,
         };
         let mut opened = Opened { trial: self, fresh: None, open };
         if opened.open.is_empty() {
@@ -109,14 +111,26 @@ impl Opened<'_> {
             }
             return versions;
         }
-        let most = if let Way::Write(most) = *way { most } else { 64 << 10 };
+        let (most, step) = match *way {
+            Way::Write(most) => (most, most),
+            Way::Warm(most, step) => (most, step),
+            _ => (128 << 10, 1 << 10),
+        };
         let (mut snapshot, mut snapshot_at) = (Vec::with_capacity(most), 0);
         let mut write = |mut at: u64, bytes: &[u8], hasher: &mut VersionHasher| {
-            for piece in bytes.chunks(most) {
+            for piece in bytes.chunks(step) {
                 if snapshot.len() + piece.len() > most || snapshot_at + snapshot.len() as u64 != at {
                     file.write_all_at(&snapshot, snapshot_at).unwrap();
                     snapshot.clear();
                     snapshot_at = at;
+                }
+                if step < most {
+                    let start = standing.addresses().start + at as usize;
+                    for line in (start..start + piece.len()).step_by(64) {
+                        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+                        // SAFETY: a prefetch changes nothing.
+                        unsafe { _mm_prefetch::<_MM_HINT_T1>(line as *const i8) };
+                    }
                 }
                 snapshot.extend_from_slice(piece);
                 hasher.update(&snapshot[snapshot.len() - piece.len()..]);
