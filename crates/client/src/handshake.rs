@@ -104,8 +104,10 @@ fn map(descriptors: Vec<OwnedFd>, paging: Paging) -> io::Result<Memory> {
     let [arena, index] = descriptors.try_into().map_err(missing)?;
     let tenancy = Tenancy::new(&arena).ok();
     let arena = tenancy.as_ref().map_or(arena.as_fd(), Tenancy::as_fd);
-    Ok(match paging {
-        Paging::Upfront => (Mapping::new(arena, index)?, Filler::new(arena)?, tenancy),
-        Paging::OnDemand => (Mapping::on_demand(arena, index)?, Filler::on_demand(arena)?, tenancy),
-    })
+    let mapping = match paging {
+        Paging::Upfront => Mapping::new(arena, index)?,
+        Paging::OnDemand => Mapping::on_demand(arena, index)?,
+    };
+    let filler = Filler::new(arena, &mapping)?;
+    Ok((mapping, filler, tenancy))
 }

@@ -3,6 +3,7 @@
 //! In the arena a version is computed from the copy, not from the source. It therefore describes the
 //! stored bytes even if the caller changes its buffer meanwhile.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock};
 
@@ -11,6 +12,7 @@ use tensorkeel_core::engine::{
     DraftId, MAX_CALL_BLOCKS, MAX_INLINE_BYTES, NewBlocks, Payload, PinId, Request, Response, Span,
 };
 use tensorkeel_core::{BlockInfo, Error, Key, Namespace, Result, SessionId, Version};
+use tensorkeel_memory::{Filling, Placed, WRITE_BYTES};
 
 use crate::Blocks;
 use crate::connection::{Connection, Effect, answered};
@@ -104,7 +106,7 @@ impl Unsent {
             (self.inline(), None)
         } else {
             let draft = Draft::reserve(connection.clone(), self, session, deadline).await?;
-            (deadline.bound("copying blocks", draft.fill()).await?, Some(draft))
+            (deadline.bound("copying blocks", draft.fill()).await??, Some(draft))
         };
         if are_in_place {
             let views = originals.clone();
@@ -160,8 +162,6 @@ struct Draft {
     id: DraftId,
     offsets: Vec<u64>,
     source: Unsent,
-    /// The first block that no thread has claimed.
-    next: AtomicUsize,
     versions: Vec<OnceLock<Version>>,
     /// A call has carried it to the node.
     used: AtomicBool,
@@ -182,27 +182,20 @@ impl Draft {
         let (id, offsets) = answered!(response, Response::Reserved { draft, offsets } => (draft, offsets))?;
         assert_eq!(offsets.len(), source.blocks.len(), "the node reserves an offset for each block");
         let versions = vec![OnceLock::new(); offsets.len()];
-        Ok(Arc::new(Self {
-            connection,
-            id,
-            offsets,
-            source,
-            next: 0.into(),
-            versions,
-            used: false.into(),
-            _unlisted,
-        }))
+        Ok(Arc::new(Self { connection, id, offsets, source, versions, used: false.into(), _unlisted }))
     }
 
-    async fn fill(self: &Arc<Self>) -> NewBlocks {
+    async fn fill(self: &Arc<Self>) -> Result<NewBlocks> {
+        let filling = self.connection.filler.begin(self.placed(0..self.offsets.len()))?;
+        let writing = Writing { filling, batches: self.batches(), next: 0.into(), draft: self.clone() };
         if self.source.bytes <= MAX_CALLER_BYTES {
-            self.write_blocks();
+            writing.write_blocks()?;
         } else {
-            let threads = threads_for(self.source.bytes, self.offsets.len());
-            let spawn = |draft: Arc<Self>| tokio::task::spawn_blocking(move || draft.write_blocks());
-            let writers: Vec<_> = std::iter::repeat_n(self.clone(), threads).map(spawn).collect();
+            let threads = threads_for(self.source.bytes, writing.batches.len());
+            let spawn = |writing: Arc<Writing>| tokio::task::spawn_blocking(move || writing.write_blocks());
+            let writers: Vec<_> = std::iter::repeat_n(Arc::new(writing), threads).map(spawn).collect();
             for writer in writers {
-                outcome_of(writer).await;
+                outcome_of(writer).await?;
             }
         }
         let blocks = self.source.blocks.iter().zip(&self.versions).map(|((key, data), version)| BlockInfo {
@@ -210,21 +203,51 @@ impl Draft {
             len: data.len() as u32,
             version: *version.get().expect("every block was claimed and written"),
         });
-        NewBlocks { blocks: blocks.collect(), payload: Payload::Draft(self.id) }
+        Ok(NewBlocks { blocks: blocks.collect(), payload: Payload::Draft(self.id) })
     }
 
-    fn write_blocks(&self) {
-        loop {
-            let index = self.next.fetch_add(1, Relaxed);
-            let Some((key, data)) = self.source.blocks.get(index) else { return };
-            let version = self.connection.filler.fill(
-                self.offsets[index],
-                &self.source.namespace,
-                key.as_bytes(),
-                data,
-            );
-            self.versions[index].get_or_init(|| version.expect("the node reserves only within its arena"));
+    fn placed(&self, blocks: Range<usize>) -> impl Iterator<Item = Placed<'_>> {
+        let pairs = self.offsets[blocks.clone()].iter().zip(&self.source.blocks[blocks]);
+        pairs.map(|(&offset, (key, bytes))| Placed { offset, key: key.as_bytes(), bytes })
+    }
+
+    /// The blocks that a thread takes at a time. Small ones go together, to share a system call.
+    fn batches(&self) -> Vec<Range<usize>> {
+        let (mut batches, mut bytes) = (Vec::<Range<usize>>::new(), 0);
+        for (index, (_, data)) in self.source.blocks.iter().enumerate() {
+            bytes += data.len();
+            match batches.last_mut() {
+                Some(batch) if bytes <= WRITE_BYTES => batch.end += 1,
+                _ => {
+                    batches.push(index..index + 1);
+                    bytes = data.len();
+                }
+            }
         }
+        batches
+    }
+}
+
+/// A copy that is under way. Only the threads that write refer to it, so nothing stays writable after the last of them.
+struct Writing {
+    /// Dropped before `draft`, which may give the room back.
+    filling: Filling,
+    batches: Vec<Range<usize>>,
+    /// The first batch that no thread has claimed.
+    next: AtomicUsize,
+    draft: Arc<Draft>,
+}
+
+impl Writing {
+    fn write_blocks(&self) -> Result<()> {
+        let Draft { source, versions, .. } = &*self.draft;
+        while let Some(batch) = self.batches.get(self.next.fetch_add(1, Relaxed)) {
+            let written = self.filling.fill(&source.namespace, self.draft.placed(batch.clone()))?;
+            for (place, version) in versions[batch.clone()].iter().zip(written) {
+                place.get_or_init(|| version);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use tensorkeel_core::{BlockInfo, Digest, Key, Namespace, Version};
-use tensorkeel_memory::{Arena, Chunk, Filler, Mapping};
+use tensorkeel_memory::{Arena, Chunk, Filler, Mapping, Placed};
 
 const BLOCK_BYTES: u32 = 2 << 20;
 
@@ -24,12 +24,15 @@ fn page_faults(namespace: &Namespace, bytes: u64) {
     let arena = timed("create the arena", bytes, || Arena::new(bytes).unwrap());
     let [payloads, index] = arena.descriptors();
     let mapping = timed("map for reading", bytes, || Mapping::new(payloads, index).unwrap());
-    let filler = timed("map for writing", bytes, || Filler::new(payloads).unwrap());
+    let filler = Filler::new(payloads, &mapping).unwrap();
 
     let mut draft = arena.reserve(&vec![BLOCK_BYTES; (bytes / u64::from(BLOCK_BYTES)) as usize]).unwrap();
     let source = vec![1; BLOCK_BYTES as usize];
     for pass in ["first fill", "second fill"] {
-        let fill = |offset| black_box(filler.fill(offset, namespace, b"key", &source)).is_ok();
+        let fill = |offset| {
+            let block = [Placed { offset, key: b"key", bytes: &source }];
+            black_box(filler.begin(block).unwrap().fill(namespace, block)).is_ok()
+        };
         assert!(timed(pass, bytes, || draft.offsets().all(fill)));
     }
     let seal = |number| draft.take_front(1).seal(namespace, &[info(number, BLOCK_BYTES)]).unwrap();

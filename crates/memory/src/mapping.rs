@@ -1,21 +1,21 @@
 //! An engine's side of shared memory.
 //!
-//! Reading and writing use separate mappings, so nothing that is handed to an engine can write, whatever
+//! The mappings are read-only, so nothing that is handed to an engine can write, whatever
 //! it does with the pointer. Every offset is checked against the files, so no answer from a node can lead
 //! outside them. That a range is not reused meanwhile is the node's promise, for pins and for drafts.
 
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 
 use rustix::fs::fstat;
 use tensorkeel_core::engine::{Piece, Span};
-use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
+use tensorkeel_core::{Error, Result, Version};
 
 use crate::manifest::{Entry, Manifest};
 use crate::prefault::populate;
 use crate::region::{Access, Region};
-use crate::streaming::snapshot_and_hash;
 
 /// The unit in which `fstat` counts what a file has been given.
 const STAT_BLOCK_BYTES: u64 = 512;
@@ -23,7 +23,7 @@ const STAT_BLOCK_BYTES: u64 = 512;
 /// A node's arena and index, read-only. It stays valid when the node dies.
 #[derive(Debug)]
 pub struct Mapping {
-    arena: Region,
+    pub(crate) arena: Arc<Region>,
     index: Region,
 }
 
@@ -51,12 +51,12 @@ enum Layout {
 impl Mapping {
     /// Maps the files of [`crate::Arena::descriptors`], which may be closed afterwards.
     pub fn new(arena: impl AsFd, index: impl AsFd) -> io::Result<Self> {
-        Ok(Self { arena: map_arena(arena, Access::Read)?, index: Region::map(index, Access::Read)? })
+        Ok(Self { arena: map_arena(arena)?.into(), index: Region::map(index, Access::Read)? })
     }
 
     /// As [`Self::new`], but at once: each page is mapped when it is first touched.
     pub fn on_demand(arena: impl AsFd, index: impl AsFd) -> io::Result<Self> {
-        Ok(Self { arena: Region::map(arena, Access::Read)?, index: Region::map(index, Access::Read)? })
+        Ok(Self { arena: Region::map(arena, Access::Read)?.into(), index: Region::map(index, Access::Read)? })
     }
 
     /// The block at `position` in `span`, which the caller must keep pinned while it uses the result.
@@ -91,7 +91,7 @@ impl Mapping {
     /// The bytes of an extent that this mapping has joined, which the caller must keep pinned while it uses them.
     pub fn extent<'a>(&'a self, Joined(layout): &'a Joined) -> &'a [u8] {
         let (region, offset, len) = match layout {
-            Layout::InPlace(piece) => (&self.arena, piece.offset, piece.len as usize),
+            Layout::InPlace(piece) => (&*self.arena, piece.offset, piece.len as usize),
             Layout::Stitched(region) => (region, 0, region.len()),
         };
         // SAFETY: the node pins only extents whose chunks are all sealed, and nobody writes those.
@@ -132,39 +132,9 @@ impl<'a> SpanView<'a> {
     }
 }
 
-/// A node's arena, writable. It copies into reserved blocks and gives out no reference.
-#[derive(Debug)]
-pub struct Filler {
-    arena: Region,
-}
-
-impl Filler {
-    /// Maps the first file of [`crate::Arena::descriptors`], which may be closed afterwards.
-    pub fn new(arena: impl AsFd) -> io::Result<Self> {
-        Ok(Self { arena: map_arena(arena, Access::Write)? })
-    }
-
-    /// As [`Self::new`], but at once: each page is mapped when it is first touched.
-    pub fn on_demand(arena: impl AsFd) -> io::Result<Self> {
-        Ok(Self { arena: Region::map(arena, Access::Write)? })
-    }
-
-    /// Copies `bytes` to `offset`, which the node must have reserved for them, and gives their version.
-    ///
-    /// The copy is what is hashed, so the version fits the block even if the source changes meanwhile.
-    pub fn fill(&self, offset: u64, namespace: &Namespace, key: &[u8], bytes: &[u8]) -> Result<Version> {
-        // SAFETY: the mapping is writable, and the node gives a reserved block to one writer alone.
-        let block = unsafe { self.arena.bytes_mut(offset, bytes.len()) }
-            .ok_or_else(|| Error::Invalid(format!("{} bytes at {offset} exceed the arena", bytes.len())))?;
-        let mut hasher = VersionHasher::default();
-        snapshot_and_hash(block, bytes, &mut hasher);
-        Ok(hasher.finish(namespace, key))
-    }
-}
-
 /// Maps every page at once, so that the first touch of a block costs no more than any other.
-fn map_arena(file: impl AsFd, access: Access) -> io::Result<Region> {
-    let (arena, size) = (Region::map(&file, access)?, fstat(&file)?);
+fn map_arena(file: impl AsFd) -> io::Result<Region> {
+    let (arena, size) = (Region::map(&file, Access::Read)?, fstat(&file)?);
     // A node that has just restarted may still be faulting it in. To run ahead of that would take as long, and
     // give small pages.
     if size.st_blocks as u64 * STAT_BLOCK_BYTES >= size.st_size as u64 {

@@ -7,7 +7,7 @@ use std::ptr::{self, NonNull};
 use std::{io, slice};
 
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags};
+use rustix::mm::{self, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
 use tensorkeel_core::engine::Piece;
 
 /// The size of a huge page. A mapping can use them only if its address is a multiple of this.
@@ -73,6 +73,20 @@ impl Region {
         }?;
         // A core dump would hold every conversation, and take minutes in which the process seems paused.
         region.advise(0, len, Advice::LeaveOutOfDumps)?;
+        Ok(region)
+    }
+
+    /// Maps all of `file` once more, with only these ranges of whole pages writable. No forked child gets them.
+    pub(crate) fn window(file: impl AsFd, writable: &[Range<u64>]) -> io::Result<Self> {
+        let region = Self::map(file, Access::Read)?;
+        // First, since another thread may fork at any moment.
+        region.advise(0, region.len, Advice::LeaveOutOfChildren)?;
+        for range in writable {
+            let piece = Piece { offset: range.start, len: range.end - range.start };
+            let (start, flags) = (region.check(piece)?, MprotectFlags::READ | MprotectFlags::WRITE);
+            // SAFETY: the range is inside a mapping that nothing refers to yet.
+            unsafe { mm::mprotect(start.cast(), piece.len as usize, flags) }?;
+        }
         Ok(region)
     }
 

@@ -3,9 +3,10 @@
 use std::thread;
 use std::time::Duration;
 
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 use tensorkeel_core::engine::Span;
 use tensorkeel_core::{BlockInfo, Key, Namespace, Version};
-use tensorkeel_memory::{Arena, Chunk, Filler, Full, Mapping};
+use tensorkeel_memory::{Arena, Chunk, Filler, Full, Mapping, Placed};
 
 fn namespace() -> Namespace {
     Namespace::new("model").unwrap()
@@ -26,6 +27,11 @@ fn put(arena: &Arena, blocks: &[(&[u8], &[u8])]) -> Result<Chunk, Full> {
 fn map(arena: &Arena) -> Mapping {
     let [arena, index] = arena.descriptors();
     Mapping::new(arena, index).unwrap()
+}
+
+fn fill(arena: &Arena, offset: u64, bytes: &[u8]) -> tensorkeel_core::Result<Vec<Version>> {
+    let block = [Placed { offset, key: b"key", bytes }];
+    Filler::new(arena.descriptors()[0], &map(arena)).unwrap().begin(block)?.fill(&namespace(), block)
 }
 
 fn assert_empty(arena: &Arena) {
@@ -81,12 +87,12 @@ fn long_keys_exhaust_the_index_until_chunks_are_dropped() {
 #[test]
 fn an_engine_fills_and_reads_the_smallest_and_the_largest_block() {
     let arena = Arena::new((64 << 20) + 64).unwrap();
-    let (filler, mapping) = (Filler::new(arena.descriptors()[0]).unwrap(), map(&arena));
+    let mapping = map(&arena);
     let mut draft = arena.reserve(&[1, 64 << 20]).unwrap();
     for bytes in [vec![1], (0..=250).collect::<Vec<u8>>().repeat(1 << 19)[..64 << 20].to_vec()] {
         let (block, info) = (draft.take_front(1), info(b"key", &bytes));
         let offset = block.offsets().next().unwrap();
-        assert_eq!(filler.fill(offset, &namespace(), b"key", &bytes), Ok(info.version));
+        assert_eq!(fill(&arena, offset, &bytes), Ok(vec![info.version]));
 
         let chunk = block.seal(&namespace(), std::slice::from_ref(&info)).unwrap();
         let view = mapping.block(chunk.span(0, 1), 0).unwrap();
@@ -114,9 +120,8 @@ fn no_offset_leads_outside_the_files() {
     for manifest in (1..4096).chain([32 << 20, u64::MAX - 7]) {
         assert!(mapping.block(Span { manifest, first: 0, blocks: 1 }, 0).is_err(), "at {manifest}");
     }
-    let filler = Filler::new(arena.descriptors()[0]).unwrap();
     for offset in [(1 << 20) - 1, u64::MAX] {
-        assert!(filler.fill(offset, &namespace(), b"key", b"12").is_err());
+        assert!(fill(&arena, offset, b"12").is_err());
     }
 }
 
@@ -126,7 +131,11 @@ fn an_engine_can_neither_resize_the_files_nor_write_the_index_or_a_view() {
     for file in arena.descriptors() {
         assert!(rustix::fs::ftruncate(file, 0).is_err() && rustix::fs::ftruncate(file, 1 << 40).is_err());
     }
-    assert!(Filler::new(arena.descriptors()[1]).is_err());
+    let index = arena.descriptors()[1];
+    let (writable, shared) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED);
+    // SAFETY: the kernel would pick an unused range.
+    assert!(unsafe { mmap(std::ptr::null_mut(), 4096, writable, shared, index, 0) }.is_err());
+    assert!(rustix::io::pwrite(index, b"1", 0).is_err());
 
     let (chunk, mapping) = (put(&arena, &[(b"a", b"1")]).unwrap(), map(&arena));
     let address = mapping.block(chunk.span(0, 1), 0).unwrap().data.as_ptr().addr();

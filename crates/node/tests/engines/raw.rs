@@ -15,7 +15,7 @@ use tensorkeel_core::engine::{
 use tensorkeel_core::{
     BlockInfo, Key, Name, Namespace, PROTOCOL_VERSION, Result, SessionId, Stamp, Version, frame,
 };
-use tensorkeel_memory::{Filler, Mapping};
+use tensorkeel_memory::{Filler, Mapping, Placed};
 
 pub(crate) const NEVER: u64 = u64::MAX;
 
@@ -29,8 +29,8 @@ impl RawEngine {
     pub(crate) fn connect(path: &Path) -> Self {
         let (socket, welcome, files) = greet(path, &hello(PROTOCOL_VERSION));
         assert_eq!(welcome.unwrap().name.as_str(), "node");
-        let (mapping, filler) =
-            (Mapping::new(&files[0], &files[1]).unwrap(), Filler::new(&files[0]).unwrap());
+        let mapping = Mapping::new(&files[0], &files[1]).unwrap();
+        let filler = Filler::new(&files[0], &mapping).unwrap();
         Self { socket: BufReader::new(socket), mapping, filler }
     }
 
@@ -63,7 +63,8 @@ impl RawEngine {
     pub(crate) fn draft(&mut self, bytes: &[u8]) -> Result<DraftId> {
         let reserved = self.call(Request::Reserve(vec![bytes.len() as u32], None, None))?;
         let Response::Reserved { draft, offsets } = reserved else { panic!("{reserved:?}") };
-        self.filler.fill(offsets[0], &session().namespace, b"key", bytes)?;
+        let block = [Placed { offset: offsets[0], key: b"key", bytes }];
+        self.filler.begin(block)?.fill(&session().namespace, block)?;
         Ok(draft)
     }
 
