@@ -26,7 +26,6 @@ mod region;
 mod space;
 mod streaming;
 mod tenancy;
-pub mod trial;
 
 pub use arena::{Arena, Usage};
 pub use chunk::{Chunk, WeakChunk};
