@@ -19,6 +19,7 @@ data:
     memory = "300GB"
     etcd_endpoints = ["etcd-0:2379", "etcd-1:2379", "etcd-2:2379"]
     initial_hosts = 3
+    # These encrypt payloads too. docs/security.md says when to set encrypt_payloads = false, as RDMA needs.
     certs = "/etc/tensorkeel-certs"
     socket_group = 7420
     http = "0.0.0.0:7421"

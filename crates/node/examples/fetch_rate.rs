@@ -55,8 +55,8 @@ struct Options {
     /// Gives the nodes the certificates in this directory, such as `node` from `tensorkeel certs`.
     #[arg(long)]
     certs: Option<PathBuf>,
-    // Shows what encryption costs a fetch: 1.15 CPU s/GB against 0.36 (journal/security.md). Off, like a
-    // node's own setting. Turn it on to learn that cost on your processors.
+    // Shows what encryption costs a fetch: 1.15 CPU s/GB against 0.36 (journal/security.md). Off so that the
+    // rate can be compared with that of the bare sockets. Turn it on to see what a node with certificates does.
     /// Encrypts the fetch, though not the bare sockets.
     #[arg(long, requires = "certs")]
     encrypt_payloads: bool,

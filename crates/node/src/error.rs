@@ -44,6 +44,12 @@ pub enum NodeError {
     /// It was told to encrypt, and has no keys.
     #[error("--encrypt-payloads needs --certs")]
     NothingToEncryptWith,
+    /// It has certificates and RDMA, and was not told whether payloads may travel in clear.
+    #[error(
+        "--certs encrypts payloads, which RDMA cannot carry: give --encrypt-payloads=false to send them in clear \
+         on a network that you trust, or drop --rdma"
+    )]
+    RdmaCannotEncrypt,
     /// Another process has the same data directory.
     #[error("another node is running with the data directory {}", .0.display())]
     AlreadyRunning(PathBuf),

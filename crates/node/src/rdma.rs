@@ -20,7 +20,7 @@ impl Cards {
     /// `None` if RDMA is off.
     pub(crate) fn open(config: &Config) -> Option<Arc<Self>> {
         let names = config.rdma.as_ref()?;
-        let rdma = match config.encrypt_payloads {
+        let rdma = match config.encrypts_payloads() {
             true => Err("payloads are encrypted".into()),
             false => Rdma::open(names).map_err(|error| error.to_string()),
         };

@@ -38,8 +38,8 @@ pub struct Config {
     pub certs: Option<PathBuf>,
     /// The directory of those for etcd, if they are others.
     pub etcd_certs: Option<PathBuf>,
-    /// Whether payloads stay inside TLS.
-    pub encrypt_payloads: bool,
+    /// The operator's choice, if any. See [`Self::encrypts_payloads`].
+    pub encrypt_payloads: Option<bool>,
     /// Whether it may listen beyond loopback without certificates.
     pub insecure: bool,
     /// The node's disk. It may not exist yet.

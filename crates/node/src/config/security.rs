@@ -10,11 +10,16 @@ use super::Config;
 use crate::NodeError;
 
 impl Config {
+    /// Whether payloads stay inside TLS. With certificates they do, unless the operator has turned that off.
+    pub fn encrypts_payloads(&self) -> bool {
+        self.encrypt_payloads.unwrap_or(self.certs.is_some())
+    }
+
     /// How the node proves itself to its peers, if it does.
     pub(crate) fn peer_security(&self) -> Result<Option<Security>, NodeError> {
         let Some(dir) = &self.certs else {
             let is_exposed = !self.listen.ip().to_canonical().is_loopback();
-            if self.encrypt_payloads {
+            if self.encrypts_payloads() {
                 return Err(NodeError::NothingToEncryptWith);
             } else if is_exposed && !self.insecure {
                 return Err(NodeError::Exposed(self.listen));
@@ -23,7 +28,11 @@ impl Config {
             }
             return Ok(None);
         };
-        let payloads = if self.encrypt_payloads { Payloads::Encrypted } else { Payloads::Clear };
+        // One of the two must give way, and neither may do so unasked.
+        if self.rdma.is_some() && self.encrypt_payloads.is_none() {
+            return Err(NodeError::RdmaCannotEncrypt);
+        }
+        let payloads = if self.encrypts_payloads() { Payloads::Encrypted } else { Payloads::Clear };
         let security = Security::new(&Credentials::load(dir)?, payloads);
         security
             .map(Some)

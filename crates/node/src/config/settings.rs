@@ -207,10 +207,9 @@ pub struct Settings {
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ETCD_CERTS", value_name = "DIR")]
     pub etcd_certs: Option<PathBuf>,
-    // Keeps whoever is on the network's path from reading or replacing blocks. Off because a fetch then takes
-    // 1.15 CPU s/GB instead of 0.36: journal/security.md. Turn it on unless you trust that path. Only the
-    // cost was measured.
-    /// Encrypts blocks and weights between nodes too, which costs CPU time. Messages always are, given --certs
+    // Turning it off takes a fetch from 1.15 CPU s/GB to 0.36, and allows RDMA: journal/security.md. Do so only
+    // if you trust the network's path, since whoever is on it can then read or replace blocks.
+    /// Encrypts blocks and weights between nodes, which costs CPU time. Two nodes skip that only if both say false [default: true with --certs]
     #[arg(help_heading = "Security")]
     #[arg(long, env = "TENSORKEEL_ENCRYPT_PAYLOADS", value_name = "BOOL")]
     #[arg(num_args = 0..=1, default_missing_value = "true")]
@@ -360,7 +359,7 @@ impl Settings {
             },
             certs: self.certs.or(file.certs),
             etcd_certs: self.etcd_certs.or(file.etcd_certs),
-            encrypt_payloads: setting!(encrypt_payloads, "true or false", parsed).unwrap_or(false),
+            encrypt_payloads: setting!(encrypt_payloads, "true or false", parsed),
             insecure: setting!(insecure, "true or false", parsed).unwrap_or(false),
             data_dir,
             memory_bytes: memory.unwrap_or(1 << 30),

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use rustix::fs::{Access, access, major, minor, statfs};
 use rustix::process::{Resource, getrlimit};
 use tensorkeel_core::weights::publish::socket_beside;
-use tensorkeel_node::{CacheDisk, Config};
+use tensorkeel_node::{CacheDisk, Config, NodeError};
 
 use super::Finding;
 
@@ -83,10 +83,16 @@ fn is_locked(path: &Path) -> bool {
 fn security(config: &Config) -> Finding {
     let fix = "make certificates with `tensorkeel certs DIR`, and give --certs DIR/node";
     match (config.check_security().and_then(|()| config.certificate_expiry()), &config.certs) {
+        (Err(error @ NodeError::RdmaCannotEncrypt), _) => {
+            Finding::new("security", error).fail_if(true, "choose between RDMA and encrypted payloads")
+        }
         (Err(error), _) => Finding::new("security", error).fail_if(true, fix),
         (Ok(Some(expiry)), Some(dir)) => {
             let until = humantime::format_rfc3339_seconds(expiry);
-            Finding::new("security", format!("certificates from {}, valid until {until}", dir.display()))
+            let payloads = if config.encrypts_payloads() { "encrypted" } else { "in clear" };
+            let found =
+                format!("certificates from {}, valid until {until}; payloads go {payloads}", dir.display());
+            Finding::new("security", found)
                 .warn_if(expiry < SystemTime::now() + RENEWAL_NOTICE, "renew them, as the runbook says")
         }
         (Ok(_), _) => Finding::new("security", format!("no certificates, listening on {}", config.listen))

@@ -18,8 +18,8 @@ const CAP_IPC_LOCK: u32 = 14;
 
 pub(super) fn examine(config: &Config) -> Vec<Finding> {
     let Some(names) = &config.rdma else { return Vec::new() };
-    if config.encrypt_payloads {
-        let fix = "encrypted payloads stay on TCP: drop --rdma or --encrypt-payloads";
+    if config.encrypts_payloads() {
+        let fix = "encrypted payloads stay on TCP: drop --rdma, or give --encrypt-payloads=false";
         return vec![Finding::new("rdma", "not used").warn_if(true, fix)];
     }
     let devices = match Device::open_all(names) {

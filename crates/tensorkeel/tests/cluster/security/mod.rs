@@ -90,6 +90,11 @@ async fn a_node_without_certificates_stays_off_the_network_unless_told_otherwise
         error(&["--certs", text(&dir.path().join("operator"))]).await?.contains("as a node's certificates")
     );
     assert!(error(&["--insecure", "--encrypt-payloads"]).await?.contains("needs --certs"));
+    let certs = format!("--certs={}", text(&dir.path().join("node")));
+    assert!(error(&[&certs, "--rdma"]).await?.contains("--encrypt-payloads=false"));
+    for choice in ["--encrypt-payloads=false", "--encrypt-payloads=true"] {
+        assert!(error(&[&certs, "--rdma", choice]).await?.contains("cannot listen"));
+    }
     let with_password = error(&["--etcd-endpoints=root:hunter2@etcd:2379"]).await?;
     assert!(with_password.contains("etcd_endpoints") && !with_password.contains("hunter2"));
     Ok(())

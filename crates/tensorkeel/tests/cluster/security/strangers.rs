@@ -3,19 +3,24 @@
 //! Each attack is also made with a node's key, which shows that nothing else is wrong with it.
 
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
 use tensorkeel_catalog::{Applicant, Catalog, DEFAULT_PREFIX};
+use tensorkeel_cluster::ClusterOptions;
 use tensorkeel_core::weights::{Blob, PlacementGroupId, UploadId};
-use tensorkeel_core::{ChunkId, ClusterId, Incarnation, Member, Name, NodeId};
+use tensorkeel_core::{ChunkId, ClusterId, Incarnation, Key, Member, Name, NodeId};
 use tensorkeel_protocol::directory::Message;
 use tensorkeel_transport::Urgency::Turn;
 use tensorkeel_transport::{Channel, Listener, Payloads, Security, Service, Stream, Transport};
 use tensorkeel_trust::{AUTHORITY_FILE, Authority, Credentials, Role};
+use tokio::io::{copy_bidirectional, join};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::{LocalSet, spawn_blocking};
+use tokio_util::io::InspectReader;
 
 use super::{certs, secure, text};
 use crate::command::tensorkeel;
@@ -86,6 +91,12 @@ async fn on_a_stream(
     Ok(spawn_blocking(move || talk(&mut streams.connect(to, service)?)).await?.unwrap_or(false))
 }
 
+fn pull(stream: &mut Stream, chunk: ChunkId) -> io::Result<Vec<u8>> {
+    stream.send(&(vec![chunk], Turn), Turn)?;
+    let mut bytes = vec![0; stream.receive::<Vec<(u32, bool)>>(Turn)?[0].0 as usize];
+    stream.read_exact(&mut bytes, Turn).map(|()| bytes)
+}
+
 #[tokio::test]
 async fn a_stranger_cannot_read_a_block() -> Result<()> {
     let (cluster, written) = (Fixture::with(secure(1)).await?, blocks(0..1, BLOCK_BYTES));
@@ -93,14 +104,58 @@ async fn a_stranger_cannot_read_a_block() -> Result<()> {
 
     only_a_member_can(&cluster, async |transport| {
         let secret = written[0].1.clone();
-        let pull = move |stream: &mut Stream| {
-            stream.send(&(vec![chunk], Turn), Turn)?;
-            let mut bytes = vec![0; stream.receive::<Vec<(u32, bool)>>(Turn)?[0].0 as usize];
-            stream.read_exact(&mut bytes, Turn).map(|()| bytes == secret)
-        };
+        let pull = move |stream: &mut Stream| pull(stream, chunk).map(|bytes| bytes == secret);
         on_a_stream(&cluster, transport, Service::Chunks, pull).await
     })
     .await
+}
+
+/// The member that fetches wants payloads in clear, so only the node's own setting can keep them off the wire.
+#[tokio::test]
+async fn a_stranger_on_the_path_reads_a_block_only_if_the_operator_has_turned_encryption_off() -> Result<()> {
+    const SECRET: &[u8] = b"a private conversation's block. ";
+    for (flag, is_read) in [(None, false), (Some("--encrypt-payloads=false"), true)] {
+        let node_args = Vec::from_iter(flag.into_iter().chain(["--packing=never"]).map(String::from));
+        let cluster = Fixture::with(ClusterOptions { node_args, ..secure(1) }).await?;
+        let written = vec![(Key::new(b"key")?, SECRET.repeat(10_000).into())];
+        let chunk = ChunkId::of(cluster.caches[0].open("agent").await?.append(written).await?);
+        let (id, members) = (cluster_id(&cluster).await?, cluster.clients[0].map().await?.members);
+        let mut node =
+            members.into_iter().find(|it| it.name.as_str() == "host-0").context("it is a member")?;
+        let security = Security::new(&Credentials::load(&certs(&cluster, "nodes/host-0"))?, Payloads::Clear)?;
+        let listener = Listener::bind("127.0.0.1:0")?.secured(Some(security));
+        let me = Member::new(Name::new("reader")?, Incarnation(1), listener.local_addr()?.to_string());
+        let seen = tap(&mut node.address).await?;
+
+        let fetch = async {
+            let transport = listener.start(&me, id, None)?;
+            transport.links.set_member(&node);
+            let pull = move |stream: &mut Stream| pull(stream, chunk).map(|it| it.starts_with(SECRET));
+            on_a_stream(&cluster, transport, Service::Chunks, pull).await
+        };
+        assert!(LocalSet::new().run_until(fetch).await?);
+
+        let seen = seen.lock().expect("the tap does not panic");
+        assert!(seen.len() >= 10_000 * SECRET.len());
+        assert_eq!(seen.windows(SECRET.len()).any(|it| it == SECRET), is_read);
+    }
+    Ok(())
+}
+
+/// Replaces `address` by one that leads there, and keeps all that comes back.
+async fn tap(address: &mut String) -> Result<Arc<Mutex<Vec<u8>>>> {
+    let (listener, seen) = (TcpListener::bind("127.0.0.1:0").await?, Arc::new(Mutex::new(Vec::new())));
+    let (target, kept) = (std::mem::replace(address, listener.local_addr()?.to_string()), seen.clone());
+    tokio::spawn(async move {
+        while let (Ok((caller, _)), Ok(callee)) = (listener.accept().await, TcpStream::connect(&target).await)
+        {
+            let ((from_callee, to_callee), kept) = (callee.into_split(), kept.clone());
+            let keep = move |bytes: &[u8]| kept.lock().expect("the test has not failed").extend(bytes);
+            let (mut caller, mut callee) = (caller, join(InspectReader::new(from_callee, keep), to_callee));
+            tokio::spawn(async move { copy_bidirectional(&mut caller, &mut callee).await });
+        }
+    });
+    Ok(seen)
 }
 
 #[tokio::test]
