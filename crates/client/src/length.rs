@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tensorkeel_core::engine::Append;
+use tensorkeel_core::engine::{Append, Certainty};
 
 /// The length of one handle's blocks.
 #[derive(Debug)]
@@ -17,8 +17,8 @@ struct State {
     blocks: u32,
     /// The changes whose fates have yet to be reported.
     awaited: u32,
-    /// Some fate will never be.
-    is_in_doubt: bool,
+    /// The fewest and the most blocks that it may have, once some fate will never be.
+    bounds: Option<[u32; 2]>,
 }
 
 /// A change that has been sent. Dropping it says that its fate will never be known.
@@ -31,13 +31,18 @@ pub(crate) struct Awaited {
 
 impl Length {
     pub(crate) fn new(blocks: u32) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State { blocks, awaited: 0, is_in_doubt: false })))
+        Arc::new(Self(Mutex::new(State { blocks, awaited: 0, bounds: None })))
     }
 
-    /// The number of blocks, and whether every change is accounted for.
-    pub(crate) fn get(&self) -> (u32, bool) {
+    /// The number of blocks by the changes that are known to have landed, and what the others mean for it.
+    pub(crate) fn get(&self) -> (u32, Certainty) {
         let state = self.0.lock();
-        (state.blocks, state.awaited == 0 && !state.is_in_doubt)
+        let certainty = match state.bounds {
+            Some([least, most]) if least < most => Certainty::AtLeast(least),
+            None if state.awaited == 0 => Certainty::Exact,
+            _ => Certainty::Unreported,
+        };
+        (state.blocks, certainty)
     }
 
     pub(crate) fn awaits_any(&self) -> bool {
@@ -47,8 +52,8 @@ impl Length {
     /// The node has answered a change with this length, which includes any that was in doubt.
     pub(crate) fn confirm(&self, blocks: u32) {
         let mut state = self.0.lock();
-        if state.is_in_doubt {
-            state.blocks = blocks;
+        if state.bounds.is_some() {
+            (state.blocks, state.bounds) = (blocks, Some([blocks; 2]));
         }
     }
 
@@ -61,8 +66,8 @@ impl Length {
 
 impl Awaited {
     /// Changes must end in the order in which they landed.
-    pub(crate) fn end(mut self, has_landed: bool) {
-        self.has_landed = Some(has_landed);
+    pub(crate) fn end(mut self, has_landed: Option<bool>) {
+        self.has_landed = has_landed;
     }
 }
 
@@ -70,11 +75,16 @@ impl Drop for Awaited {
     fn drop(&mut self) {
         let mut state = self.length.0.lock();
         state.awaited -= 1;
+        let after = |blocks: u32| if self.truncate { self.end } else { blocks.max(self.end) };
         match self.has_landed {
-            Some(true) if self.truncate => state.blocks = self.end,
-            Some(true) => state.blocks = state.blocks.max(self.end),
+            Some(true) => {
+                (state.blocks, state.bounds) = (after(state.blocks), state.bounds.map(|it| it.map(after)))
+            }
             Some(false) => {}
-            None => state.is_in_doubt = true,
+            None => {
+                let [least, most] = state.bounds.unwrap_or([state.blocks; 2]);
+                state.bounds = Some([least.min(after(least)), most.max(after(most))]);
+            }
         }
     }
 }

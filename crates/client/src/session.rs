@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{Append, FetchLimit, Handle, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{Append, Certainty, FetchLimit, Handle, Request, Response, SessionRequest};
 use tensorkeel_core::{ClusterId, Error, Key, Name, Result, SessionId, Version};
 
 use crate::connection::{Connection, Effect, answered};
@@ -146,6 +146,7 @@ impl Session {
     /// The longest prefix of the session that can be had, pinned in local memory.
     ///
     /// It includes an `Unconfirmed` change that has landed, and so can be longer than [`Self::len`].
+    /// If the node or the shard was lost before that was known, a superseded handle gives `Moved` instead of a count.
     pub async fn resolve(&self) -> Result<Blocks> {
         self.resolve_first(u32::MAX).await
     }
@@ -162,10 +163,10 @@ impl Session {
     pub async fn resolve_early(&self, limit: u32, at_least: u32) -> Result<Blocks> {
         let session = self.shared.id.clone();
         let (at_least, fetch_limit) = (at_least.min(limit), self.client.fetch_limit);
-        let request = |handle, is_exact| SessionRequest::Resolve {
+        let request = |handle, certainty| SessionRequest::Resolve {
             session,
             handle,
-            is_exact,
+            certainty,
             limit,
             at_least,
             fetch_limit,
@@ -176,29 +177,35 @@ impl Session {
     /// The first batch of [`Self::stream`].
     pub(crate) async fn first_batch(&self, limit: u32) -> Result<Blocks> {
         let (session, fetch_limit) = (self.shared.id.clone(), self.client.fetch_limit);
-        self.view(|handle, is_exact| SessionRequest::Stream { session, handle, is_exact, limit, fetch_limit })
-            .await
+        self.view(|handle, certainty| SessionRequest::Stream {
+            session,
+            handle,
+            certainty,
+            limit,
+            fetch_limit,
+        })
+        .await
     }
 
-    async fn view(&self, request: impl FnOnce(Handle, bool) -> SessionRequest) -> Result<Blocks> {
+    async fn view(&self, request: impl FnOnce(Handle, Certainty) -> SessionRequest) -> Result<Blocks> {
         let deadline = self.client.deadline();
         let connection = self.client.connection(deadline).await?;
-        let (handle, is_exact) = self.as_landed(&connection, deadline).await?;
-        let request = Request::Session(request(handle, is_exact));
+        let (handle, certainty) = self.as_landed(&connection, deadline).await?;
+        let request = Request::Session(request(handle, certainty));
         let (response, namespace) =
             (connection.call(request, Effect::Reads, deadline).await?, &self.shared.id.namespace);
         answered!(response, Response::View(view) => Blocks::new(connection, namespace.clone(), view))
     }
 
-    /// The handle with the changes that are known to have landed, and whether all others are known not to have.
-    async fn as_landed(&self, connection: &Connection, deadline: Deadline) -> Result<(Handle, bool)> {
+    /// The handle with the changes that are known to have landed, and what is known of the others.
+    async fn as_landed(&self, connection: &Connection, deadline: Deadline) -> Result<(Handle, Certainty)> {
         if self.shared.length.awaits_any() {
             // A report may lie unread in the socket. Any answer comes after it.
             let question = Request::Session(SessionRequest::IsDown(self.shared.id.slot()));
             Box::pin(connection.call(question, Effect::Reads, deadline)).await?;
         }
-        let (len, is_exact) = self.shared.length.get();
-        Ok((connection.present(self.shared.cluster, Handle { len, ..self.handle() }), is_exact))
+        let (len, certainty) = self.shared.length.get();
+        Ok((connection.present(self.shared.cluster, Handle { len, ..self.handle() }), certainty))
     }
 
     /// The blocks of [`Self::resolve_first`], each as soon as it is local.
@@ -251,8 +258,8 @@ impl Session {
             }))
         };
         let unsent = unsent.changing(self.shared.length.clone());
-        let (len, is_exact) = self.shared.length.get();
-        let repeat = (at < len || !is_exact).then(|| unsent.repeated());
+        let (len, certainty) = self.shared.length.get();
+        let repeat = (at < len || certainty != Certainty::Exact).then(|| unsent.repeated());
         let send = |unsent: Unsent| unsent.send(connection.clone(), deadline, Some(session.clone()), request);
         let (versions, response) = match (send(unsent).await, repeat) {
             // What takes the room may be these very blocks.

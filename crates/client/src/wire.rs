@@ -246,7 +246,7 @@ impl Wire {
             match answer.result {
                 Ok(Response::Landed(has_landed)) => return state.end_change(answer.id, has_landed),
                 Err(Error::Unconfirmed(_)) => {}
-                _ => state.end_change(answer.id, answer.result.is_ok()),
+                _ => state.end_change(answer.id, Some(answer.result.is_ok())),
             }
             state.unanswered = state.unanswered.saturating_sub(1);
             state.waiting.remove(&answer.id)
@@ -289,7 +289,7 @@ impl State {
         self.next_id
     }
 
-    fn end_change(&mut self, id: u64, has_landed: bool) {
+    fn end_change(&mut self, id: u64, has_landed: Option<bool>) {
         if let Some(change) = self.changes.remove(&id) {
             change.end(has_landed);
         }

@@ -49,19 +49,19 @@ impl Turns {
             SessionRequest::Append(append) => {
                 self.append(engine, append, deadline).await.map(Response::Session)
             }
-            SessionRequest::Resolve { session, handle, is_exact, limit, at_least, fetch_limit } => sessions
+            SessionRequest::Resolve { session, handle, certainty, limit, at_least, fetch_limit } => sessions
                 .resolve(
                     engine,
                     &session,
-                    (handle, is_exact),
+                    (handle, certainty),
                     at_least..=limit,
                     purpose(fetch_limit),
                     deadline,
                 )
                 .await
                 .map(Response::View),
-            SessionRequest::Stream { session, handle, is_exact, limit, fetch_limit } => sessions
-                .stream(engine, session, (handle, is_exact), limit, purpose(fetch_limit), deadline)
+            SessionRequest::Stream { session, handle, certainty, limit, fetch_limit } => sessions
+                .stream(engine, session, (handle, certainty), limit, purpose(fetch_limit), deadline)
                 .await
                 .map(Response::View),
             SessionRequest::Next(_, after) => engine.next(after).await.map(Response::View),

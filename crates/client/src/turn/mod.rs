@@ -161,19 +161,17 @@ impl Turn {
     pub async fn resolve_early(&self, prompt: &(impl Prompt + ?Sized), at_least: u32) -> Result<Blocks> {
         let call = self.for_one_call();
         let listed = match call.session() {
-            Some(session) => session.resolve_early(prompt.blocks(), at_least).await?,
-            None => Box::pin(call.resolve_stale(prompt)).await?,
+            Some(session) => session.resolve_early(prompt.blocks(), at_least).await,
+            None => Box::pin(call.resolve_stale(prompt)).await,
         };
-        let (blocks, by_keys) = match self.switch_to_keys(&listed, prompt) {
-            Some(from) => match Box::pin(call.resolve_keys(prompt, from)).await {
-                Ok(rest) => (listed.joined(from, &rest), Some((from, vec![rest]))),
-                // The session's own blocks may be what takes the room, and then no repeat would fare better.
-                Err(Error::Full(_)) if !listed.is_empty() => {
-                    (listed.cut(from, prompt.blocks() - from, 0, listed.stale()), None)
-                }
-                Err(error) => return Err(error),
-            },
-            None => (listed, None),
+        let (blocks, by_keys) = match listed {
+            // The handle cannot count its blocks. The prompt can, and its keys find them too.
+            Err(Error::Moved(_)) => {
+                self.state.lock().has_diverged = false;
+                let all = Box::pin(call.resolve_keys(prompt, 0)).await?;
+                (all.clone(), Some((0, vec![all])))
+            }
+            listed => call.continue_by_keys(listed?, prompt).await?,
         };
         let last = blocks.len().checked_sub(1).and_then(|last| prompt.keys_from(last).next());
         let mut state = self.state.lock();
@@ -223,6 +221,23 @@ impl Turn {
             self.state.lock().end = end;
         }
         Ok(())
+    }
+
+    /// As much of `listed` as agrees with `prompt`, and whatever has the next keys. Those also come apart.
+    async fn continue_by_keys(
+        &self,
+        listed: Blocks,
+        prompt: &(impl Prompt + ?Sized),
+    ) -> Result<(Blocks, Option<(u32, Vec<Blocks>)>)> {
+        let Some(from) = self.switch_to_keys(&listed, prompt) else { return Ok((listed, None)) };
+        match Box::pin(self.resolve_keys(prompt, from)).await {
+            Ok(rest) => Ok((listed.joined(from, &rest), Some((from, vec![rest])))),
+            // The session's own blocks may be what takes the room, and then no repeat would fare better.
+            Err(Error::Full(_)) if !listed.is_empty() => {
+                Ok((listed.cut(from, prompt.blocks() - from, 0, listed.stale()), None))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// The position from which `prompt` is to be sought by its keys, if the session is of no use beyond it.

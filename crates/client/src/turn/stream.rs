@@ -59,7 +59,17 @@ impl TurnStream {
         let (began, left) = (Instant::now(), self.turn.cache.client.timeout());
         let batch = match std::mem::replace(&mut self.source, Source::Ended) {
             Source::Session(mut stream) => {
-                let Some(listed) = stream.next().await? else { return Ok(None) };
+                let listed = match stream.next().await {
+                    // The handle cannot count its blocks. The prompt can, and its keys find them too.
+                    Err(Error::Moved(_)) => {
+                        let rest = self.turn.cache.stream(&self.keys[self.given as usize..], None)?;
+                        self.source = Source::Keys(rest, None);
+                        self.turn = self.turn.with_timeout(left.saturating_sub(began.elapsed()));
+                        return Box::pin(self.next()).await;
+                    }
+                    listed => listed?,
+                };
+                let Some(listed) = listed else { return Ok(None) };
                 self.source = Source::Session(stream);
                 self.agreeing_part(&listed)?
             }

@@ -31,7 +31,7 @@ pub use operator::{
     NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
 };
 pub use policy::{PolicyRequest, PolicyResponse};
-pub use session::{Append, Fork, Handle, SessionRequest};
+pub use session::{Append, Certainty, Fork, Handle, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
 pub use weights::{LoadProgress, Opened, Piece, Rollout, Selection, WeightsRequest, WeightsResponse};
@@ -228,7 +228,8 @@ pub enum Response {
     /// Whether an [`Append`] has landed. This comes besides the call's answer, and before it unless that is `Unconfirmed`.
     ///
     /// A call that is refused before it has begun has none. Those that have landed are reported in that order.
-    Landed(bool),
+    /// It is `None` if the shard was lost before that was known.
+    Landed(Option<bool>),
     /// Those of the chunks whose keys could be read now.
     DiskKeys(Vec<(ChunkId, Vec<Key>)>),
 }

@@ -18,8 +18,8 @@ pub enum SessionRequest {
         session: SessionId,
         /// Which of its epochs.
         handle: Handle,
-        /// The handle's length accounts for every change that it has sent.
-        is_exact: bool,
+        /// How far its length can be trusted.
+        certainty: Certainty,
         /// Blocks beyond this many are of no interest.
         limit: u32,
         /// Answer as soon as this many blocks are local, even if more are arriving.
@@ -58,8 +58,8 @@ pub enum SessionRequest {
         session: SessionId,
         /// Which of its epochs.
         handle: Handle,
-        /// The handle's length accounts for every change that it has sent.
-        is_exact: bool,
+        /// How far its length can be trusted.
+        certainty: Certainty,
         /// Blocks beyond this many are of no interest.
         limit: u32,
         /// What waiting for them is worth.
@@ -119,6 +119,17 @@ pub struct Handle {
     pub epoch: Stamp,
     /// Its length in blocks.
     pub len: u32,
+}
+
+/// What an engine knows of the length of a handle that it presents.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Certainty {
+    /// It accounts for every change that the handle has sent.
+    Exact,
+    /// The fate of some change has not been reported, so the node may know better.
+    Unreported,
+    /// It hangs on a fate that will never be reported. The handle has at least this many blocks either way.
+    AtLeast(u32),
 }
 
 /// A change to a session's blocks.

@@ -11,16 +11,21 @@ use super::outbox::Outbox;
 pub(crate) struct FateReport {
     outbox: Rc<Outbox>,
     call: u64,
-    has_landed: Cell<bool>,
+    has_landed: Cell<Option<bool>>,
 }
 
 impl FateReport {
     pub(super) fn new(outbox: Rc<Outbox>, call: u64) -> Rc<Self> {
-        Rc::new(Self { outbox, call, has_landed: Cell::new(false) })
+        Rc::new(Self { outbox, call, has_landed: Cell::new(Some(false)) })
     }
 
     pub(crate) fn landed(&self) {
-        self.has_landed.set(true);
+        self.has_landed.set(Some(true));
+    }
+
+    /// Its shard was lost while it was under way.
+    pub(crate) fn unknown(&self) {
+        self.has_landed.set(None);
     }
 }
 

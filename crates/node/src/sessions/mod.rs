@@ -45,7 +45,7 @@ pub(crate) use moves::Moves;
 use prefix::Prefix;
 use records::Records;
 pub(crate) use spares::Spares;
-use tensorkeel_core::engine::{Handle, View};
+use tensorkeel_core::engine::{Certainty, Handle, View};
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Stamp, Version};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
@@ -180,7 +180,7 @@ impl Sessions {
         self: &Rc<Self>,
         engine: &Engine,
         session: &SessionId,
-        handle: (Handle, bool),
+        handle: (Handle, Certainty),
         blocks: RangeInclusive<u32>,
         purpose: Purpose,
         deadline: Instant,
@@ -198,17 +198,18 @@ impl Sessions {
 
     /// The handle's blocks as far as they can be had, and how many were wanted. `arrived` sees those of each attempt.
     ///
-    /// The handle comes with whether its length accounts for every change that it has sent.
+    /// It is [`Error::Moved`] if neither the engine nor the copy knows how many those are.
     async fn prefix_for(
         self: &Rc<Self>,
         waits: &Places,
-        (session, (handle, is_exact)): (&SessionId, (Handle, bool)),
+        (session, (handle, certainty)): (&SessionId, (Handle, Certainty)),
         blocks: RangeInclusive<u32>,
         mut purpose: Purpose,
         deadline: Instant,
         mut arrived: impl FnMut(u32, ChunkRef, &Chunk),
     ) -> Result<(Prefix, u32)> {
         let (at_least, limit) = blocks.into_inner();
+        let is_exact = certainty == Certainty::Exact;
         // One that is still current may be cut while this waits.
         let is_final =
             is_exact && self.holdings.with_copy(session, |copy| copy.is_current(&handle)) != Some(true);
@@ -234,6 +235,12 @@ impl Sessions {
         self.list_if_handed_over(&call, deadline).await;
         // The copy may change during any wait, so each attempt works out afresh which of its blocks are the handle's.
         let attempt = async || {
+            if matches!(certainty, Certainty::AtLeast(least) if least < limit)
+                && self.holdings.with_copy(session, |copy| copy.knows_len_of(&handle)) != Some(true)
+            {
+                let doubt = "cannot know how many blocks it has, since an unconfirmed change may have landed";
+                return Err(Error::Moved(format!("this handle of {session} {doubt}: open it again")));
+            }
             let local = self.holdings.with_copy(session, |copy| (copy.blocks_of(&handle), len_in(copy)));
             let (listed, wanted) = local.unwrap_or((0, handle.len));
             let is_later = |copy: &SessionCopy<_>| copy.handle().incarnation > handle.incarnation;
@@ -434,8 +441,10 @@ impl Sessions {
         let (slot, holdings) = (lock.session().slot(), self.holdings.clone());
         let apply = move |reply: Reply| {
             holdings.replied(lock.session(), &op, &reply, &chunks);
-            if let (Some(report), Verdict::Applied | Verdict::AlreadyThere) = (report, reply.verdict) {
-                report.landed();
+            match (report, reply.verdict) {
+                (Some(report), Verdict::Applied | Verdict::AlreadyThere) => report.landed(),
+                (Some(report), Verdict::Cancelled) => report.unknown(),
+                _ => {}
             }
             (reply, lock)
         };

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tensorkeel_core::engine::{Handle, View};
+use tensorkeel_core::engine::{Certainty, Handle, View};
 use tensorkeel_core::{ChunkRef, Key, KeyHash, Result, SessionId};
 use tensorkeel_memory::Chunk;
 use tokio::time::Instant;
@@ -28,7 +28,7 @@ impl Sessions {
         self: &Rc<Self>,
         engine: &Engine,
         session: SessionId,
-        handle: (Handle, bool),
+        handle: (Handle, Certainty),
         limit: u32,
         purpose: Purpose,
         deadline: Instant,

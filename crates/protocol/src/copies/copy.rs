@@ -152,6 +152,13 @@ impl<B> SessionCopy<B> {
         }
     }
 
+    /// Whether [`Self::len_of`] is right even if `handle` was never told what became of a change.
+    pub fn knows_len_of(&self, handle: &Handle) -> bool {
+        let is_successor = self.incarnation == handle.incarnation && handle.epoch < self.epoch;
+        self.is_current(handle)
+            || is_successor && self.truncated_in == handle.epoch && self.truncator_len <= handle.len
+    }
+
     /// The length of the handle of `epoch`, if that is known to have truncated.
     fn len_after_cut_in(&self, epoch: Stamp) -> Option<u32> {
         let cuts = [(self.truncated_in, self.truncator_len), self.earlier_cut];

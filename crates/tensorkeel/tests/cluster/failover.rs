@@ -308,7 +308,10 @@ async fn a_write_that_is_under_way_when_its_shard_is_lost_is_unconfirmed_and_doe
     for error in [appended.err(), opened.err()] {
         assert!(matches!(error, Some(Error::Unconfirmed(_))), "{error:?}");
     }
-    eventually("it is missed", async || Ok(matches!(cache.home(&other).await, Err(Error::Miss(_))))).await
+    eventually("it is missed", async || Ok(matches!(cache.home(&other).await, Err(Error::Miss(_))))).await?;
+    // Nobody can say whether the handle has one block or none.
+    let is_in_doubt = async || Ok(matches!(session.resolve().await, Err(Error::Moved(_))));
+    eventually("the handle gives no count", is_in_doubt).await
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use tensorkeel_cluster::{ClusterOptions, Disk, Members};
 use tokio::time::sleep;
 
 use crate::fixture::{Fixture, blocks, eventually, numbers, options};
+use crate::sharing::keys;
 
 const MIB: usize = 1 << 20;
 
@@ -83,6 +84,63 @@ async fn a_handle_counts_an_unconfirmed_change_whatever_becomes_of_its_session()
         cluster.caches[0].free(&name).await?;
         assert_eq!(counted(&session).await?, landed);
     }
+    Ok(())
+}
+
+/// Its handle must give no count, unless the caller asks for so few blocks that the change cannot matter.
+async fn assert_in_doubt(session: &Session, least: u32) -> Result<()> {
+    let outcomes = (session.resolve().await, session.stream(least + 1).next().await);
+    assert!(matches!(outcomes, (Err(Error::Moved(_)), Err(Error::Moved(_)))), "{outcomes:?}");
+    let sure = session.resolve_first(least).await?;
+    assert_eq!(sure.len() + sure.missed(), least);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_freed_handle_gives_no_count_if_its_node_died_before_it_heard_of_a_change() -> Result<()> {
+    let options = ClusterOptions { node_args: vec!["--lease=10s".into()], ..options(3) };
+    let (cluster, mut sessions) = (Fixture::without_spares(options).await?, Vec::new());
+    // Each change would leave the length that is one more than its position.
+    for at in [0, 12, 11] {
+        let session =
+            cluster.caches[0].open(&cluster.name_owned_by(0, &format!("agent-{at}")).await?).await?;
+        session.append(blocks(0..12, 64)).await?;
+        sessions.push((at, session));
+    }
+    (1..3).try_for_each(|backup| cluster.pause(backup))?;
+    let change = async |(at, session): &(u32, Session)| {
+        let outcome =
+            session.with_timeout(Duration::from_secs(1)).replace_from(*at, blocks(20..21, 64)).await;
+        ensure!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+        Ok(())
+    };
+    try_join_all(sessions.iter().map(change)).await?;
+    cluster.kill(0).await?;
+    for backup in 1..3 {
+        cluster.resume(backup).await?;
+    }
+    cluster.restart(0, false).await?;
+    for (_, session) in &sessions {
+        let is_freed = async || Ok(cluster.caches[0].free(session.name().as_str()).await.is_ok());
+        eventually("it has been freed", is_freed).await?;
+    }
+
+    assert_in_doubt(&sessions[0].1, 1).await?;
+    assert_in_doubt(&sessions[1].1, 12).await?;
+    assert_eq!(counted(&sessions[2].1).await?, 12);
+
+    // A turn goes on by its keys, and counts those.
+    let prompt = keys(100..120);
+    eventually("they are put", async || Ok(cluster.caches[0].put(blocks(100..105, 64)).await.is_ok()))
+        .await?;
+    let (turn, mut streamed) = (sessions[0].1.turn(), (Vec::new(), 0));
+    let (found, mut stream) = (turn.resolve(&prompt[..]).await?, turn.stream(prompt));
+    while let Some(batch) = stream.next().await? {
+        streamed = ([streamed.0, numbers(&batch)].concat(), batch.missed());
+    }
+    assert_eq!(streamed, (Vec::from_iter(100..105), 15));
+    assert_eq!((numbers(&found), found.missed()), streamed);
+    assert!(matches!(turn.append(5, blocks(105..106, 64)).await, Err(Error::Moved(_))));
     Ok(())
 }
 
