@@ -75,7 +75,7 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_INITIAL_HOSTS", value_name = "COUNT")]
     #[serde(deserialize_with = "text")]
     pub initial_hosts: Option<String>,
-    /// How long a silent owner keeps its shards. It affects speed, never answers [default: 300ms]
+    /// How long a silent owner keeps its shards. Up to ten times as long while live nodes are late. It affects speed, never answers [default: 300ms]
     #[arg(help_heading = "The cluster")]
     #[arg(long, env = "TENSORKEEL_LEASE", value_name = "DURATION")]
     #[serde(deserialize_with = "text")]
