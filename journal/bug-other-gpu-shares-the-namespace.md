@@ -31,6 +31,7 @@ A page counts as quantized if the flag says so, or if any layer's pages hold sin
 
 LMCache's name for a model lacked all of those, and what a namespace learns from a worker's pages: the kernel on ROCm and for quantized pages, with the block size, the stages' layers, context parallelism,
 a hybrid's states, online quantization and a disabled window. Its scheduler sees no pages and must agree with the workers, whose configuration changes during the load. So these are taken before the load, from settings alone.
+A first fix left them out where the engine cannot name its weights and the server's option does.
 
 For transformers, a folder's own code and a caller's subclass were missing: two models with one configuration and the same parameters had one namespace. Its cache has no layout that depends on the device.
 

@@ -237,6 +237,13 @@ def test_a_folder_that_names_no_class_of_its_type_loads_by_the_type(publish, tmp
     assert_loads_as_its_folder(publish({"model.safetensors": FINAL}), tmp_path)
 
 
+def test_a_class_that_transformers_lacks_is_not_taken_for_a_language_model(publish, tmp_path):
+    configure(tmp_path, architectures=["LlamaRewardModel"])
+
+    with pytest.raises(ValueError, match=r"tensorkeel cannot load .* no class LlamaRewardModel"):
+        by_transformers(publish({"model.safetensors": FINAL}))
+
+
 def test_options_change_the_configuration_as_they_do_for_a_folder(publish, tmp_path):
     published = publish({"model.safetensors": FINAL})
     rope = {"rope_type": "linear", "factor": 4.0, "rope_theta": 10000.0}

@@ -10,6 +10,7 @@ from unittest.mock import MagicMock, patch
 import pytest
 import torch
 from harness.models import TINY, TINY_RETRAINED
+from tensorkeel.engines.identity import LMCACHE_MARK
 from tensorkeel.engines.vllm import layout, lmcache_salts, stamps
 from tensorkeel.engines.vllm.connector import TensorkeelConnector
 from vllm import SamplingParams
@@ -80,7 +81,18 @@ def test_a_quantized_cache_is_known_by_its_gpu(config, dtype, gpus):
     assert names(config, gpus[0], torch.uint8) == names(config, gpus[0], torch.uint8)
 
 
-def test_so_is_one_that_a_sparse_model_quantizes_by_itself(config):
+def test_lmcache_s_name_has_the_gpu_also_where_its_server_must_name_the_weights(config, monkeypatch):
+    monkeypatch.setattr(layout, "weights", lambda _: None)
+    assert names(config)[1] == LMCACHE_MARK
+    config.cache_config.cache_dtype = "fp8"
+
+    (_, one), (_, other) = names(config, MI300X), names(config, MI355X)
+
+    assert one != other
+    assert one.endswith(LMCACHE_MARK)
+
+
+def test_a_cache_that_a_sparse_model_quantizes_by_itself_is_known_by_its_gpu(config):
     config.model_config.hf_text_config.index_topk = 2048
 
     assert differ(names(config, MI300X, torch.uint8), names(config, MI355X, torch.uint8))
@@ -163,6 +175,7 @@ def test_keys_cover_where_embeddings_count_and_their_dtype(config):
 
     assert keys([8]) == keys([8], numbers.clone())
     assert differ(keys([8]), keys([8, 9]))
+    assert differ(*(request_of(ids, prompt_embeds=numbers).block_hashes for ids in (None, [0] * 64)))
     assert differ(keys([8]), keys([8], numbers.view(torch.float16)))
     assert [one == other for one, other in zip(keys([8]), keys([8, 40]), strict=True)] == [True, False]
 

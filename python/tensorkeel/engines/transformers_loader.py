@@ -61,6 +61,8 @@ def load(
     )
     if options.get("trust_remote_code") and has_code:
         refuse("its own code would not be run")
+    if (architecture := _architecture(config)) is None:
+        refuse(f"transformers has no class {config.architectures[0]}")
 
     with open_weights(client, root) as weights, tempfile.TemporaryDirectory() as scratch:
 
@@ -76,7 +78,7 @@ def load(
         _mirror(root, weights, Path(scratch))
         token = _under_way.set(this := _Load(tensors_of))
         try:
-            loaded = _architecture(config).from_pretrained(scratch, subfolder=subfolder, **options)
+            loaded = architecture.from_pretrained(scratch, subfolder=subfolder, **options)
         except OSError as error:
             refuse(str(error).replace(scratch, str(root)))
         finally:
@@ -94,7 +96,7 @@ def _architecture(config: Any) -> Any:
     """Old folders name no class, one that has been renamed, or one of another type of model."""
     name = (config.architectures or [""])[0]
     named = getattr(transformers, name, None)
-    if named is None or (name.endswith("ForCausalLM") and not isinstance(config, named.config_class)):
+    if (not name or name.endswith("ForCausalLM")) and not (named and isinstance(config, named.config_class)):
         return transformers.AutoModelForCausalLM
     return named
 

@@ -20,8 +20,9 @@ def install() -> None:
     def complete(request: Any, start: int, end: int) -> list[tuple[str, bytes]]:
         if not (keys := incomplete(request, start, end)):
             return []
-        mask = request.prompt_is_token_ids
-        rest = repr([request.prompt_embeds.dtype, mask and bytes(map(bool, mask[start:end]))]).encode()
+        mask, has_tokens = request.prompt_is_token_ids, request.prompt_token_ids is not None
+        counted = bytes(map(bool, mask[start:end])) if mask else has_tokens
+        rest = repr([request.prompt_embeds.dtype, counted]).encode()
         # Within the same entry, since routers read these from vLLM's events.
         return [(kind, hashlib.sha256(digest + rest).digest()) for kind, digest in keys]
 

@@ -203,11 +203,13 @@ def _arrangement(config: Any, cache_config: Any, variations: dict[str, object]) 
 def _mark(config: Any, cache_config: Any = None) -> str:
     from tensorkeel.engines.vllm import layout, stamps
 
+    usual, variations = stamps.settings(config)
+    # The server's option may name the weights instead, and that says nothing of this engine's GPU.
+    unknown = (f"##{identity.digest(variations)}" if variations else "") + identity.LMCACHE_MARK
     try:
         media = [layout.processor(config), layout.media_settings(config.model_config.multimodal_config)]
         weights = layout.weights(config)
     except (OSError, ValueError):
-        return identity.LMCACHE_MARK
-    usual, variations = stamps.settings(config)
+        return unknown
     settings = [usual, media, *_arrangement(config, cache_config, variations), *variations.items()]
-    return identity.LMCACHE_MARK + (identity.digest([weights, settings]) if weights else "")
+    return identity.LMCACHE_MARK + identity.digest([weights, settings]) if weights else unknown
