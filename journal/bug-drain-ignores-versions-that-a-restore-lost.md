@@ -8,9 +8,13 @@
 
 **Fix.** It also counts those of which etcd has no record, and says what to do. They count [until they are removed](bug-drain-releases-promoted-version.md).
 
-**Test.** `a_drain_waits_for_a_version_that_a_restore_has_lost_until_its_files_are_removed`.
+A drain has since learnt to [move them](bug-unfinished-publish-blocks-a-drain.md), which names the tests.
 
-**Cost.** After a restore, such a node cannot be drained until those files are removed. That includes the files of a publish that had not ended by the time of the backup.
+## The status left them out
 
-**What is left.** `saved_shards` in a node's status counts only shards of versions that the catalog has. The drain's own count is the one to go by after a restore: `known_issues/status-omits-what-a-restore-lost.py`.
-Counting them there was tried and undone. A drain then no longer named the upload that held it up, and a test of restores relies on the present count.
+`saved_shards` counted only versions that the catalog has, so the last holder of another showed the zero that means "take it away".
+A first try to count them was undone: a drain named the upload only when nothing else was left, and so no longer did.
+
+Now the tally counts them and remembers one such upload, and the drain names that whenever it has no other obstacle. They are not counted as unsettled, since the alert would fire after every restore, and no repair would end it.
+
+**Test.** `a_version_that_a_restore_has_lost_is_counted_and_outlasts_the_drains_of_its_holders`. Another test of restores waited for the old count, as a sign that the node had read its records. It now waits for the new one.

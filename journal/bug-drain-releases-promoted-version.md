@@ -14,3 +14,5 @@
 **Test.** `a_drain_does_not_rely_on_a_restored_version_that_a_newer_backup_may_have_deleted` and `a_drain_waits_for_a_version_that_a_restore_has_lost_until_its_files_are_removed`.
 
 **Cost.** After a restore, such a node cannot be drained until the operator has stopped it and removed the old files, also if the version has been published again.
+
+**Later.** A drain now [moves such files](bug-unfinished-publish-blocks-a-drain.md) under their own name, which removes that cost. Both tests were replaced there.

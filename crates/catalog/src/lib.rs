@@ -77,6 +77,11 @@ impl Catalog {
         self.etcd.renew(credentials)
     }
 
+    /// The era of the cluster that was joined.
+    pub fn era(&self) -> u32 {
+        self.guard.cluster().map_or(0, |cluster| cluster.era())
+    }
+
     /// How many requests have been sent, repeats included.
     pub fn requests(&self) -> u64 {
         self.etcd.requests()

@@ -3,11 +3,15 @@
 //! Every live type is taken apart and built without `..`, so a field that is added to one does not compile until it has
 //! been given a place in the record's tail, or is left out on purpose.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tensorkeel_core::policy::Rules;
-use tensorkeel_core::weights::{Model, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState};
+use tensorkeel_core::weights::{
+    Model, Moment, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState, VersionName,
+};
 use tensorkeel_core::{
     ConfigId, Incarnation, Member, Name, Namespace, NodeId, NodeKey, Protocol, Protocols, ShardConfig,
     ShardId, Slot, Token,
@@ -131,10 +135,13 @@ impl Record for Rules {
 impl Record for Model {
     type Head = stored::Model;
     /// It must also carry the tails of its uploads, once those have any.
-    type Tail = ();
+    type Tail = stored::ModelTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { generation, versions, retired, aliases } = self;
+        let Self { generation, versions, retired, aliases, deletions } = self;
+        let names = version_names(self).into_iter().filter(|_| !deletions.is_empty());
+        let moments = names.map(|name| deletions.get(name).copied().unwrap_or_default());
+        let (deletion_eras, deletion_generations) = moments.map(|it| (it.era, it.generation)).unzip();
         let versions = versions.iter().map(|(name, upload)| {
             let (head, ()) = upload.store();
             (name.to_string(), head)
@@ -148,13 +155,13 @@ impl Record for Model {
                 .map(|(alias, version)| (alias.to_string(), version.to_string()))
                 .collect(),
         };
-        (head, ())
+        (head, stored::ModelTail { deletion_eras, deletion_generations })
     }
 
-    fn load(head: Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+    fn load(head: Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
         let versions =
             head.versions.into_iter().map(|(name, it)| Ok((valid(name.parse())?, Upload::load(it, ())?)));
-        Ok(Self {
+        let model = Self {
             generation: head.generation,
             versions: versions.collect::<Result<_, _>>()?,
             retired: valid(
@@ -163,8 +170,24 @@ impl Record for Model {
             aliases: valid(
                 head.aliases.iter().map(|(alias, it)| Ok((alias.parse()?, it.parse()?))).collect(),
             )?,
-        })
+            deletions: BTreeMap::new(),
+        };
+        let (stored::ModelTail { deletion_eras, deletion_generations }, names) =
+            (tail, version_names(&model));
+        if deletion_eras.len() != deletion_generations.len()
+            || ![0, names.len()].contains(&deletion_eras.len())
+        {
+            return Err(Unreadable::malformed("its deletions do not match its versions"));
+        }
+        let moments = deletion_eras.into_iter().zip(deletion_generations);
+        let moments = moments.map(|(era, generation)| Moment { era, generation });
+        let deletions = names.into_iter().cloned().zip(moments).filter(|(_, it)| it.generation > 0).collect();
+        Ok(Self { deletions, ..model })
     }
+}
+
+fn version_names(model: &Model) -> BTreeSet<&VersionName> {
+    model.versions.keys().chain(model.retired.keys()).collect()
 }
 
 impl Record for Upload {

@@ -139,6 +139,19 @@ pub struct Backup {
     pub placement_groups: Vec<PlacementGroup>,
 }
 
+/// The tail of a [`Model`]. Its columns have a row for each of its versions, deleted or not, in the order of their names.
+///
+/// They are empty if no deletion is recorded.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct ModelTail {
+    /// The cluster's era at the version's last deletion.
+    #[prost(uint32, repeated, tag = "1")]
+    pub deletion_eras: Vec<u32>,
+    /// The generation of the record that made that deletion, or zero if none is recorded.
+    #[prost(uint64, repeated, tag = "2")]
+    pub deletion_generations: Vec<u64>,
+}
+
 /// The tail of a [`Backup`].
 #[derive(Clone, PartialEq, Eq, Message)]
 pub struct BackupTail {

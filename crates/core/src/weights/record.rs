@@ -19,6 +19,17 @@ pub struct Model {
     pub retired: BTreeMap<VersionName, Blob>,
     /// Each alias names a saved version.
     pub aliases: BTreeMap<VersionName, VersionName>,
+    /// When each version was last deleted, even if it has been published again. Release 0.1.0 did not record that.
+    pub deletions: BTreeMap<VersionName, Moment>,
+}
+
+/// A point in a model's history. A restore takes the record back to an earlier generation, but never its moments.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Moment {
+    /// The cluster's [era](crate::ClusterId::era).
+    pub era: u32,
+    /// The generation of the model's record.
+    pub generation: u64,
 }
 
 impl Model {
@@ -41,6 +52,11 @@ impl Model {
     fn meaning_of(&self, version: &VersionName) -> Option<Blob> {
         let saved = self.versions.get(version).filter(|upload| upload.state == UploadState::Saved);
         saved.map(|upload| upload.manifest).or(self.retired.get(version).copied())
+    }
+
+    /// When `version` was last deleted, if it ever was.
+    pub fn deleted_at(&self, version: &VersionName) -> Option<Moment> {
+        self.deletions.get(version).copied().or(self.retired.contains_key(version).then(Moment::default))
     }
 
     /// The aliases that name `version`.
@@ -119,6 +135,8 @@ pub struct Located {
     pub upload: Upload,
     /// Between them they hold every shard's blob once.
     pub placement_groups: Vec<PlacementGroup>,
+    /// When the model's record said so.
+    pub read_at: Moment,
     /// The metadata store did not answer. The contents are right for the version's name, but it may since have
     /// been deleted, its holders may have changed, and an alias may have moved on.
     pub stale: bool,

@@ -20,7 +20,7 @@ use tracing::{info, warn};
 #[cfg(doc)]
 use super::order::Holding;
 use super::order::{Keep, Refusal};
-use super::{CONCURRENT_PINGS, Saves, blocking};
+use super::{CONCURRENT_PINGS, Saves};
 
 /// How long etcd may take over an answer before this node goes by what it last knew.
 const ETCD_PATIENCE: Duration = Duration::from_secs(1);
@@ -138,7 +138,7 @@ impl LastCopies {
         // The mark fails every commit that is on its way. So an upload that is open after it stays open, or is
         // saved on other holders.
         let marked = async {
-            while !uploads.is_empty() && !self.me().is_some_and(|me| me.stopping || me.draining) {
+            while !uploads.is_empty() && !self.saves.me().is_some_and(|me| me.stopping || me.draining) {
                 sleep(MARK_POLL).await;
             }
             Ok(())
@@ -224,8 +224,7 @@ impl LastCopies {
         if self.is_kept_by(receiver, order).await.ok_or_else(gone)? {
             return Ok(());
         }
-        let (replica_writer, sent) = (self.saves.replica_writer.clone(), order.clone());
-        blocking(move || replica_writer.ask_or_supply(receiver, &sent)).await?;
+        self.saves.ask_or_supply(receiver, order.clone()).await?;
         // It may have begun to stop meanwhile, and have looked at its disk before these files were whole.
         self.is_kept_by(receiver, order).await.filter(|&is_kept| is_kept).map(drop).ok_or_else(gone)
     }
@@ -247,7 +246,7 @@ impl LastCopies {
                 break;
             }
             let other = (self.saves.members)().into_iter().find(|member| member.id == receiver);
-            let Some(holders) = other.zip(self.me()).map(<[_; 2]>::from) else { break };
+            let Some(holders) = other.zip(self.saves.me()).map(<[_; 2]>::from) else { break };
             let swap = models.catalog.swap_placement_group(&upload, record, &holders);
             if swap.await.map_err(super::models::failed)? {
                 info!(%upload.model, %upload.version, holder = %holders[0].name, "handed over a placement group");
@@ -270,9 +269,5 @@ impl LastCopies {
     fn receivers(&self, order: &Keep) -> Vec<Member> {
         let (me, upload) = (self.saves.replica_writer.me.key, order.placement_group.upload);
         receivers((self.saves.members)(), me, &order.sources, upload)
-    }
-
-    fn me(&self) -> Option<Member> {
-        (self.saves.members)().into_iter().find(|member| member.id == self.saves.replica_writer.me)
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! A placement group's holders change in one way only, whether for a publish, a repair or a drain: each new holder gives a
 //! fresh receipt, and then one transaction checks the upload, the placement group's stamp and the holders' incarnations.
-//! Intact files are deleted in two ways only: on their upload's tombstone, or by a node whose own such transaction has
-//! just named two other holders. Loading weights into memory is not done here.
+//! Intact files are deleted in two ways only: on their upload's tombstone, or by a node that has just had two other hosts
+//! take them and, if they have a record, named those in such a transaction. Loading weights into memory is not done here.
 
 mod disk;
 mod feed;
+mod idle_uploads;
 mod last_copies;
 mod losses;
 mod models;
@@ -32,7 +33,7 @@ use tensorkeel_catalog::{Catalog, Touched};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::publish::socket_beside;
 use tensorkeel_core::weights::{
-    Located, ModelName, PlacementGroup, PlacementGroupId, Upload, UploadId, UploadState, VersionName,
+    Located, ModelName, Moment, PlacementGroup, PlacementGroupId, Upload, UploadState, VersionName,
 };
 use tensorkeel_core::{Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::saving::{COPIES, Hosts};
@@ -42,6 +43,7 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 pub(crate) use self::disk::{BlobFile, Disk};
+use self::idle_uploads::IdleUploads;
 pub(crate) use self::last_copies::LastCopies;
 use self::models::{Models, within};
 use self::order::{Asker, Holding, Keep, Refusal};
@@ -94,14 +96,14 @@ impl Saves {
             models: Models::new(catalog),
             members: Box::new(members),
             members_changed: Notify::new(),
-            tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs }),
+            tally: Cell::new(Tally { saved_shards: blobs, unsettled_shards: blobs, unrecorded: None }),
             tallied: RefCell::new(tallied),
             is_handing_over: Cell::new(false),
             awaits_holders_until: Instant::now() + config.upkeep.repair_after,
         });
         let publishers = Listener::bind(&socket_beside(&config.socket), config.access)?;
         spawn_local(publish::accept(saves.clone(), publishers));
-        spawn_local(Repairer::new(saves.clone(), config.upkeep).run());
+        spawn_local(Repairer::new(saves.clone(), config.upkeep, IdleUploads::load(&config.data_dir)).run());
         Ok(saves)
     }
 
@@ -130,21 +132,18 @@ impl Saves {
         self.models.locate(model, version, deadline).await
     }
 
-    /// Whether `version` has been deleted, or its name is now an alias. One that a restore has lost may come back.
+    /// When `version` was last deleted, if it ever was. One that a restore has lost may come back.
     ///
-    /// It was last known as `upload`. If etcd has no record of that, a restore has brought back an earlier deletion.
-    pub(crate) async fn has_ended(
+    /// If its name is an alias now, that counts as a deletion at this moment.
+    pub(crate) async fn ended_at(
         &self,
         model: &ModelName,
         version: &VersionName,
-        upload: Option<UploadId>,
         deadline: Instant,
-    ) -> Result<bool> {
+    ) -> Result<Option<Moment>> {
         let model = within(deadline, self.models.read(model)).await??;
-        match upload.filter(|_| model.retired.contains_key(version)) {
-            Some(upload) => Ok(within(deadline, self.models.shipment(upload)).await??.is_some()),
-            None => Ok(model.retired.contains_key(version) || model.aliases.contains_key(version)),
-        }
+        let is_alias = model.aliases.contains_key(version);
+        Ok(if is_alias { Some(self.models.moment_of(&model)) } else { model.deleted_at(version) })
     }
 
     /// Tells of every change to any upload, such as its deletion.
@@ -173,13 +172,15 @@ impl Saves {
         let others = disk.placement_groups().into_iter().filter(|id| !counted.contains(id));
         // Each has the manifest too.
         let shards: u64 = others.map(|id| disk.blobs_of(id).len().saturating_sub(1) as u64).sum();
-        Tally { saved_shards: tally.saved_shards + shards, unsettled_shards: tally.unsettled_shards + shards }
+        Tally {
+            saved_shards: tally.saved_shards + shards,
+            unsettled_shards: tally.unsettled_shards + shards,
+            ..tally
+        }
     }
 
     /// Of how many saved shards this node has a copy that may matter, as etcd says now. The tally may lag behind that.
-    ///
-    /// If it has files that only an operator can release, that is said too.
-    pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<(u64, Option<String>)> {
+    pub(crate) async fn confirm_saved_shards(&self, deadline: Instant) -> Result<u64> {
         let (held, hosts) =
             (BTreeSet::from_iter(self.disk().placement_groups()), self.hosts(&BTreeSet::new()));
         let (mut shards, mut unrecorded) = (0, Vec::new());
@@ -195,16 +196,18 @@ impl Saves {
             shards += needed.map(|placement_group| placement_group.blobs.len() as u64).sum::<u64>();
         }
         // No other version with the same files releases them. That may be deleted, now or in a newer backup.
-        let shards_of = |id| (id, self.disk().blobs_of(id).len().saturating_sub(1) as u64);
-        let lost = Vec::from_iter(unrecorded.into_iter().map(shards_of).filter(|(_, shards)| *shards > 0));
-        let advice = |(id, _): &(PlacementGroupId, u64)| {
+        let shards_of = |id| self.disk().blobs_of(id).len().saturating_sub(1) as u64;
+        Ok(shards + unrecorded.into_iter().map(shards_of).sum::<u64>())
+    }
+
+    /// What a drain should know about the files here.
+    pub(crate) fn obstacle(&self) -> Option<String> {
+        self.tally.get().unrecorded.map(|upload| {
             format!(
-                "etcd has no record of the upload {}, which may be a version's only copy: restore a backup that \
-                 lists it, or remove its files as the runbook says",
-                id.upload
+                "etcd has no record of the upload {upload}, which a newer backup may list: two other hosts must \
+                 take its files, or remove them as the runbook says"
             )
-        };
-        Ok((shards + lost.iter().map(|(_, shards)| shards).sum::<u64>(), lost.first().map(advice)))
+        })
     }
 
     /// Whether this node's files of a saved `placement_group` may matter. Those that its record does not list may be
@@ -215,6 +218,10 @@ impl Saves {
         let is_written_off = || disk.is_hung() && hosts.counted(placement_group).len() == COPIES;
         placement_group.holders.iter().any(|id| id.key == me)
             || (placement_group.blobs.iter().any(|blob| disk.has(blob)) && !is_written_off())
+    }
+
+    fn me(&self) -> Option<Member> {
+        (self.members)().into_iter().find(|member| member.id == self.replica_writer.me)
     }
 
     fn hosts(&self, shunned: &BTreeSet<NodeId>) -> Hosts {
@@ -270,6 +277,12 @@ impl Saves {
     ) -> Result<(), Refusal> {
         let replica_writer = self.replica_writer.clone();
         blocking(move || replica_writer.ask(holder, &order, &mut asker)).await
+    }
+
+    /// The same for bytes that this node has. A refusal comes with the node that is to blame.
+    async fn ask_or_supply(&self, holder: NodeId, order: Keep) -> Result<(), (NodeId, Refusal)> {
+        let replica_writer = self.replica_writer.clone();
+        blocking(move || replica_writer.ask_or_supply(holder, &order)).await
     }
 
     /// Those of `peers` that do not answer or are stopping, or whose disks hang.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tensorkeel_catalog::{Catalog, CatalogError, Shipment};
 use tensorkeel_core::engine::{ModelsRequest, Response};
 use tensorkeel_core::weights::{
-    Located, Model, ModelName, PlacementGroup, Upload, UploadId, UploadState, VersionName,
+    Located, Model, ModelName, Moment, PlacementGroup, Upload, UploadId, UploadState, VersionName,
 };
 use tensorkeel_core::{Error, Member, Result};
 use tensorkeel_protocol::saving::Edit;
@@ -68,7 +68,7 @@ impl Models {
                 let upload = before.versions.get(&version).cloned();
                 let upload =
                     upload.ok_or_else(|| Error::Miss(format!("{model} has no version {version}")))?;
-                (model, before, generation, Edit::Delete(upload))
+                (model, before, generation, Edit::Delete(upload, self.catalog.era()))
             }
         };
         let Some(next) = edit.apply(&name, &before)?.or_else(|| edit.fence(&before)) else {
@@ -188,11 +188,16 @@ impl Models {
                 return Ok(Located {
                     upload: saved.upload,
                     placement_groups: saved.placement_groups,
+                    read_at: self.moment_of(&model),
                     stale: false,
                 });
             }
         }
         Err(Error::Unavailable(format!("the record of {name} keeps changing")))
+    }
+
+    pub(super) fn moment_of(&self, model: &Model) -> Moment {
+        Moment { era: self.catalog.era(), generation: model.generation }
     }
 
     fn remember(&self, name: &ModelName, model: &Model) {
@@ -211,6 +216,7 @@ impl Models {
         Some(Located {
             placement_groups: known[name].placement_groups.get(&upload.id)?.clone(),
             upload,
+            read_at: self.moment_of(&known[name].model),
             stale: true,
         })
     }

@@ -39,8 +39,7 @@ pub(super) async fn settle(
     let has_vouched = |id| is_renewal && placement_group.holders.contains(&id) && !(id == me && is_suspect);
     let mut lacking = Ok(());
     for holder in holders.iter().map(|holder| holder.id).filter(|&id| !has_vouched(id)) {
-        let (replica_writer, order) = (saves.replica_writer.clone(), order.clone());
-        match blocking(move || replica_writer.ask_or_supply(holder, &order)).await {
+        match saves.ask_or_supply(holder, order.clone()).await {
             Ok(()) => receipts.push(holder),
             // The other still gets what there is, since nodes that know nothing of each other may each have a part.
             Err((blamed, refusal @ Refusal::Lacking(_))) if blamed == me => {
@@ -61,6 +60,33 @@ pub(super) async fn settle(
     if let Some(lock) = lock {
         remove(lock).await;
     }
+    Ok(())
+}
+
+/// Has `holders` keep this node's files of a placement group that has no record, and deletes them here.
+///
+/// They keep their upload's name. So whichever backup is restored later, they are what they would have been here.
+pub(super) async fn pass_on(
+    saves: &Saves,
+    placement_group: PlacementGroupId,
+    holders: &[Member],
+    receipts: &mut Vec<NodeId>,
+) -> Result<(), Setback> {
+    let mut order = saves.order_unrecorded(placement_group).ok_or(Setback::NotRecorded)?;
+    order.sources.extend(holders.iter().map(|holder| holder.id));
+    for holder in holders {
+        let asked = saves.ask_or_supply(holder.id, order.clone());
+        asked.await.map_err(|(blamed, refusal)| Setback::Refused(blamed, refusal))?;
+        receipts.push(holder.id);
+    }
+    let lock = lock_to_give_up(saves, &order, holders).await?;
+    // Another node may have left more here meanwhile.
+    if saves.disk().blobs_of(placement_group) != order.blobs {
+        return Err(Setback::NotRecorded);
+    }
+    let names: Vec<_> = holders.iter().map(|holder| &holder.name).collect();
+    info!(upload = %placement_group.upload, holders = ?names, "passed on weights of which etcd has no record");
+    remove(lock).await;
     Ok(())
 }
 

@@ -17,6 +17,7 @@ use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{debug, info, warn};
 
+use super::idle_uploads::IdleUploads;
 use super::models::failed;
 use super::order::Refusal;
 use super::partners::Partners;
@@ -48,6 +49,8 @@ pub(crate) struct Tally {
     pub(crate) saved_shards: u64,
     /// Those of them that have too few copies that count, both in one rack for no good reason, or damage here that could not be mended.
     pub(crate) unsettled_shards: u64,
+    /// One of the uploads whose shards are counted although etcd has no record of them.
+    pub(crate) unrecorded: Option<UploadId>,
 }
 
 pub(super) struct Repairer {
@@ -78,8 +81,9 @@ pub(super) struct Repairer {
     pings: JoinSet<(Vec<NodeId>, BTreeSet<NodeId>)>,
     /// How many nodes have been pinged for their racks' sake.
     scouted: usize,
-    /// Uploads without a record, for whose files the catalog has been searched.
-    searched: BTreeSet<UploadId>,
+    /// Uploads without a record, and for how many of their files the catalog has been searched.
+    searched: BTreeMap<UploadId, usize>,
+    idle: IdleUploads,
     /// How many calls to etcd had failed when the records were last brought up to date.
     failures: u64,
 }
@@ -89,13 +93,11 @@ struct Followed {
     shipment: Option<Shipment>,
     /// The record may have changed since.
     outdated: bool,
-    /// When it was first read, or last seen to be written.
-    changed_at: Instant,
 }
 
 impl Followed {
     fn unread() -> Self {
-        Self { shipment: None, outdated: true, changed_at: Instant::now() }
+        Self { shipment: None, outdated: true }
     }
 }
 
@@ -106,7 +108,7 @@ enum Done {
 }
 
 impl Repairer {
-    pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep) -> Self {
+    pub(super) fn new(saves: Rc<Saves>, upkeep: Upkeep, idle: IdleUploads) -> Self {
         let (uploads, suspect, unmended, incomplete, resting) = Default::default();
         let (doubted, jobs, busy, pings, scouted, searched) = Default::default();
         Self {
@@ -126,6 +128,7 @@ impl Repairer {
             pings,
             scouted,
             searched,
+            idle,
             failures: 0,
         }
     }
@@ -160,6 +163,7 @@ impl Repairer {
             }
             if next_tick <= Instant::now() {
                 self.resting.clear();
+                self.save_idleness();
                 pace = self.tick().min(pace * 2);
                 next_tick = Instant::now() + pace;
             }
@@ -177,7 +181,7 @@ impl Repairer {
                 continue;
             }
             if self.uploads.is_empty() && self.jobs.is_empty() {
-                return;
+                return self.save_idleness();
             }
             tokio::select! {
                 Some(touched) = touches.next() => self.outdate(&touched),
@@ -195,6 +199,11 @@ impl Repairer {
                 () = sleep_until(next_tick.min(next_ping).min(self.scrub.1)) => {}
             }
         }
+    }
+
+    fn save_idleness(&mut self) {
+        let held = BTreeSet::from_iter(self.saves.disk().placement_groups().into_iter().map(|id| id.upload));
+        self.idle.save(|upload| held.contains(&upload));
     }
 
     fn tick(&self) -> Duration {
@@ -217,7 +226,7 @@ impl Repairer {
         let held = BTreeSet::from_iter(self.saves.disk().placement_groups());
         let ids: BTreeSet<_> = held.iter().map(|placement_group| placement_group.upload).collect();
         self.uploads.retain(|id, _| ids.contains(id));
-        self.searched.retain(|id| ids.contains(id));
+        self.searched.retain(|id, _| ids.contains(id));
         self.doubted.retain(|placement_group| held.contains(placement_group));
         self.suspect.retain(|placement_group| held.contains(placement_group));
         self.incomplete.retain(|placement_group| held.contains(placement_group));
@@ -239,7 +248,7 @@ impl Repairer {
         for (&id, followed) in &mut self.uploads {
             let upload = followed.shipment.as_ref().map(|shipment| &shipment.upload);
             if let Some(upload) = upload.filter(|upload| upload.state == UploadState::Open)
-                && followed.changed_at.elapsed() >= self.upkeep.abandon_after
+                && self.idle.idle_for(id) >= self.upkeep.abandon_after
             {
                 info!(%upload.model, %upload.version, "giving up an abandoned upload");
                 self.saves.models.edit(&upload.model, || Ok(Edit::Abandon(upload.clone())), &[]).await?;
@@ -262,22 +271,39 @@ impl Repairer {
     }
 
     /// The uploads of which etcd has no record, and whose files a saved version may need for all that is known.
-    fn unsearched(&self) -> impl Iterator<Item = UploadId> {
-        let unknown = self.uploads.iter().filter(|(_, it)| it.shipment.is_none() && !it.outdated);
-        unknown.map(|(&id, _)| id).filter(|id| !self.searched.contains(id))
+    ///
+    /// Each comes with the number of its files, since more may be arriving from a node that leaves.
+    fn unsearched(&self) -> BTreeMap<UploadId, usize> {
+        let mut files = BTreeMap::new();
+        for placement_group in self.unrecorded() {
+            *files.entry(placement_group.id.upload).or_default() += placement_group.blobs.len();
+        }
+        files.retain(|id, files| self.searched.get(id) != Some(files));
+        files
+    }
+
+    /// What is here of the uploads of which etcd has no record, as records without holders.
+    fn unrecorded(&self) -> impl Iterator<Item = PlacementGroup> {
+        self.saves.disk().placement_groups().into_iter().filter_map(|id| self.as_unrecorded(id))
+    }
+
+    fn as_unrecorded(&self, id: PlacementGroupId) -> Option<PlacementGroup> {
+        self.uploads.get(&id.upload).filter(|it| it.shipment.is_none() && !it.outdated)?;
+        let blobs = self.saves.order_unrecorded(id)?.blobs;
+        Some(PlacementGroup { id, stamp: 0, blobs, holders: Vec::new() })
     }
 
     /// Takes on the placement groups of saved versions that have blobs in the files of uploads without a record.
     ///
     /// A restored catalog may list a version under an upload whose files are gone, while a later one has the same bytes.
     async fn search_catalog(&mut self) -> Result<()> {
-        let unknown = BTreeSet::from_iter(self.unsearched());
+        let unknown = self.unsearched();
         if unknown.is_empty() {
             return Ok(());
         }
         let (disk, models) = (self.saves.disk(), &self.saves.models);
         let held = BTreeSet::from_iter(disk.placement_groups());
-        let unlisted = held.iter().filter(|id| unknown.contains(&id.upload));
+        let unlisted = held.iter().filter(|id| unknown.contains_key(&id.upload));
         let blobs = BTreeSet::from_iter(unlisted.flat_map(|&id| disk.blobs_of(id)));
         let catalog = models.catalog.models().await.map_err(failed)?;
         let saved =
@@ -313,13 +339,11 @@ impl Repairer {
                 stream::iter(names).map(|name| models.read(name)).buffered(CONCURRENT_PLACEMENT_GROUPS);
             reads.try_for_each(async |_| Ok(())).await?;
             for (&id, shipment) in ids.iter().zip(shipments) {
-                if shipment.is_none() {
-                    warn!(upload = %id, "keeping weights of which etcd has no record");
+                match &shipment {
+                    Some(shipment) => self.idle.note(shipment),
+                    None => warn!(upload = %id, "keeping weights of which etcd has no record"),
                 }
-                // Every new watch has all records read again. Any step of a publish draws a new stamp.
-                let unchanged = self.uploads.get(&id).filter(|it| it.shipment == shipment);
-                let changed_at = unchanged.map_or_else(Instant::now, |it| it.changed_at);
-                self.uploads.insert(id, Followed { shipment, outdated: false, changed_at });
+                self.uploads.insert(id, Followed { shipment, outdated: false });
             }
         }
         Ok(())
@@ -506,9 +530,23 @@ impl Repairer {
                 if is_first { &mut forwards } else { &mut backwards }.push(id);
             }
         }
+        // A newer backup may list them, so a drain must keep them in the cluster.
+        let is_draining = self.saves.me().is_some_and(|me| me.draining && !me.stopping);
+        for PlacementGroup { id, blobs, .. } in Vec::from_iter(self.unrecorded()) {
+            counted.insert(id);
+            // One is the manifest.
+            tally.saved_shards += blobs.len() as u64 - 1;
+            tally.unrecorded = Some(id.upload);
+            // Without a record there is nothing to mend them from, and the copy verifies them anyway.
+            self.suspect.remove(&id);
+            if is_draining {
+                others.insert(id);
+                forwards.push(id);
+            }
+        }
         self.partners.note_needs(&short, &others);
         if self.uploads.values().all(|followed| followed.shipment.is_some() || !followed.outdated)
-            && self.unsearched().next().is_none()
+            && self.unsearched().is_empty()
         {
             self.saves.tally.set(tally);
             self.saves.tallied.replace((counted, self.failures));
@@ -522,6 +560,9 @@ impl Repairer {
 
     /// The work that can be done on a placement group now, if any.
     fn begin(&self, id: PlacementGroupId, hosts: &Hosts) -> Option<LocalBoxFuture<'static, Done>> {
+        if let Some(placement_group) = self.as_unrecorded(id) {
+            return self.begin_to_pass_on(placement_group, hosts);
+        }
         let (saves, me, (upload, record)) =
             (self.saves.clone(), self.saves.replica_writer.me, self.records(id)?);
         let listed = record.map_or(Vec::new(), |placement_group| placement_group.holders.clone());
@@ -568,6 +609,27 @@ impl Repairer {
         Some(job.boxed_local())
     }
 
+    /// The work on files without a record. A drain moves them to two other hosts, under the same name.
+    fn begin_to_pass_on(
+        &self,
+        files: PlacementGroup,
+        hosts: &Hosts,
+    ) -> Option<LocalBoxFuture<'static, Done>> {
+        let (saves, me) = (self.saves.clone(), self.saves.me().filter(|me| me.draining && !me.stopping)?);
+        let hosts = self.partners.with_room(hosts, &files);
+        let holders = hosts.repair(&files, me.id.key, &self.partners.failed(&files))?;
+        if holders.iter().any(|holder| holder.id == me.id) || !saves.disk().has_rested(files.id, self.tick())
+        {
+            return None;
+        }
+        let job = async move {
+            let mut receipts = Vec::new();
+            let outcome = repair_task::pass_on(&saves, files.id, &holders, &mut receipts).await;
+            Done::Saved { listed: Vec::new(), settled: true, receipts, outcome }
+        };
+        Some(job.boxed_local())
+    }
+
     fn learn(
         &mut self,
         placement_group: PlacementGroupId,
@@ -593,6 +655,7 @@ impl Repairer {
                 warn!(?placement_group, ?holder, %refusal, "a holder gave no receipt");
                 self.partners.note_failure(placement_group, holder.key);
                 let record = self.records(placement_group).and_then(|(_, record)| record.cloned());
+                let record = record.or_else(|| self.as_unrecorded(placement_group));
                 if record.is_some_and(|record| self.partners.note_no_room(&record, holder)) {
                     return;
                 }

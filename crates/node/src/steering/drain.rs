@@ -107,10 +107,7 @@ impl Drain {
             return remains;
         }
         match self.saves.confirm_saved_shards(deadline).await {
-            Ok((saved_shards, advice)) => {
-                let remains = self.remains();
-                Remains { saved_shards, obstacle: advice.or(remains.obstacle), ..remains }
-            }
+            Ok(saved_shards) => Remains { saved_shards, ..self.remains() },
             Err(error) => Remains {
                 saved_shards: self.saves.disk().blobs() as u64,
                 obstacle: Some(error.to_string()),
@@ -131,7 +128,12 @@ impl Drain {
             unwritten_chunks: self.store.disks().unwritten_chunks(),
             is_opening_drives: !self.store.disks().is_open(),
             fragments: self.store.disks().status().fragments,
-            obstacle: self.obstacle.borrow().clone().or_else(|| Some(self.store.disks().obstacle()?.into())),
+            obstacle: self
+                .obstacle
+                .borrow()
+                .clone()
+                .or_else(|| Some(self.store.disks().obstacle()?.into()))
+                .or_else(|| self.saves.obstacle()),
         }
     }
 

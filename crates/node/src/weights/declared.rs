@@ -4,7 +4,8 @@
 //! outlasts a restart without costing the metadata store a record for each replica.
 //!
 //! A declaration ends with its version. One that was unconfirmed may land after a withdrawal, and nobody would
-//! think of withdrawing a version that is no longer listed.
+//! think of withdrawing a version that is no longer listed. It ends exactly if the version's last deletion is later than
+//! the declaration, so it does not matter when this node hears of that, or what restores have come between.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -19,7 +20,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tensorkeel_catalog::Touched;
 use tensorkeel_core::engine::{LoadProgress, Selection};
-use tensorkeel_core::weights::{ModelName, UploadId, VersionName};
+use tensorkeel_core::weights::{ModelName, Moment, VersionName};
 use tensorkeel_core::{Error, Result};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::task::spawn_blocking;
@@ -39,8 +40,6 @@ pub(super) struct Declared {
     entries: Mutex<Entries>,
     /// The requests whose versions are being opened and that nothing has overtaken, oldest first.
     pending: RefCell<Vec<Weak<Key>>>,
-    /// The version of which the metadata store is being asked whether it has ended, unless it has been declared since.
-    doubted: RefCell<Option<Key>>,
     changed: Notify,
 }
 
@@ -53,8 +52,8 @@ type Key = (ModelName, VersionName);
 struct Declaration {
     #[serde(flatten)]
     selection: Selection,
-    /// As which the version was last opened. Earlier builds did not record it.
-    upload: Option<UploadId>,
+    /// When it was last made. Release 0.1.0 did not record that.
+    made_at: Option<Moment>,
 }
 
 impl Declared {
@@ -65,8 +64,8 @@ impl Declared {
             Vec::new()
         });
         let entries = declarations.into_iter().map(|it| (key(&it.selection), (it, None))).collect();
-        let (pending, doubted, changed) = Default::default();
-        Self { path, entries: Mutex::new(entries), pending, doubted, changed }
+        let (pending, changed) = Default::default();
+        Self { path, entries: Mutex::new(entries), pending, changed }
     }
 
     /// Bounded, because operators repeat their requests while an earlier one is stuck.
@@ -75,9 +74,8 @@ impl Declared {
         timeout(OPEN_TIME, self.entries.lock()).await.map_err(busy)
     }
 
-    /// Voids the pending requests for `key` that came before `request`, or else all of them, and any doubt about it.
+    /// Voids the pending requests for `key` that came before `request`, or else all of them.
     fn overtake(&self, key: &Key, request: Option<&Rc<Key>>) {
-        self.doubted.borrow_mut().take_if(|doubted| doubted == key);
         let mut is_earlier = true;
         self.pending.borrow_mut().retain(|other| {
             other.upgrade().is_some_and(|other| {
@@ -85,6 +83,17 @@ impl Declared {
                 !is_earlier || *other != *key
             })
         });
+    }
+
+    /// Records that the declaration of `key` has been made again `at` that moment.
+    async fn renew(&self, entries: &mut Entries, key: &Key, at: Moment) -> Result<()> {
+        let Some((declaration, _)) = entries.get(key).filter(|(it, _)| it.made_at < Some(at)) else {
+            return Ok(());
+        };
+        let renewed = Declaration { made_at: Some(at), ..declaration.clone() };
+        self.save(others(entries, &renewed.selection).chain([renewed.clone()]).collect()).await?;
+        entries.entry(key.clone()).and_modify(|(declaration, _)| *declaration = renewed);
+        Ok(())
     }
 
     async fn save(&self, declarations: Vec<Declaration>) -> Result<()> {
@@ -96,14 +105,15 @@ impl Declared {
 }
 
 /// Declares `selection` in place of any other of the same version, and says how far it has loaded.
-pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Result<LoadProgress> {
+pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection, at: Moment) -> Result<LoadProgress> {
     let (declared, key) = (&weights.declared, key(&selection));
     let progress_in = |entries: &Entries| match entries.get(&key) {
         Some((declared, Some(opening))) if declared.selection == selection => Some(opening.load.progress()),
         _ => None,
     };
-    let entries = declared.lock().await?;
+    let mut entries = declared.lock().await?;
     if let Some(progress) = progress_in(&entries) {
+        declared.renew(&mut entries, &key, at).await?;
         declared.overtake(&key, None);
         return Ok(progress);
     }
@@ -118,9 +128,11 @@ pub(super) async fn declare(weights: &Rc<Weights>, selection: Selection) -> Resu
     let is_overtaken = Rc::weak_count(&request) == 0;
     if is_overtaken {
         let overtaken = || Error::Unavailable("a later request for this version has taken its place".into());
-        return progress_in(&entries).ok_or_else(overtaken);
+        let progress = progress_in(&entries).ok_or_else(overtaken)?;
+        return declared.renew(&mut entries, &key, at).await.map(|()| progress);
     }
-    let declaration = Declaration { selection: selection.clone(), upload: Some(opening.upload) };
+    let made_at = entries.get(&key).and_then(|(it, _)| it.made_at).max(Some(at.max(opening.read_at)));
+    let declaration = Declaration { selection: selection.clone(), made_at };
     weights.declared.save(others(&entries, &selection).chain([declaration.clone()]).collect()).await?;
     let progress = opening.load.progress();
     declared.overtake(&key, Some(&request));
@@ -167,15 +179,10 @@ async fn reopen(weights: &Rc<Weights>, key: &Key) {
                 // Any declaration that has replaced this one is open.
                 let mut entries = weights.declared.entries.lock().await;
                 let Some((declaration, opening @ None)) = entries.get_mut(key) else { return };
-                let is_new = declaration.upload.replace(opened.upload) != Some(opened.upload);
+                let made_at = declaration.made_at.unwrap_or(opened.read_at);
                 *opening = Some(opened);
-                if is_new {
-                    // It may have been deleted meanwhile.
-                    weights.declared.changed.notify_one();
-                    let all = entries.values().map(|(declaration, _)| declaration.clone()).collect();
-                    if let Err(error) = weights.declared.save(all).await {
-                        tracing::warn!(%error, model = %selection.model, "a declared replica may outlast its version");
-                    }
+                if let Err(error) = weights.declared.renew(&mut entries, key, made_at).await {
+                    tracing::warn!(%error, model = %selection.model, "a declared replica may not outlast a restore");
                 }
                 return;
             }
@@ -210,24 +217,20 @@ pub(super) async fn follow_deletions(weights: Rc<Weights>) {
 
 /// Returns whether the metadata store has answered for every declaration.
 async fn withdraw_deleted(weights: &Weights) -> bool {
-    let entries = weights.declared.entries.lock().await;
-    let declarations = Vec::from_iter(entries.values().map(|(declaration, _)| declaration.clone()));
-    drop(entries);
+    let keys = Vec::from_iter(weights.declared.entries.lock().await.keys().cloned());
+    let withdraw = async |key @ (model, version): &Key| {
+        let ended_at = weights.saves.ended_at(model, version, Instant::now() + OPEN_TIME).await?;
+        // It is compared only now, since it may have been made again while the answer was on its way.
+        let entries = weights.declared.lock().await?;
+        let ended = entries.get(key).filter(|(declaration, _)| declaration.made_at < ended_at);
+        match ended.map(|(declaration, _)| declaration.selection.clone()) {
+            Some(selection) => remove(weights, entries, &selection).await,
+            None => Ok(()),
+        }
+    };
     let mut is_settled = true;
-    for Declaration { selection, upload } in declarations {
-        let deadline = Instant::now() + OPEN_TIME;
-        weights.declared.doubted.replace(Some(key(&selection)));
-        is_settled &=
-            match weights.saves.has_ended(&selection.model, &selection.version, upload, deadline).await {
-                Ok(true) => match weights.declared.lock().await {
-                    // Otherwise it may have been published again since that answer.
-                    Ok(entries) if weights.declared.doubted.take().is_some() => {
-                        remove(weights, entries, &selection).await.is_ok()
-                    }
-                    _ => false,
-                },
-                answer => answer.is_ok(),
-            };
+    for key in &keys {
+        is_settled &= withdraw(key).await.is_ok();
     }
     is_settled
 }

@@ -23,7 +23,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
-use tensorkeel_core::weights::{Blob, Located, Manifest, Shard, ShardName, UploadId, VersionName};
+use tensorkeel_core::weights::{Blob, Located, Manifest, Moment, Shard, ShardName, VersionName};
 use tensorkeel_core::{Digest, Error, Member, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
@@ -59,13 +59,13 @@ pub(crate) struct Weights {
     /// Told whenever a load that has stalled finds its version deleted or lost.
     stalled_for_good: Notify,
     declared: Declared,
-    orders: Rc<Calls<(Order, Selection), LoadProgress>>,
+    orders: Rc<Calls<(Order, Selection, Moment), LoadProgress>>,
 }
 
 /// Some shards of a version, which are kept, and loaded if need be, until this is dropped.
 struct Opening {
     version: VersionName,
-    upload: UploadId,
+    read_at: Moment,
     stale: bool,
     shards: Vec<Shard>,
     load: Load,
@@ -117,7 +117,9 @@ impl Weights {
             }
         });
         let this = weights.clone();
-        weights.orders.serve(move |(order, selection), _| rollout::obey(this.clone(), order, selection));
+        weights
+            .orders
+            .serve(move |(order, selection, at), _| rollout::obey(this.clone(), order, selection, at));
         tokio::task::spawn_local(declared::follow_deletions(weights.clone()));
         weights
     }
@@ -178,15 +180,8 @@ impl Weights {
         let shards = wanted.iter().map(|shard| manifest.shards()[shard as usize].clone()).collect();
         let blobs = || manifest.shards().iter().map(|shard| shard.blob).collect();
         let load = self.spread(b"shards", &located, blobs).load(&located, wanted, deadline).await?;
-        let Located { upload, stale, .. } = located;
-        Ok(Opening {
-            version: upload.version,
-            upload: upload.id,
-            stale,
-            shards,
-            load,
-            _manifest: manifest_load,
-        })
+        let Located { upload, read_at, stale, .. } = located;
+        Ok(Opening { version: upload.version, read_at, stale, shards, load, _manifest: manifest_load })
     }
 
     /// Waits until `blobs`, which the caller has held, are whole. Returns their places in the arena.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{LoadProgress, Rollout, Selection};
+use tensorkeel_core::weights::Moment;
 use tensorkeel_core::{Error, Name, NodeId, NodeKey, Result};
 use tokio::time::Instant;
 
@@ -31,9 +32,11 @@ pub(super) async fn give(
     nodes: Vec<Name>,
     deadline: Instant,
 ) -> Result<Rollout> {
-    let mut stale = false;
+    let (mut stale, mut at) = (false, Moment::default());
     match weights.saves.locate(&selection.model, &selection.version, deadline).await {
-        Ok(located) => (selection.version, stale) = (located.upload.version, located.stale),
+        Ok(located) => {
+            (selection.version, stale, at) = (located.upload.version, located.stale, located.read_at)
+        }
         // A version that has been deleted may still be declared.
         Err(Error::Miss(_)) if order == Order::Withdraw => {}
         Err(error) => return Err(error),
@@ -46,17 +49,22 @@ pub(super) async fn give(
     let ids: Vec<NodeId> = nodes.iter().map(find).collect::<Result<_>>()?;
     let deadline = deadline.min(Instant::now() + ANSWER_TIME);
     let ask = async |node| {
-        let answer = weights.orders.call(node, (order, selection.clone()), deadline).await;
+        let answer = weights.orders.call(node, (order, selection.clone(), at), deadline).await;
         answer.unwrap_or_else(|| Err(Error::Unconfirmed("it did not answer".into())))
     };
     let outcomes = join_all(ids.into_iter().map(ask)).await;
     Ok(Rollout { version: selection.version, stale, replicas: nodes.into_iter().zip(outcomes).collect() })
 }
 
-/// Carries out an order on this node.
-pub(super) async fn obey(weights: Rc<Weights>, order: Order, selection: Selection) -> Result<LoadProgress> {
+/// Carries out an order on this node. Its version was saved `at` some moment during the operator's call.
+pub(super) async fn obey(
+    weights: Rc<Weights>,
+    order: Order,
+    selection: Selection,
+    at: Moment,
+) -> Result<LoadProgress> {
     match order {
-        Order::Declare => declared::declare(&weights, selection).await,
+        Order::Declare => declared::declare(&weights, selection, at).await,
         Order::Withdraw => declared::withdraw(&weights, &selection).await.map(|()| LoadProgress::default()),
     }
 }

@@ -3,7 +3,7 @@
 //! Every edit is idempotent, so a caller that cannot tell whether its write landed applies the edit again to the
 //! record as it then stands, until nothing is left to write.
 
-use tensorkeel_core::weights::{Model, ModelName, Upload, UploadState, VersionName};
+use tensorkeel_core::weights::{Model, ModelName, Moment, Upload, UploadState, VersionName};
 use tensorkeel_core::{Error, Result};
 
 /// The most versions, deleted versions and aliases of one model. It keeps the record under etcd's request limit.
@@ -21,8 +21,8 @@ pub enum Edit {
     Commit(Upload),
     /// Gives up the upload, unless it was committed meanwhile.
     Abandon(Upload),
-    /// Removes this upload, open or saved, unless an alias names it.
-    Delete(Upload),
+    /// Removes this upload, open or saved, unless an alias names it. The number is the cluster's era.
+    Delete(Upload, u32),
     /// Points an alias at a saved version, or removes it.
     Alias {
         /// The alias.
@@ -56,8 +56,14 @@ impl Edit {
                 return Err(Error::Conflict(what));
             }
             Self::Abandon(upload) if state_of(upload) == Some(UploadState::Open) => next.delete(upload)?,
-            Self::Delete(upload) if state_of(upload).is_some() => next.delete(upload)?,
-            Self::Abandon(_) | Self::Delete(_) => {}
+            Self::Delete(upload, era) if state_of(upload).is_some() => {
+                next.delete(upload)?;
+                if state_of(upload) == Some(UploadState::Saved) {
+                    let moment = Moment { era: *era, generation: before.generation + 1 };
+                    next.model.deletions.insert(upload.version.clone(), moment);
+                }
+            }
+            Self::Abandon(_) | Self::Delete(..) => {}
             Self::Alias { alias, target } => next.alias(name, alias, target.as_ref())?,
         }
         if next.model == *before {
@@ -199,13 +205,19 @@ mod tests {
         assert_eq!(apply(&mut model, Edit::Begin(upload(2, "1", "a"))), Ok(vec![]));
         assert!(matches!(apply(&mut model, Edit::Begin(upload(2, "1", "b"))), Err(Error::Conflict(_))));
 
-        assert_eq!(apply(&mut model, Edit::Delete(first.clone())), Ok(vec![(1, UploadState::Deleted)]));
+        assert_eq!(apply(&mut model, Edit::Delete(first.clone(), 7)), Ok(vec![(1, UploadState::Deleted)]));
         apply(&mut model, Edit::Begin(upload(2, "1", "a"))).unwrap();
         apply(&mut model, Edit::Abandon(upload(2, "1", "a"))).unwrap();
         assert!(matches!(apply(&mut model, Edit::Begin(upload(3, "1", "b"))), Err(Error::Conflict(_))));
 
         save(&mut model, &upload(4, "1", "a"));
-        assert_eq!(apply(&mut model, Edit::Delete(first)), Ok(vec![]), "a late delete misses a later upload");
+        assert_eq!(
+            apply(&mut model, Edit::Delete(first, 7)),
+            Ok(vec![]),
+            "a late delete misses a later upload"
+        );
+        let only_deletion = Moment { era: 7, generation: 3 };
+        assert_eq!(model.deleted_at(&"1".parse().unwrap()), Some(only_deletion));
     }
 
     #[test]
@@ -230,13 +242,13 @@ mod tests {
 
         assert!(matches!(apply(&mut model, alias("latest", Some("2"))), Err(Error::Miss(_))));
         for edit in
-            [Edit::Delete(first.clone()), alias("2", Some("1")), Edit::Begin(upload(3, "latest", "c"))]
+            [Edit::Delete(first.clone(), 7), alias("2", Some("1")), Edit::Begin(upload(3, "latest", "c"))]
         {
             assert!(matches!(apply(&mut model, edit), Err(Error::Conflict(_))));
         }
         assert_eq!(model.resolve(&"latest".parse().unwrap()).unwrap().id, first.id);
         apply(&mut model, alias("latest", None)).unwrap();
-        apply(&mut model, Edit::Delete(first)).unwrap();
+        apply(&mut model, Edit::Delete(first, 7)).unwrap();
     }
 
     #[test]

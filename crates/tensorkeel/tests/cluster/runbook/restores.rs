@@ -124,7 +124,7 @@ pub(crate) async fn an_old_snapshot_of_etcd_is_restored_and_what_it_lacks_stays_
 
     until_whole_on_two_disks(&cluster, "1").await?;
     succeed(&cluster, &["models", "delete", MODEL, "deleted"]).await?;
-    eventually("host 0 has looked at all its files", async || Ok(cluster.status(0).await?.saved_shards == 1))
+    eventually("host 0 has looked at all its files", async || Ok(cluster.status(0).await?.saved_shards == 2))
         .await?;
     assert!(unlisted.exists(), "files of which etcd has no record were deleted");
     assert!(std::fs::read_to_string(cluster.dir().join("host-0.log"))?.contains(&upload.to_string()));
@@ -429,8 +429,12 @@ async fn a_rollout_outlasts_a_restore_that_loses_its_version() -> Result<()> {
 
     publish(&cluster, "1").await?;
 
+    until_loaded_on_host_1(&cluster).await
+}
+
+async fn until_loaded_on_host_1(cluster: &Fixture) -> Result<()> {
     eventually("it is loaded again", async || {
-        let explained = report(run(&cluster, &["explain", "model", MODEL, "1"]).await?)?;
+        let explained = report(run(cluster, &["explain", "model", MODEL, "1"]).await?)?;
         Ok(explained["versions"][0]["replicas"][0]["node"] == cluster.name(1))
     })
     .await
@@ -460,10 +464,65 @@ async fn a_rollout_outlasts_a_restore_that_brings_back_an_earlier_deletion_of_it
     eventually("a deletion ends its rollout", async || Ok(!is_declared("2")?)).await?;
 
     assert!(is_declared("1")?);
-    let before = std::fs::read(&declared)?;
     publish(&cluster, "1").await?;
-    eventually("it is opened again", async || Ok(std::fs::read(&declared)? != before)).await?;
+    until_loaded_on_host_1(&cluster).await?;
     assert!(is_declared("1")?);
     client.delete_version(MODEL, "1").await?;
     eventually("a later deletion ends it", async || Ok(!is_declared("1")?)).await
+}
+
+/// Kills every node, restores `file` over what etcd holds, and starts `hosts`.
+pub(super) async fn restore_in_place(cluster: &Fixture, file: &str, hosts: &[usize]) -> Result<()> {
+    try_join_all((0..cluster.hosts()).map(|host| cluster.kill(host))).await?;
+    succeed(cluster, &["metadata", "restore", file, "--replace", "--force", "--initial-hosts=2"]).await?;
+    start_nodes(cluster, hosts.iter().map(|&host| (host, Disk::Same))).await
+}
+
+#[tokio::test]
+async fn a_deletion_ends_the_rollout_on_a_node_that_is_away_whatever_is_restored_and_published_meanwhile()
+-> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    publish(&cluster, "1").await?;
+    let file = back_up(&cluster).await?;
+    cluster.clients[0].delete_version(MODEL, "1").await?;
+    publish(&cluster, "1").await?;
+    succeed(&cluster, &["rollout", MODEL, "1", "--to", &cluster.name(1)]).await?;
+
+    restore_in_place(&cluster, &file, &[0, 2]).await?;
+    cluster.connect(0).await?.delete_version(MODEL, "1").await?;
+    publish(&cluster, "1").await?;
+    restore_in_place(&cluster, &back_up(&cluster).await?, &[0, 1, 2]).await?;
+
+    let declared = cluster.data_dir(1)?.join("declared.json");
+    eventually("it has ended", async || Ok(!std::fs::read_to_string(&declared)?.contains(MODEL))).await
+}
+
+#[tokio::test]
+async fn a_rollout_that_is_made_again_outlasts_the_restore_of_a_deletion_that_its_node_slept_through()
+-> Result<()> {
+    let cluster = Fixture::start(3).await?;
+    let roll_out =
+        async |version| succeed(&cluster, &["rollout", MODEL, version, "--to", &cluster.name(1)]).await;
+    for version in ["1", "2"] {
+        publish(&cluster, version).await?;
+        roll_out(version).await?;
+    }
+    cluster.pause(1)?;
+    cluster.clients[0].delete_version(MODEL, "1").await?;
+    let file = back_up(&cluster).await?;
+    publish(&cluster, "1").await?;
+    cluster.resume(1).await?;
+    roll_out("1").await?;
+
+    restore_in_place(&cluster, &file, &[0, 1, 2]).await?;
+    // Declarations are looked at in order, so the end of the second shows that the first has been.
+    cluster.connect(0).await?.delete_version(MODEL, "2").await?;
+    let declared = cluster.data_dir(1)?.join("declared.json");
+    eventually("a deletion ends its rollout", async || {
+        Ok(!std::fs::read_to_string(&declared)?.contains("\"2\""))
+    })
+    .await?;
+    publish(&cluster, "1").await?;
+
+    until_loaded_on_host_1(&cluster).await
 }

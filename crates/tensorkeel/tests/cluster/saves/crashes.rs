@@ -144,6 +144,23 @@ async fn what_a_vanished_publisher_left_is_deleted_in_time() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_abandoned_upload_goes_although_its_holders_keep_restarting() -> Result<()> {
+    let cluster = LocalCluster::start(options(2, &["--abandon-after=5s", "--repair-after=1s"])).await?;
+    let (client, files) = (cluster.connect(0).await?, Files::new(0..2));
+    let crash = async { Ok(cluster.restart(0, Disk::Same).await?) };
+    assert!(files.publish_through(&client, "1", |at| at.stage == Stage::Committing, crash).await.is_err());
+
+    until("its files are gone", async || {
+        for host in 0..2 {
+            cluster.restart(host, Disk::Same).await?;
+        }
+        sleep(Duration::from_secs(1)).await;
+        Ok((0..2).all(|host| files_on(&cluster, host).is_empty()))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_abandoned_upload_goes_although_the_watch_on_etcd_keeps_breaking() -> Result<()> {
     let cluster = LocalCluster::start(options(2, &["--abandon-after=8s", "--repair-after=1s"])).await?;
     let (client, files) = (cluster.connect(0).await?, Files::new(0..2));

@@ -27,7 +27,7 @@ async fn an_unconfirmed_delete_cannot_land_after_the_version_was_published_again
     let (client, files) = (cluster.connect(0).await?, Files::new(0..2));
     let upload = files.publish(&client, "1").await?.upload;
 
-    land_late(&cluster, Edit::Delete(upload), async || Ok(files.publish(&client, "1").await.map(drop)?))
+    land_late(&cluster, Edit::Delete(upload, 0), async || Ok(files.publish(&client, "1").await.map(drop)?))
         .await?;
 
     client.locate(MODEL, "1").await?;
