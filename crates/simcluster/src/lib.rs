@@ -20,7 +20,9 @@
 
 #![cfg(all(target_os = "linux", target_arch = "x86_64"))]
 
+pub mod campaign;
 mod contents;
+pub mod endurance;
 mod etcd;
 mod shape;
 mod sim;

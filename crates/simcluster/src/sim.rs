@@ -122,8 +122,13 @@ impl Sim {
     }
 
     /// Repeats `attempt` until it succeeds, for two minutes at most.
-    pub async fn eventually<T>(&self, mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + PATIENCE;
+    pub async fn eventually<T>(&self, attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+        self.within(PATIENCE, attempt).await
+    }
+
+    /// Repeats `attempt` until it succeeds, or `limit` has passed.
+    pub async fn within<T>(&self, limit: Duration, mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + limit;
         loop {
             match attempt().await {
                 Err(_) if Instant::now() < deadline => sleep(POLL).await,
@@ -274,6 +279,12 @@ impl Sim {
             Ok(())
         })
         .await
+    }
+
+    /// As `tensorkeel drain --undo` does.
+    pub async fn undo_drain(&self, host: usize) -> Result<()> {
+        self.strike(host, "takes part again", false);
+        self.eventually(async || Ok(self.client(host).set_draining(&self.name(host), false).await?)).await
     }
 
     /// Freezes a node. Its host still acknowledges packets.

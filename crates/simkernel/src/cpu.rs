@@ -175,12 +175,46 @@ fn serve(mut call: Call) -> i64 {
 unsafe extern "C" fn clock_gettime(clock: c_int, time: *mut libc::timespec) -> c_int {
     // SAFETY: the caller gives room for the time. The kernel is not borrowed while a simulated thread runs.
     unsafe {
-        if heap().is_some() && (*MACHINE).is_trapping {
+        if is_trapping() {
             time.write(kernel().read_clock(clock));
             return 0;
         }
         libc::syscall(libc::SYS_clock_gettime, clock, time) as c_int
     }
+}
+
+/// Replaces the C library's wrappers of the most frequent calls. A trap costs as much as all else that they do.
+macro_rules! shortcuts {
+    ($($name:ident($($arg:ident),*) = $number:ident;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($arg: u64),*) -> i64 {
+            // SAFETY: the caller's promises are passed on.
+            unsafe { shortcut(libc::$number, &[$($arg),*]) }
+        }
+    )*};
+}
+
+shortcuts! {
+    epoll_wait(epoll, events, most, timeout) = SYS_epoll_wait;
+    recv(socket, bytes, len, flags) = SYS_recvfrom;
+    send(socket, bytes, len, flags) = SYS_sendto;
+}
+
+unsafe fn shortcut(number: i64, given: &[u64]) -> i64 {
+    let args = std::array::from_fn(|at| given.get(at).copied().unwrap_or(0));
+    // SAFETY: the caller's promises are passed on, and `errno` is this thread's own.
+    unsafe {
+        let result = if is_trapping() { serve(Call::new(number, args, None)) } else { syscall(number, args) };
+        if result < 0 {
+            *libc::__errno_location() = -result as c_int;
+        }
+        result.max(-1)
+    }
+}
+
+fn is_trapping() -> bool {
+    // SAFETY: it is written only while the program has one thread, and never freed.
+    unsafe { MACHINE.as_ref().is_some_and(|machine| machine.is_trapping) }
 }
 
 impl Context {

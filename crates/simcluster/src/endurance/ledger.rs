@@ -1,0 +1,102 @@
+//! Which blocks the drives owe. An append is acknowledged before it is written, so not all are.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tensorkeel_client::{Bytes, Key};
+
+use crate::Sim;
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// The blocks of one call, which share their fate.
+pub(super) type Batch = u64;
+
+/// Its number is its batch's, times a thousand, and its place there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Block {
+    pub(super) number: u64,
+    len: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    batches: Cell<Batch>,
+    /// By the host that has yet to write them.
+    unwritten: RefCell<BTreeMap<usize, BTreeSet<Batch>>>,
+    excused: RefCell<BTreeSet<Batch>>,
+    /// Whatever is stored meanwhile is excused.
+    pub(super) is_beyond_parity: Cell<bool>,
+}
+
+impl Block {
+    pub(super) fn batch(self) -> Batch {
+        self.number / 1000
+    }
+
+    pub(super) fn key(self) -> Key {
+        crate::key(self.number)
+    }
+
+    pub(super) fn contents(self) -> (Key, Bytes) {
+        crate::block(self.number, self.len)
+    }
+}
+
+impl Ledger {
+    /// Mostly a few small ones. Some calls fill more than a chunk, and some are too large for a control link.
+    pub(super) fn new_blocks(&self) -> Vec<Block> {
+        self.batches.update(|batches| batches + 1);
+        let (count, len) = match rand::random_range(0..40) {
+            0 => (70, 600),
+            1 => (2, 70_000),
+            _ => (rand::random_range(1..6), rand::random_range(500..3000)),
+        };
+        (0..count).map(|place| Block { number: self.batches.get() * 1000 + place, len }).collect()
+    }
+
+    /// `host` has acknowledged a call that makes it write these blocks.
+    pub(super) fn stored(&self, host: usize, batch: Batch) {
+        self.unwritten.borrow_mut().entry(host).or_default().insert(batch);
+        if self.is_beyond_parity.get() {
+            self.excuse(batch);
+        }
+    }
+
+    pub(super) fn excuse(&self, batch: Batch) {
+        self.excused.borrow_mut().insert(batch);
+    }
+
+    /// Call this when a node has ended without warning.
+    pub(super) fn excuse_unwritten(&self, host: usize) {
+        self.excused.borrow_mut().extend(self.unwritten.borrow_mut().remove(&host).unwrap_or_default());
+    }
+
+    pub(super) fn is_owed(&self, block: Block) -> bool {
+        !self.is_excused(block.batch())
+    }
+
+    pub(super) fn is_excused(&self, batch: Batch) -> bool {
+        self.excused.borrow().contains(&batch)
+    }
+
+    /// Blocks count as written once their host has nothing queued, unless it says that it has left some out.
+    pub(super) async fn follow(&self, sim: &Sim) -> ! {
+        let mut left_out = BTreeMap::new();
+        loop {
+            tokio::time::sleep(POLL).await;
+            let waiting = self.unwritten.borrow().clone();
+            for (host, batches) in waiting.into_iter().filter(|(_, batches)| !batches.is_empty()) {
+                let Ok(status) = sim.client(host).with_timeout(POLL).status().await else { continue };
+                let before = left_out.insert(host, status.disk.unwritten_bytes).unwrap_or(0);
+                if status.disk.unwritten_bytes != before && status.disk.unwritten_bytes > 0 {
+                    eprintln!("host-{host} has left blocks off the drives");
+                    self.excuse_unwritten(host);
+                } else if status.disk.queued_bytes == 0 {
+                    self.unwritten.borrow_mut().entry(host).or_default().retain(|it| !batches.contains(it));
+                }
+            }
+        }
+    }
+}
