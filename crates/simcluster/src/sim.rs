@@ -39,6 +39,8 @@ pub struct Sim {
 
 struct Machine {
     host: Host,
+    /// It has the data directory, apart from the cache.
+    system_drive: Drive,
     drives: Vec<Drive>,
     /// Its node's lives, the latest last.
     lives: Vec<Process>,
@@ -63,6 +65,7 @@ impl Sim {
         kernel::set_tap(wiretap);
         tokio::spawn(watch_for_crashes(sim.machines.clone()));
         (0..sim.shape.hosts).for_each(|_| _ = sim.add_machine());
+        try_join_all((0..sim.shape.hosts).map(|host| sim.connect(host))).await.expect("new nodes answer");
         sim.ready().await.expect("a new cluster gets ready");
         sim
     }
@@ -72,10 +75,11 @@ impl Sim {
         &self.shape
     }
 
-    /// The hosts whose nodes have not ended, paused ones included.
+    /// The hosts that have joined, and whose nodes have not ended. Paused ones are among them.
     pub fn running(&self) -> Vec<usize> {
         let machines = self.machines.lock();
-        (0..machines.len()).filter(|&host| machines[host].node().exit().is_none()).collect()
+        let is_running = |it: &Machine| it.client.is_some() && it.node().exit().is_none();
+        (0..machines.len()).filter(|&host| is_running(&machines[host])).collect()
     }
 
     /// The name of a host, which is also its node's.
@@ -140,8 +144,7 @@ impl Sim {
     /// Waits until every running node is ready, and has opened its drives.
     pub async fn ready(&self) -> Result<()> {
         let is_ready = async |host| {
-            let client = self.connect(host).await?;
-            let status = client.status().await?;
+            let status = self.client(host).status().await?;
             status.why_not_ready().map_or(Ok(()), |why| bail!("host-{host} is not ready: {why}"))?;
             let is_opening =
                 self.shape.drives > 0 && status.disk.capacity_bytes == 0 && status.disk.failed_drives == 0;
@@ -155,28 +158,34 @@ impl Sim {
         .map(drop)
     }
 
-    async fn connect(&self, host: usize) -> Result<Client> {
-        if self.machines.lock()[host].client.is_none() {
-            let client = Client::connect(format!("/run/host-{host}")).await?;
-            self.machines.lock()[host].client = Some(client);
-        }
-        Ok(self.client(host))
+    async fn connect(&self, host: usize) -> Result<()> {
+        let client =
+            self.eventually(async || Ok(Client::connect(format!("/run/host-{host}")).await?)).await?;
+        self.machines.lock()[host].client = Some(client);
+        Ok(())
     }
 
     /// Starts one more host, and returns its number once it answers.
     pub async fn add_host(&self) -> Result<usize> {
         let host = self.add_machine();
         eprintln!("host-{host} joins");
-        self.eventually(async || self.connect(host).await).await.map(|_| host)
+        self.connect(host).await.map(|()| host)
     }
 
     fn add_machine(&self) -> usize {
         let (host, index) = (Host::add(), self.machines.lock().len());
         let directory = self.data_dir(index);
-        host.mount(&directory);
+        let system_drive = host.mount(&directory);
         let drives =
             (0..self.shape.drives).map(|drive| host.mount(&format!("{directory}/cache/{drive}"))).collect();
-        self.machines.lock().push(Machine { host, drives, lives: Vec::new(), may_end: false, client: None });
+        self.machines.lock().push(Machine {
+            host,
+            system_drive,
+            drives,
+            lives: Vec::new(),
+            may_end: false,
+            client: None,
+        });
         self.spawn(index);
         index
     }
@@ -306,6 +315,18 @@ impl Sim {
     pub fn set_drive(&self, host: usize, drive: usize, fault: Option<DriveFault>) {
         self.strike(host, &format!("has drive {drive} with {fault:?}"), false);
         self.machines.lock()[host].drives[drive].set_fault(fault);
+    }
+
+    /// Sets what is wrong with the drive of a host's data directory, and with those for its cache.
+    pub fn set_all_drives(&self, host: usize, fault: Option<DriveFault>) {
+        self.strike(host, &format!("has all drives with {fault:?}"), false);
+        let machine = &self.machines.lock()[host];
+        machine.drives.iter().chain([&machine.system_drive]).for_each(|drive| drive.set_fault(fault));
+    }
+
+    /// Puts a host's wall clock so many seconds ahead, or behind.
+    pub fn set_clock(&self, host: usize, offset_s: i64) {
+        self.host(host).set_clock(offset_s);
     }
 
     /// Harms what any of `from` sends to any of `to`, until [`Self::heal`].

@@ -107,6 +107,11 @@ impl Host {
         });
     }
 
+    /// Puts its wall clock so many seconds ahead, or behind.
+    pub fn set_clock(self, offset_s: i64) {
+        with_kernel(|kernel| kernel.network.hosts[self.0].clock_offset_s = offset_s);
+    }
+
     /// Sets what is wrong with the way from here to `other`.
     pub fn set_link(self, other: Self, fault: Option<LinkFault>) {
         with_kernel(|kernel| match fault {

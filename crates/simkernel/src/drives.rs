@@ -136,7 +136,10 @@ impl Unsynced {
 impl Kernel {
     /// Makes a call wait for its drive, and fails it if the drive does.
     pub(crate) fn use_drive(&mut self, call: &mut Call, drive: Option<usize>, access: Access) -> Outcome<()> {
-        let Some(fault) = drive.map(|drive| self.drives.mounts[drive].fault) else { return Ok(()) };
+        // A process of another host looks at the medium from outside.
+        let host = self.process().host;
+        let mount = drive.map(|drive| &self.drives.mounts[drive]).filter(|mount| mount.host == host);
+        let Some(&Mount { fault, .. }) = mount else { return Ok(()) };
         if call.is_first_attempt {
             let extra = if let Some(DriveFault::Slow(delay)) = fault { delay.as_nanos() as Time } else { 0 };
             call.deadline =

@@ -179,9 +179,12 @@ impl Kernel {
     /// No two readings are equal, as on a real machine.
     pub(crate) fn read_clock(&mut self, clock: i32) -> libc::timespec {
         self.now += 1;
-        let nanos = self.now
-            + if matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) { EPOCH } else { 0 };
-        libc::timespec { tv_sec: (nanos / SECOND) as i64, tv_nsec: (nanos % SECOND) as i64 }
+        let mut tv_sec = (self.now / SECOND) as i64;
+        if matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
+            let host = self.process().host;
+            tv_sec += (EPOCH / SECOND) as i64 + self.network.hosts[host].clock_offset_s;
+        }
+        libc::timespec { tv_sec, tv_nsec: (self.now % SECOND) as i64 }
     }
 
     pub(crate) fn record(&mut self, value: u64) {

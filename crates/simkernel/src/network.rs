@@ -54,6 +54,7 @@ pub(crate) struct Segment {
 pub(crate) struct Machine {
     pub(crate) is_on: bool,
     sending_until: Time,
+    pub(crate) clock_offset_s: i64,
 }
 
 #[derive(Default)]
@@ -67,7 +68,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn add_host(&mut self) -> usize {
-        self.hosts.push(Machine { is_on: true, sending_until: 0 });
+        self.hosts.push(Machine { is_on: true, sending_until: 0, clock_offset_s: 0 });
         self.hosts.len() - 1
     }
 

@@ -143,7 +143,8 @@ impl Kernel {
                 Address(c).write((1u64 << PROCESSORS) - 1);
                 Ok(8)
             }
-            SYS_prlimit64 => give(d, [MAX_DESCRIPTORS; 2]),
+            SYS_prlimit64 if b == RLIMIT_NOFILE.into() => give(d, [MAX_DESCRIPTORS; 2]),
+            SYS_prlimit64 => give(d, [RLIM_INFINITY; 2]),
             // Without the address of the vDSO, nobody finds the real clock.
             SYS_prctl if a as i32 == PR_GET_AUXV => {
                 Address(b).write([AT_PAGESZ, 4096, AT_CLKTCK, 100, AT_NULL, 0]);

@@ -40,7 +40,12 @@ struct Stage {
 pub async fn endure() -> Result<()> {
     let hosts = *[3, 4, 4, 5, 5, 5, 6, 8].choose(&mut rand::rng()).expect("there are some");
     let racks = if hosts > 5 && random_bool(0.3) { 4 } else { 0 };
-    let shape = Shape { drives: random_range(1..=2), racks, ..Shape::with_drives(hosts) };
+    let mut shape =
+        Shape { drives: random_range(1..=2), racks, memory_bytes: 4 << 20, ..Shape::with_drives(hosts) };
+    // The leases' heartbeats are most of an idle cluster's work, so this makes a run quicker.
+    if random_bool(0.6) {
+        shape = shape.arg("--lease=2s");
+    }
     eprintln!("{shape:?}");
     let (sim, calls) = (Sim::start(shape).await, broadcast::Sender::new(1));
     let stage = Stage { sim, ledger: Ledger::default(), calls, is_loading: false.into() };
