@@ -12,4 +12,4 @@ mod run;
 pub use judge::judge;
 pub use record::Record;
 pub use report::{Promise, Report, Violation};
-pub use run::{Disks, Memory, Options, engine, run};
+pub use run::{Cluster, Disks, Memory, Options, engine, run, run_on};

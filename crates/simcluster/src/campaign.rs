@@ -8,7 +8,7 @@ use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::{Run, endurance, run};
+use crate::{Run, endurance, promises, run};
 
 /// Runs real nodes in virtual time, under load and faults that follow from a seed. SIM_LOG is the nodes' log filter
 #[derive(Parser)]
@@ -37,6 +37,8 @@ enum Command {
 enum Scenario {
     /// Faults within the parity, rest, and an audit of blocks, keys and drives
     Endurance,
+    /// The load, faults and judge of `tensorkeel check`
+    Promises,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ impl Scenario {
     fn run(self, seed: u64) -> Result<Run> {
         Ok(match self {
             Self::Endurance => run(endurance::endure, seed),
+            Self::Promises => run(promises::check, seed),
         }?)
     }
 }

@@ -1,16 +1,15 @@
 //! Blocks whose bytes follow from their number, and can be recognised on a drive.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use rustix::fs::{SeekFrom, seek};
 use tensorkeel_client::{Bytes, Key};
+
+use crate::files;
 
 /// The namespace of [`Sim::cache`](crate::Sim::cache).
 pub const NAMESPACE: &str = "sim@1/bf16/tp0";
@@ -47,17 +46,8 @@ fn check(number: u64) -> [u8; 8] {
 /// The numbers of the blocks of which some bytes are in a file below `directory`.
 pub(crate) fn numbers_below(directory: &Path) -> io::Result<BTreeSet<u64>> {
     let mut numbers = BTreeSet::new();
-    for entry in directory.read_dir()? {
-        let path = entry?.path();
-        if path.is_dir() {
-            numbers.extend(numbers_below(&path)?);
-            continue;
-        }
-        let (file, mut end) = (File::open(path)?, 0);
-        while let Ok(start) = seek(&file, SeekFrom::Data(end)) {
-            end = seek(&file, SeekFrom::Hole(start))?;
-            let mut bytes = vec![0; (end - start) as usize];
-            file.read_at(&mut bytes, start)?;
+    for path in files::below(directory)? {
+        for (_, bytes) in files::written_parts(&path)? {
             let number_at = |at: usize| {
                 let (number, rest) = bytes[at + MAGIC.len()..].split_first_chunk()?;
                 Some(u64::from_le_bytes(*number)).filter(|&number| rest.starts_with(&check(number)))

@@ -24,6 +24,8 @@ pub mod campaign;
 mod contents;
 pub mod endurance;
 mod etcd;
+mod files;
+pub mod promises;
 mod shape;
 mod sim;
 mod story;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::story::LOG_FILTER;
 use crate::traffic::Wiretap;
-use crate::{Count, NAMESPACE, Shape, Work, contents, etcd};
+use crate::{Count, NAMESPACE, Shape, Work, contents, etcd, files};
 
 /// How long anything may take that must happen.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -143,19 +143,20 @@ impl Sim {
 
     /// Waits until every running node is ready, and has opened its drives.
     pub async fn ready(&self) -> Result<()> {
-        let is_ready = async |host| {
+        try_join_all(self.running().into_iter().map(|host| self.host_ready(host))).await.map(drop)
+    }
+
+    /// Waits until one node is ready, and has opened its drives.
+    pub async fn host_ready(&self, host: usize) -> Result<()> {
+        self.eventually(async || {
             let status = self.client(host).status().await?;
             status.why_not_ready().map_or(Ok(()), |why| bail!("host-{host} is not ready: {why}"))?;
             let is_opening =
                 self.shape.drives > 0 && status.disk.capacity_bytes == 0 && status.disk.failed_drives == 0;
             ensure!(!is_opening, "host-{host} is opening its drives");
             Ok(())
-        };
-        try_join_all(
-            self.running().into_iter().map(async |host| self.eventually(async || is_ready(host).await).await),
-        )
+        })
         .await
-        .map(drop)
     }
 
     async fn connect(&self, host: usize) -> Result<()> {
@@ -260,7 +261,7 @@ impl Sim {
         self.strike(host, "gets empty drives", false);
         for directory in (0..self.shape.drives).map(|drive| format!("{}/cache/{drive}", self.data_dir(host)))
         {
-            std::fs::remove_dir_all(&directory).and_then(|()| std::fs::create_dir(&directory))?;
+            files::clear(directory.as_ref())?;
         }
         Ok(())
     }

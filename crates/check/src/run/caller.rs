@@ -215,7 +215,7 @@ impl Caller<'_> {
             self.client()
                 .publish(&model(version), &version.to_string(), Source::Buffers(shards.clone()))
                 .await?;
-            Ok(disks::fewest_copies(&self.stage.cluster, shards).await)
+            Ok(disks::fewest_copies(&*self.stage.cluster, shards).await)
         };
         self.call(Op::Publish { version, rival }, call, |&copies| Answer::Saved { copies }).await
     }

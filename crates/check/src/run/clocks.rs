@@ -75,5 +75,5 @@ pub(super) async fn forget_then_rejoin(stage: &Stage, host: Host, rng: &mut impl
 
 fn set(stage: &Stage, host: Host, offset_s: i64) -> Result<()> {
     let _fault = stage.inject(FaultKind::WrongClock, &[host]);
-    Ok(stage.cluster.set_clock(host, offset_s)?)
+    stage.cluster.set_clock(host, offset_s)
 }

@@ -83,7 +83,7 @@ pub(super) async fn lose_the_home(stage: &Stage, hosts: &[Host]) -> Result<()> {
     if is_safe {
         written.demand(stage, hosts[1], "its home").await;
     }
-    Ok(stage.cluster.restart(hosts[0], Disk::Same).await?)
+    stage.cluster.restart(hosts[0], Disk::Same).await
 }
 
 /// Frees a session while a host that has some of it on disk is away. Once that host is back, it must erase it.
@@ -129,8 +129,7 @@ pub(super) async fn rot(stage: &Stage, host: Host, rng: &mut SmallRng) -> Result
         cluster.pause(host)?
     }
     cache_files::flip_bits(&cluster.data_dir(host)?, rng)?;
-    let back = if restarts { cluster.restart(host, Disk::Same).await } else { cluster.resume(host).await };
-    Ok(back?)
+    if restarts { cluster.restart(host, Disk::Same).await } else { cluster.resume(host).await }
 }
 
 /// Makes a host's reads fail for a while. It then gets a new drive.
@@ -139,7 +138,7 @@ pub(super) async fn fail_reads(stage: &Stage, host: Host, rng: &mut SmallRng) ->
     cache_files::cut_short(&stage.cluster.data_dir(host)?, rng)?;
     fault.during(sleep(Duration::from_millis(rng.random_range(500..2500)))).await;
     let _down = stage.inject(FaultKind::Kill, &[host]);
-    Ok(stage.cluster.restart(host, Disk::Same).await?)
+    stage.cluster.restart(host, Disk::Same).await
 }
 
 /// Starts a host with another's files, under their own name or under that of its own.
@@ -148,7 +147,7 @@ pub(super) async fn swap_drive(stage: &Stage, hosts: &[Host], rng: &mut SmallRng
     let _faults = [FaultKind::ForeignCache, FaultKind::Kill].map(|kind| stage.inject(kind, &hosts[..1]));
     cluster.kill(hosts[0]).await?;
     image.restore(&cluster.data_dir(hosts[0])?, rng.random())?;
-    Ok(cluster.restart(hosts[0], Disk::Same).await?)
+    cluster.restart(hosts[0], Disk::Same).await
 }
 
 /// Stops the whole cluster under load and starts it. Sessions and keys must still be found.
@@ -216,7 +215,7 @@ async fn stop_and_start(stage: &Stage, meanwhile: impl AsyncFnOnce() -> Result<(
     let _fault = stage.inject(FaultKind::StopAll, &Vec::from_iter(0..HOSTS));
     stage.cluster.stop().await?;
     meanwhile().await?;
-    Ok(stage.cluster.start_again().await?)
+    stage.cluster.start_again().await
 }
 
 /// How many bytes `host` has left off the drives.

@@ -9,10 +9,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tensorkeel_client::Bytes;
-use tensorkeel_cluster::LocalCluster;
 
-use super::contents;
 use super::stage::{HOSTS, Stage};
+use super::{Cluster, contents};
 use crate::Promise;
 
 /// In a data directory, the folder of the cache.
@@ -27,7 +26,7 @@ pub(super) struct Damage {
 }
 
 /// On how many hosts the shard with the fewest intact copies lies.
-pub(super) async fn fewest_copies(cluster: &LocalCluster, shards: Vec<(String, Bytes)>) -> usize {
+pub(super) async fn fewest_copies(cluster: &dyn Cluster, shards: Vec<(String, Bytes)>) -> usize {
     let disks: Vec<_> = (0..HOSTS).filter_map(|host| cluster.data_dir(host).ok()).collect();
     let count = move || {
         let disks: Vec<_> = disks.iter().map(|disk| stored_files(disk)).collect();
@@ -97,7 +96,7 @@ pub(super) async fn weights_are_safe(stage: &Stage) -> bool {
         }
         let saved = stage.saved.lock().clone();
         for version in saved {
-            let copies = fewest_copies(&stage.cluster, contents::shards(version, false)).await;
+            let copies = fewest_copies(&*stage.cluster, contents::shards(version, false)).await;
             ensure!(copies >= 2, "a shard of version {version} has {copies} intact copies");
         }
         Ok(())

@@ -19,11 +19,7 @@ const ERASURE: Duration = Duration::from_secs(120);
 
 /// Returns whether every node is ready. It takes turns, so stalls must be watched meanwhile.
 pub(super) async fn probe_hosts(stage: &Stage) -> bool {
-    if !stage.demand(
-        Promise::Progress,
-        "every node to be ready",
-        stage.cluster.wait_ready().await.map_err(Into::into),
-    ) {
+    if !stage.demand(Promise::Progress, "every node to be ready", stage.cluster.wait_ready().await) {
         return false;
     }
     join_all((0..HOSTS).map(async |host| {

@@ -5,6 +5,7 @@ mod arena;
 mod cache_files;
 mod caller;
 mod clocks;
+mod cluster;
 mod contents;
 mod conversations;
 mod crowds;
@@ -41,6 +42,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use agent::Habits;
+pub use cluster::Cluster;
 pub use engine::engine;
 use names::Names;
 use nemesis::Nemesis;
@@ -81,28 +83,40 @@ pub struct Options {
     pub keep_files: bool,
 }
 
-/// Makes a record. It fails only if no cluster could be started; all later trouble is in the record.
+impl Options {
+    /// The cluster that the run needs.
+    pub fn shape(&self) -> ClusterOptions {
+        let defaults = ClusterOptions::default();
+        let shape = ClusterOptions {
+            hosts: HOSTS,
+            memory_bytes: self.memory.bytes() * u64::from(self.scale),
+            metadata_members: 3,
+            secure: self.secure,
+            clock_offsets_s: clocks::first_offsets_s(&mut SmallRng::seed_from_u64(!self.seed)),
+            node_args: NODE_ARGS.map(String::from).into_iter().chain(self.node_args.clone()).collect(),
+            binary: Some(self.binary.clone()),
+            keep_files: self.keep_files || defaults.keep_files,
+            ..defaults
+        };
+        match self.disks {
+            Some(disks) => disks.fit(shape, self.scale),
+            None => shape,
+        }
+    }
+}
+
+/// Makes a record on real processes. It fails only if no cluster could be started; all later trouble is in the record.
 pub async fn run(options: Options) -> Result<Record> {
-    let defaults = ClusterOptions::default();
-    let mut shape = ClusterOptions {
-        hosts: HOSTS,
-        memory_bytes: options.memory.bytes() * u64::from(options.scale),
-        metadata_members: 3,
-        secure: options.secure,
-        clock_offsets_s: clocks::first_offsets_s(&mut SmallRng::seed_from_u64(!options.seed)),
-        node_args: NODE_ARGS.map(String::from).into_iter().chain(options.node_args.clone()).collect(),
-        binary: Some(options.binary.clone()),
-        keep_files: options.keep_files || defaults.keep_files,
-        ..defaults
-    };
-    if let Some(disks) = options.disks {
-        shape = disks.fit(shape, options.scale);
+    let cluster = LocalCluster::start(options.shape()).await?;
+    if options.shape().keep_files {
+        eprintln!("Logs are in {}", cluster.dir().display());
     }
-    let keep_files = shape.keep_files;
-    let stage = Arc::new(Stage::new(LocalCluster::start(shape).await?, &options).await?);
-    if keep_files {
-        eprintln!("Logs are in {}", stage.cluster.dir().display());
-    }
+    run_on(Box::new(cluster), options).await
+}
+
+/// Makes a record on a new cluster that has the [`Options::shape`].
+pub async fn run_on(cluster: Box<dyn Cluster>, options: Options) -> Result<Record> {
+    let stage = Arc::new(Stage::new(cluster, &options).await?);
     // Its moves take the same path as those that the clients ask for, and it stands still for a router like this one.
     stage.clients[0].switch_policy("sessions", false).await?;
     stage.clients[0].switch_policy("memory", options.migrates).await?;
@@ -149,6 +163,6 @@ pub async fn run(options: Options) -> Result<Record> {
     }
     watcher.abort();
     caller_watcher.abort();
-    stage.cluster.close();
+    stage.cluster.processes().inspect(|processes| processes.close());
     Ok(std::mem::take(&mut *stage.record.lock()))
 }

@@ -192,13 +192,15 @@ impl<'a> Nemesis<'a> {
         let [mut deck, mut rare, mut on_disks, mut on_turns, mut late] =
             [if is_snug { PLANNED } else { DECK }, RARE, ON_DISKS, ON_TURNS, LATE].map(Deck::of);
         let began = Instant::now();
-        cluster.metadata().snapshot(Members::All).await?;
+        if let Some(processes) = cluster.processes() {
+            processes.metadata().snapshot(Members::All).await?;
+        }
         for host in 0..HOSTS {
             self.stage.snapshot(host).await?;
         }
         for count in 1.. {
             self.rest().await;
-            (0..HOSTS).try_for_each(|host| cluster.pid(host).map(drop))?;
+            (0..HOSTS).try_for_each(|host| cluster.ensure_running(host))?;
             if Instant::now() >= self.until {
                 break;
             }
@@ -294,7 +296,7 @@ impl<'a> Nemesis<'a> {
                 cluster.partition(&[side.to_vec(), rest.to_vec()], kind == OneWayPartition).await?;
                 fault.during(self.a_while(300, 3000)).await;
                 tokens::catch_up(stage).await?;
-                Ok(cluster.heal().await?)
+                cluster.heal().await
             }
             CutPair => {
                 let fault = stage.inject(kind, &hosts[..2]);
@@ -309,7 +311,7 @@ impl<'a> Nemesis<'a> {
                     let brief = self.brief_fault();
                     self.strike(brief, hosts[2]).await?;
                 }
-                Ok(cluster.heal().await?)
+                cluster.heal().await
             }
             WrongClock => clocks::jump(stage, host, &mut self.clock_rng),
             Forget => clocks::forget_then_rejoin(stage, host, &mut self.clock_rng).await,
@@ -334,9 +336,9 @@ impl<'a> Nemesis<'a> {
             LongPause => self.long_pause(hosts).await,
             FullDisk => {
                 let fault = stage.inject(kind, &[host]);
-                disks::set_full(cluster.pid(host)?, true)?;
+                cluster.set_full(host, true)?;
                 fault.during(self.a_while(1000, 3000)).await;
-                disks::set_full(cluster.pid(host)?, false)
+                cluster.set_full(host, false)
             }
             FullMemory => {
                 let fault = stage.inject(kind, &[host]);
@@ -364,7 +366,7 @@ impl<'a> Nemesis<'a> {
 
     async fn strike(&mut self, kind: FaultKind, host: Host) -> Result<()> {
         let cluster = &self.stage.cluster;
-        cluster.pid(host)?;
+        cluster.ensure_running(host)?;
         let fault = self.stage.inject(kind, &[host]);
         match kind {
             FaultKind::Terminate => cluster.terminate(host).await?,
@@ -395,7 +397,7 @@ impl<'a> Nemesis<'a> {
         self.stage.cluster.kill(first).await?;
         self.a_while(0, 100).await;
         self.strike(FaultKind::Kill, second).await?;
-        Ok(self.stage.cluster.restart(first, Disk::Same).await?)
+        self.stage.cluster.restart(first, Disk::Same).await
     }
 
     async fn cut_then_crash(&mut self, hosts: &[Host]) -> Result<()> {
@@ -408,7 +410,7 @@ impl<'a> Nemesis<'a> {
         cluster.kill(hosts[0]).await?;
         cluster.heal().await?;
         drop(cut);
-        Ok(cluster.restart(hosts[0], Disk::Same).await?)
+        cluster.restart(hosts[0], Disk::Same).await
     }
 
     async fn stalled_drain(&mut self, hosts: &[Host]) -> Result<()> {
@@ -433,7 +435,7 @@ impl<'a> Nemesis<'a> {
             let kind = self.brief_fault();
             self.strike(kind, bystanders[0]).await?;
         }
-        Ok(self.stage.cluster.heal().await?)
+        self.stage.cluster.heal().await
     }
 
     /// One host's links to some others go down and up, faster than a lease or slower.
@@ -463,12 +465,13 @@ impl<'a> Nemesis<'a> {
             self.strike(kind, host).await?;
         }
         tokio::time::sleep_until(wake).await;
-        Ok(self.stage.cluster.resume(hosts[0]).await?)
+        self.stage.cluster.resume(hosts[0]).await
     }
 
     async fn strike_engine(&mut self, kind: FaultKind, host: Host) -> Result<()> {
         let (stage, caller) = (self.stage, self.stage.on(host));
-        let engine = EngineProcess::start(self.binary, &stage.cluster.socket(host)?).await?;
+        let Some(processes) = stage.cluster.processes() else { return Ok(()) };
+        let engine = EngineProcess::start(self.binary, &processes.socket(host)?).await?;
         self.a_while(5, 100).await;
         let _fault = stage.inject(kind, &[host]);
         if kind == FaultKind::EngineKill {
@@ -494,7 +497,8 @@ impl<'a> Nemesis<'a> {
 
     /// A host fails meanwhile, so that tokens are issued while etcd is short of a member.
     async fn strike_etcd_member(&mut self, kind: FaultKind, host: Host) -> Result<()> {
-        let (etcd, member) = (self.stage.cluster.metadata(), self.rng.random_range(0..3));
+        let Some(processes) = self.stage.cluster.processes() else { return Ok(()) };
+        let (etcd, member) = (processes.metadata(), self.rng.random_range(0..3));
         let _fault = self.stage.inject(kind, &[member]);
         match kind {
             FaultKind::EtcdPause => etcd.pause(Members::One(member))?,
@@ -520,8 +524,8 @@ impl<'a> Nemesis<'a> {
         let is_long = kind == FaultKind::EtcdPause && self.rng.random_ratio(1, 3);
         let wake = self.until.min(Instant::now() + if is_long { LONG_PAUSE } else { Duration::ZERO });
         match kind {
-            FaultKind::EtcdKill => cluster.metadata().kill(Members::All).await?,
-            FaultKind::EtcdPause => cluster.metadata().pause(Members::All)?,
+            FaultKind::EtcdKill => cluster.set_metadata_killed(true).await?,
+            FaultKind::EtcdPause => cluster.set_metadata_paused(true)?,
             _ => cluster.set_metadata_isolated(true).await?,
         }
         serve().await;
@@ -535,9 +539,9 @@ impl<'a> Nemesis<'a> {
             cluster.rejoin(hosts[0]).await?;
         }
         match kind {
-            FaultKind::EtcdKill => Ok(cluster.metadata().restart(Members::All, Disk::Same).await?),
-            FaultKind::EtcdPause => Ok(cluster.metadata().resume(Members::All)?),
-            _ => Ok(cluster.set_metadata_isolated(false).await?),
+            FaultKind::EtcdKill => cluster.set_metadata_killed(false).await,
+            FaultKind::EtcdPause => cluster.set_metadata_paused(false),
+            _ => cluster.set_metadata_isolated(false).await,
         }
     }
 

@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tensorkeel_client::Name;
 use tensorkeel_client::policy::{Action, NodeLoad, Proposal};
-use tensorkeel_cluster::{Disk, Members};
+use tensorkeel_cluster::Disk;
 use tokio::time::{sleep, timeout};
 
 use super::scenario::Memory;
@@ -64,9 +64,9 @@ pub(super) async fn drain_then_kill(
     let outage = async {
         if is_harsh {
             let _fault = stage.inject(FaultKind::EtcdPause, &[0, 1, 2]);
-            stage.cluster.metadata().pause(Members::All)?;
+            stage.cluster.set_metadata_paused(true)?;
             sleep(OUTAGE).await;
-            stage.cluster.metadata().resume(Members::All)?;
+            stage.cluster.set_metadata_paused(false)?;
         }
         anyhow::Ok(())
     };
@@ -93,7 +93,7 @@ pub(super) async fn drain_then_kill(
     }
     stage.eventually(Promise::Progress, "a drain to be undone", async || mark(false).await).await;
     there.free(session).await.ok();
-    Ok(stage.cluster.wait_ready().await?)
+    stage.cluster.wait_ready().await
 }
 
 /// Stops and starts every host in turn, each as soon as the cluster is ready again.
@@ -104,7 +104,7 @@ pub(super) async fn roll(stage: &Stage, hosts: &[Host]) -> Result<()> {
         stage.cluster.terminate(host).await?;
         stage.cluster.restart(host, Disk::Same).await?;
     }
-    Ok(stage.cluster.wait_ready().await?)
+    stage.cluster.wait_ready().await
 }
 
 /// Plays a router that sends every turn to one host.
@@ -127,7 +127,7 @@ pub(super) async fn kill_together(
     try_join_all(hosts.iter().map(|&host| stage.cluster.kill(host))).await?;
     meanwhile().await?;
     try_join_all(hosts.iter().map(|&host| stage.cluster.restart(host, Disk::Same))).await?;
-    Ok(stage.cluster.wait_ready().await?)
+    stage.cluster.wait_ready().await
 }
 
 /// Plays a policy that gives shards to any host at all.

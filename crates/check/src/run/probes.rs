@@ -158,11 +158,12 @@ pub(super) async fn move_then_isolate(stage: &Stage, source: Host, target: Host)
         );
     }
     tokens::catch_up(stage).await?;
-    Ok(stage.cluster.rejoin(target).await?)
+    stage.cluster.rejoin(target).await
 }
 
 /// Flips a bit of a block and of a weight shard in a host's memory. Other hosts must never be given either.
 pub(super) async fn corrupt_memory(stage: &Stage, host: Host, with_spare: bool) -> Result<()> {
+    let Some(processes) = stage.cluster.processes() else { return Ok(()) };
     let [here, near, far] =
         [0, 1, 2].map(|step| stage.on((host + step) % HOSTS).within(Duration::from_secs(3)));
     let (session, version) = (stage.new_session(), PRIVATE_VERSIONS + stage.versions.next());
@@ -181,8 +182,8 @@ pub(super) async fn corrupt_memory(stage: &Stage, host: Host, with_spare: bool) 
     let Some(block) = view.get(2) else { return Ok(()) };
 
     let _fault = stage.inject(FaultKind::CorruptMemory, &[host]);
-    arena::corrupt(stage.cluster.pid(host)?, block.data())?;
-    arena::corrupt(stage.cluster.pid(host)?, &shard)?;
+    arena::corrupt(processes.pid(host)?, block.data())?;
+    arena::corrupt(processes.pid(host)?, &shard)?;
     let noticed = view.verify().err().and(shard.verify().err()).map(drop).context("it found nothing");
     stage.demand(Promise::RightBytes, "verify to notice a flipped bit", noticed);
     near.read(session).await.ok();

@@ -7,13 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 use rand::Rng;
-use tensorkeel_catalog::{Catalog, DEFAULT_PREFIX};
+use tensorkeel_catalog::Catalog;
 use tensorkeel_client::Client;
-use tensorkeel_cluster::LocalCluster;
 
-use super::Options;
 use super::contents::Size;
 use super::scenario::{Disks, Memory};
+use super::{Cluster, Options};
 use crate::Promise;
 use crate::record::{BlockNo, Demand, Expectation, Fault, FaultKind, Host, Micros, Record, SessionNo};
 
@@ -23,7 +22,7 @@ pub(super) const HOSTS: usize = 5;
 pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Stage {
-    pub(super) cluster: LocalCluster,
+    pub(super) cluster: Box<dyn Cluster>,
     pub(super) catalog: Catalog,
     pub(super) clients: Vec<Client>,
     pub(super) record: Mutex<Record>,
@@ -57,15 +56,11 @@ pub(super) struct Injection<'a> {
 }
 
 impl Stage {
-    pub(super) async fn new(cluster: LocalCluster, options: &Options) -> Result<Self> {
+    pub(super) async fn new(cluster: Box<dyn Cluster>, options: &Options) -> Result<Self> {
         let &Options { seed, scale, memory, disks, migrates, .. } = options;
         let clients = futures::future::try_join_all((0..HOSTS).map(|host| cluster.connect(host))).await?;
         Ok(Self {
-            catalog: Catalog::connect(
-                &cluster.metadata().endpoints(),
-                DEFAULT_PREFIX,
-                cluster.metadata().credentials()?.as_ref(),
-            )?,
+            catalog: cluster.catalog()?,
             cluster,
             clients,
             scale,
@@ -111,7 +106,7 @@ impl Stage {
         self.snapshots.lock()[host] = Micros::MAX;
         let outcome = self.cluster.snapshot(host).await;
         self.snapshots.lock()[host] = self.now();
-        Ok(outcome?)
+        outcome
     }
 
     pub(super) fn has_paused_for_snapshot(&self, host: Host, since: Micros) -> bool {

@@ -85,7 +85,8 @@ pub(super) async fn watch_caller(stage: Arc<Stage>) {
 /// For how long the node's first thread, which is its control thread, has ever been kept waiting, if the kernel tells.
 fn time_without_processor(stage: &Stage, host: Host) -> Option<Micros> {
     let figures =
-        std::fs::read_to_string(format!("/proc/{}/schedstat", stage.cluster.pid(host).ok()?)).ok()?;
+        std::fs::read_to_string(format!("/proc/{}/schedstat", stage.cluster.processes()?.pid(host).ok()?))
+            .ok()?;
     let nanos: u64 = figures.split_whitespace().nth(1)?.parse().ok()?;
     (nanos > 0).then_some(nanos / 1000)
 }
