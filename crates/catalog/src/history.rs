@@ -9,7 +9,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,20 +18,19 @@ use tokio::sync::watch;
 
 use crate::etcd::kv::{KeyValue, Op, Txn};
 use crate::keys::{decode_plain, encode_plain};
-use crate::{Catalog, Result};
+use crate::{Catalog, CatalogError, Result};
 
 /// Bounds the keys. Two writers that share one can hide a loss, and cannot feign one.
 const WRITERS: u32 = 1 << 20;
 const NOTE_FILE: &str = "watermark.note";
 const NOTE_BYTES: usize = 64;
-/// For how long a slow disk may hold up a new token, and an acknowledgement. A host whose disk has failed must
-/// still hand over its shards, and be drained.
-pub(crate) const TOKEN_NOTE_TIMEOUT: Duration = Duration::from_millis(100);
-pub(crate) const CHANGE_NOTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A token or a change that no disk has noted by then is treated as if etcd had not answered.
+pub(crate) const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
+const NOTE_RETRY: Duration = Duration::from_secs(1);
 
 /// Names one write, and with it the whole history before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Signature {
+pub struct Signature {
     pub(crate) revision: i64,
     pub(crate) writer: u32,
 }
@@ -40,16 +39,30 @@ pub(crate) struct Signature {
 pub(crate) struct History {
     writer: AtomicU32,
     latest: watch::Sender<Option<Signature>>,
-    /// The revision up to which a note is wanted.
+    /// The revisions up to which a note is wanted on this node's disk, and up to which that has one.
     wanted: watch::Sender<i64>,
-    /// The revision up to which one has been attempted. `None` in a process that keeps none.
+    noted_here: watch::Sender<i64>,
+    /// The same for any node's disk. `None` in a process that keeps no notes.
+    awaited: watch::Sender<i64>,
     noted: watch::Sender<Option<i64>>,
+    /// The disk has a watermark of this cluster, as this life has saved or found it.
+    pub(crate) has_watermark: AtomicBool,
+    is_failing: AtomicBool,
 }
 
 impl Default for History {
     fn default() -> Self {
-        let (latest, wanted, noted) = Default::default();
-        Self { writer: rand::random_range(0..WRITERS).into(), latest, wanted, noted }
+        let (latest, wanted, noted_here, awaited, noted, has_watermark, is_failing) = Default::default();
+        Self {
+            writer: rand::random_range(0..WRITERS).into(),
+            latest,
+            wanted,
+            noted_here,
+            awaited,
+            noted,
+            has_watermark,
+            is_failing,
+        }
     }
 }
 
@@ -61,6 +74,16 @@ impl History {
     /// From now on, [`Catalog::await_note`] waits.
     pub(crate) fn expect_notes(&self) {
         self.noted.send_replace(Some(0));
+    }
+
+    /// Takes in that this node's disk has the history up to `revision`.
+    pub(crate) fn note_saved(&self, revision: i64) {
+        raise(&self.noted_here, revision);
+        self.raise_noted(revision);
+    }
+
+    fn raise_noted(&self, revision: i64) {
+        self.noted.send_modify(|noted| *noted = noted.map(|noted| noted.max(revision)));
     }
 }
 
@@ -84,8 +107,10 @@ impl Signature {
         note.resize(NOTE_BYTES, 0);
         note.extend(Digest::of(&note).0);
         let file = File::options().write(true).create(true).truncate(false).open(data_dir.join(NOTE_FILE))?;
+        let is_new = file.metadata()?.len() == 0;
         file.write_all_at(&note, 0)?;
-        file.sync_data()
+        file.sync_data()?;
+        if is_new { File::open(data_dir)?.sync_all() } else { Ok(()) }
     }
 }
 
@@ -128,43 +153,99 @@ impl Catalog {
         self.guard.history.latest.send_modify(|latest| *latest = (*latest).max(Some(signature)));
     }
 
-    /// Waits until the history up to `revision` is noted on disk, so that this node's next life demands it too.
-    pub(crate) async fn await_note(&self, revision: i64, timeout: Duration) {
-        let History { wanted, noted, .. } = &self.guard.history;
-        wanted.send_modify(|wanted| *wanted = revision.max(*wanted));
-        if timeout.is_zero() {
-            return;
-        }
-        let mut noted = noted.subscribe();
+    /// Has the history up to `revision` noted on this node's disk soon, so that its next life demands it too.
+    pub(crate) fn want_note(&self, revision: i64) {
+        raise(&self.guard.history.wanted, revision);
+    }
+
+    /// Waits until some node's disk has such a note. A process that keeps no notes does not wait.
+    pub(crate) async fn await_note(&self, revision: i64, timeout: Duration) -> Result<()> {
+        self.want_note(revision);
+        let history = &self.guard.history;
+        raise(&history.awaited, revision);
+        let mut noted = history.noted.subscribe();
         let is_noted = noted.wait_for(|noted| noted.is_none_or(|noted| noted >= revision));
-        drop(tokio::time::timeout(timeout, is_noted).await);
+        tokio::time::timeout(timeout, is_noted).await.map(drop).map_err(|_| unnoted())
     }
 
-    /// Comes before the acknowledgement of a change.
-    pub(crate) async fn await_note_of_change(&self) {
+    /// Comes before the acknowledgement of a change. It fails if no disk notes the change in time.
+    pub async fn await_note_of_change(&self) -> Result<()> {
         let revision = self.guard.history.latest().map_or(0, |latest| latest.revision);
-        self.await_note(revision, CHANGE_NOTE_TIMEOUT).await;
+        self.await_note(revision, NOTE_TIMEOUT).await
     }
 
-    /// Makes the notes that are wanted. Never returns.
-    pub(crate) async fn keep_notes(&self, data_dir: &Path, mut noted: i64) {
+    /// The write of which a note is awaited, from any node's disk.
+    pub fn awaited_note(&self) -> Option<Signature> {
+        let history = &self.guard.history;
+        let is_awaited = history.noted.borrow().is_some_and(|noted| noted < *history.awaited.borrow());
+        history.latest().filter(|_| is_awaited)
+    }
+
+    /// Returns once there is an [awaited note](Self::awaited_note).
+    pub async fn until_note_is_awaited(&self) {
+        let mut awaited = self.guard.history.awaited.subscribe();
+        while self.awaited_note().is_none() {
+            drop(awaited.changed().await);
+        }
+    }
+
+    /// Notes a write on this node's own disk, for another node that has seen it.
+    pub async fn note_here(&self, signature: Signature) -> Result<()> {
+        // This node demands of etcd only what it has seen there itself. The reading also brings its own mark that far.
+        let record = self.get(self.keys.signature(signature.writer)).await?;
+        if record.is_none_or(|record| record.mod_revision < signature.revision) {
+            return Err(CatalogError::Unavailable("it does not have that write".into()));
+        }
+        self.want_note(signature.revision);
+        let mut noted = self.guard.history.noted_here.subscribe();
+        let is_noted = noted.wait_for(|&noted| noted >= signature.revision);
+        tokio::time::timeout(NOTE_TIMEOUT, is_noted).await.map(drop).map_err(|_| unnoted())
+    }
+
+    /// Takes in that another node's disk has noted `signature`.
+    pub fn noted_elsewhere(&self, signature: Signature) {
+        self.guard.history.raise_noted(signature.revision);
+    }
+
+    /// Makes the notes that are wanted, and tries again those that fail. Never returns.
+    pub(crate) async fn keep_notes(&self, data_dir: &Path) {
         let history = &self.guard.history;
         loop {
-            history.noted.send_replace(Some(noted));
-            drop(history.wanted.subscribe().wait_for(|&wanted| wanted > noted).await);
-            noted = self.save_note(data_dir).await;
+            let is_new = |&wanted: &i64| wanted > *history.noted_here.borrow();
+            drop(history.wanted.subscribe().wait_for(is_new).await);
+            // A note counts only beside a watermark.
+            if !history.has_watermark.load(Ordering::Relaxed) {
+                self.flush_watermark().await;
+            }
+            let noted = self.save_note(data_dir).await;
+            match noted.filter(|_| history.has_watermark.load(Ordering::Relaxed)) {
+                Some(revision) => history.note_saved(revision),
+                None => tokio::time::sleep(NOTE_RETRY).await,
+            }
         }
     }
 
     /// Notes the latest signature, off this thread. Returns the revision up to which that covers the history.
-    pub(crate) async fn save_note(&self, data_dir: &Path) -> i64 {
+    pub(crate) async fn save_note(&self, data_dir: &Path) -> Option<i64> {
         let (wanted, data_dir) = (*self.guard.history.wanted.borrow(), data_dir.to_owned());
         let Some((latest, cluster)) = self.guard.history.latest().zip(self.guard.cluster()) else {
-            return wanted;
+            return Some(wanted);
         };
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || latest.save(&data_dir, cluster)).await {
-            tracing::warn!(%error, "could not note etcd's latest write");
+        let saved = tokio::task::spawn_blocking(move || latest.save(&data_dir, cluster)).await.ok()?;
+        let was_failing = self.guard.history.is_failing.swap(saved.is_err(), Ordering::Relaxed);
+        if let Err(error) = &saved
+            && !was_failing
+        {
+            tracing::warn!(%error, "cannot note etcd's latest write, so other nodes are asked to");
         }
-        wanted.max(latest.revision)
+        saved.ok().map(|()| wanted.max(latest.revision))
     }
+}
+
+fn raise(revision: &watch::Sender<i64>, to: i64) {
+    revision.send_if_modified(|revision| std::mem::replace(revision, to.max(*revision)) < to);
+}
+
+fn unnoted() -> CatalogError {
+    CatalogError::Unavailable("it has taken a write, but no node's disk has noted that in time".into())
 }

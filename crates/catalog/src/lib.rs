@@ -32,6 +32,7 @@ use tensorkeel_trust::Credentials;
 pub use backup::{Backup, Census};
 pub use error::{CatalogError, Result};
 pub use etcd::cluster::MemberHealth;
+pub use history::Signature;
 pub use members::{Applicant, Joined};
 pub use quorum::Quorum;
 pub use watch::Update;
@@ -40,7 +41,6 @@ pub use weights::{Shipment, Touched};
 
 use etcd::Etcd;
 use etcd::kv::{Compare, KeyValue, Op, Txn, TxnResponse};
-use history::Signature;
 use keys::Keys;
 use watermark::Guard;
 

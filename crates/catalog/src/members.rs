@@ -105,7 +105,7 @@ impl Catalog {
             member.map(|member| Member { draining, stopping: false, ..member.clone() })
         };
         let member = self.change_member(name, change).await?;
-        self.await_note_of_change().await;
+        self.await_note_of_change().await?;
         Ok(member.is_some())
     }
 

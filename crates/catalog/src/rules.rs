@@ -16,7 +16,7 @@ impl Catalog {
     /// Even a change that is in effect already writes them once, so that an earlier one cannot land after it.
     pub async fn change_rules(&self, change: impl Fn(&mut Rules)) -> Result<Rules> {
         let rules = self.write_rules(change).await?;
-        self.await_note_of_change().await;
+        self.await_note_of_change().await?;
         Ok(rules)
     }
 

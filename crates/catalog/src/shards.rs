@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tensorkeel_core::{NodeId, ShardConfig, ShardId, Swap};
 
 use crate::etcd::kv::{Compare, Op, Txn};
-use crate::history::TOKEN_NOTE_TIMEOUT;
+use crate::history::NOTE_TIMEOUT;
 use crate::keys::{decode, encode, encode_plain};
 use crate::{Catalog, CatalogError, Result};
 
@@ -70,7 +70,7 @@ impl Catalog {
         ops.extend(shards.iter().map(|&shard| Op::get(self.keys.shard(shard))));
         let records = self.transact(ops).await?.records;
         let newest = records.iter().map(|record| record.mod_revision).max();
-        self.await_note(newest.unwrap_or(0), TOKEN_NOTE_TIMEOUT).await;
+        self.await_note(newest.unwrap_or(0), NOTE_TIMEOUT).await?;
         for record in records {
             let config: ShardConfig = decode(&record)?;
             current.insert(config.shard, config);

@@ -9,12 +9,15 @@ use tensorkeel_core::{Member, NodeKey, ShardConfig, ShardId};
 
 use crate::etcd::kv::{KeyValue, Op};
 use crate::etcd::{Changes, Watched};
-use crate::history::{Signature, TOKEN_NOTE_TIMEOUT};
+use crate::history::{NOTE_TIMEOUT, Signature};
 use crate::keys::{MapKey, decode};
 use crate::{Catalog, CatalogError, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(2);
+/// A node can ask no other for a note before it has the first listing, so that waits no longer than this, and then
+/// passes without one. Its tokens are those of processes that joined earlier, which wait for notes themselves.
+const FIRST_NOTE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Records that have changed, each at most once and in its latest state.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,8 +38,13 @@ impl Catalog {
     /// The stream never ends, and falls silent if the store is refused. After a long outage it may
     /// repeat records that have not changed.
     pub fn watch(&self) -> impl Stream<Item = Update> + Send + Unpin + use<> {
-        let follower =
-            Follower { catalog: self.clone(), seen: None, members: BTreeSet::new(), changes: None };
+        let follower = Follower {
+            catalog: self.clone(),
+            has_listed: false,
+            seen: None,
+            members: BTreeSet::new(),
+            changes: None,
+        };
         Box::pin(futures::stream::unfold(follower, |mut follower| async {
             Some((follower.next().await, follower))
         }))
@@ -45,6 +53,7 @@ impl Catalog {
 
 struct Follower {
     catalog: Catalog,
+    has_listed: bool,
     /// The revision up to which everything was delivered. `None` calls for a full listing.
     seen: Option<i64>,
     /// Kept to tell who is missing from a later listing.
@@ -112,14 +121,22 @@ impl Follower {
         Ok(self.deliver(batch, reply.revision).await)
     }
 
-    async fn deliver(&mut self, batch: Batch, revision: i64) -> Update {
+    async fn deliver(&mut self, mut batch: Batch, revision: i64) -> Update {
+        let is_first = !std::mem::replace(&mut self.has_listed, true);
         self.seen = Some(revision);
         self.catalog.guard.observe(revision);
         if let Some(signature) = batch.signature.filter(|_| self.catalog.guard.cluster().is_some()) {
             self.catalog.witness(signature);
+            self.catalog.want_note(signature.revision);
             // Other changes have been noted by those who acknowledged them.
-            let timeout = if batch.shards.is_empty() { Duration::ZERO } else { TOKEN_NOTE_TIMEOUT };
-            self.catalog.await_note(signature.revision, timeout).await;
+            if !batch.shards.is_empty() {
+                let timeout = if is_first { FIRST_NOTE_TIMEOUT } else { NOTE_TIMEOUT };
+                if self.catalog.await_note(signature.revision, timeout).await.is_err() && !is_first {
+                    tracing::warn!("new tokens wait, because no node's disk has noted them");
+                    // The members still pass, since a new one may have a disk that works. A listing brings the rest again.
+                    (batch.shards, self.seen, self.changes) = (BTreeMap::new(), None, None);
+                }
+            }
         }
         let mut update =
             Update { shards: batch.shards.into_values().collect(), rules: batch.rules, ..Update::default() };

@@ -127,17 +127,13 @@ impl Catalog {
 
     /// Saves the watermark in `data_dir` now and soon after each rise, off this thread. Never returns.
     ///
-    /// From this call on, new tokens and acknowledgements wait until they are noted there.
+    /// From this call on, new tokens and acknowledgements wait until they are noted there, or [elsewhere](Self::noted_elsewhere).
     pub fn keep_watermark(self, data_dir: PathBuf) -> impl Future<Output = ()> {
         self.guard.history.expect_notes();
         async move {
             // A note counts only beside a watermark, so one whose watermark was deleted is replaced first.
-            let noted = self.save_note(&data_dir).await;
-            let notes = async {
-                self.flush_watermark().await;
-                self.keep_notes(&data_dir, noted).await;
-            };
-            tokio::join!(notes, self.save_rises(&data_dir));
+            self.save_note(&data_dir).await;
+            tokio::join!(self.keep_notes(&data_dir), self.save_rises(&data_dir));
         }
     }
 
@@ -176,8 +172,14 @@ impl Catalog {
     /// Saves the watermark in `data_dir` once, off this thread.
     pub async fn save_watermark(&self, data_dir: &Path) {
         let (Some(mark), data_dir) = (self.watermark(), data_dir.to_owned()) else { return };
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mark.save(&data_dir)).await {
-            tracing::warn!(%error, "could not save the watermark");
+        let (history, signed_at) = (&self.guard.history, mark.signature.map_or(0, |it| it.revision));
+        match tokio::task::spawn_blocking(move || mark.save(&data_dir)).await {
+            Ok(Ok(())) => {
+                history.has_watermark.store(true, Ordering::Relaxed);
+                history.note_saved(signed_at);
+            }
+            Ok(Err(error)) => tracing::warn!(%error, "could not save the watermark"),
+            Err(_) => {}
         }
     }
 
@@ -202,6 +204,7 @@ impl Catalog {
     /// Takes up what an earlier life saw of the cluster to which the guard is bound, and holds the store to it.
     pub(crate) async fn resume(&self, mark: &Watermark) -> Result<()> {
         self.guard.unmet.send_replace(Some(mark.clone()));
+        self.guard.history.has_watermark.store(true, Ordering::Relaxed);
         self.guard.owes_refusal.fetch_or(mark.has_refused, Ordering::Relaxed);
         self.guard.observe(mark.revision);
         mark.signature.into_iter().for_each(|signature| self.witness(signature));

@@ -31,7 +31,7 @@ use crate::steering::{Shutdown, Steered, Steering};
 use crate::store::{Memory, Store, Watches};
 use crate::turns::Turns;
 use crate::weights::Weights;
-use crate::{CacheDisk, Config, NodeError, membership, scrubber};
+use crate::{CacheDisk, Config, NodeError, membership, scrubber, witnesses};
 
 impl Config {
     /// Fails as a node would that could not use its HTTP token, or the format of what it has stored.
@@ -122,6 +122,7 @@ async fn serve(
     let directory = Directory::start(settings, clock, links.clone(), catalog.clone());
     let checkpoints = Checkpoints::start(directory.clone(), checkpoint_file, found);
     let shutdown = Shutdown::start(links.clone(), directory.clone(), catalog.clone());
+    spawn_local(witnesses::start(links.clone(), directory.clone(), catalog.clone()));
     let known = directory.clone();
     let members = move || known.machine().topology().members().cloned().collect();
     let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), members);

@@ -32,6 +32,7 @@ mod steering;
 pub mod store;
 mod turns;
 mod weights;
+mod witnesses;
 
 pub use assembly::run;
 pub use config::{CacheDisk, Config, ConfigError, Settings, Upkeep};

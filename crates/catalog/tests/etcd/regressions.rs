@@ -1,7 +1,5 @@
 //! etcd members that come back with an old or an empty disk.
 
-use std::time::Instant;
-
 use tensorkeel_catalog::Watermark;
 use tensorkeel_cluster::{Disk, Members};
 use tensorkeel_core::weights::{Blob, Model, Upload, UploadId, UploadState};
@@ -177,7 +175,7 @@ async fn what_a_node_acknowledges_or_acts_on_is_noted_on_its_disk_first() -> Res
         witness.flush_watermark().await;
         let seen = witness.watermark().unwrap().revision;
 
-        let (began, issue) = (Instant::now(), [create(&config(0, 1, 1))]);
+        let issue = [create(&config(0, 1, 1))];
         persist(async || match write {
             "drain" => witness.set_draining(&me.name, true).await.map(drop),
             "rules" => {
@@ -192,9 +190,7 @@ async fn what_a_node_acknowledges_or_acts_on_is_noted_on_its_disk_first() -> Res
         }
         keeper.abort();
 
-        // A slow disk is not waited for, so a slow call proves nothing.
-        let is_slow = began.elapsed() >= Duration::from_millis(100);
-        assert!(is_slow || Watermark::load(data_dir.path())?.unwrap().revision > seen, "{write}");
+        assert!(Watermark::load(data_dir.path())?.unwrap().revision > seen, "{write}");
     }
     Ok(())
 }

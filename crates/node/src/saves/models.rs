@@ -23,8 +23,8 @@ const EDIT_RACES: u32 = 64;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a lookup that has an answer from memory waits for each of etcd's, however earlier lookups have fared.
 const TIMEOUT: Duration = Duration::from_secs(2);
-/// A disk that hangs must not keep a change that has been made from being acknowledged.
-const NOTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// One disk that hangs must not keep a change that has been made from being acknowledged.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The models of the cluster.
 pub(super) struct Models {
@@ -86,13 +86,18 @@ impl Models {
         if edit.apply(&name, &after)?.is_some() {
             return Ok(Response::Generation(after.generation));
         }
-        timeout_at(deadline - (deadline - Instant::now()) / 2, self.note_on_disk()).await.ok();
+        let noted = timeout_at(deadline, self.note_on_disk((deadline - Instant::now()) / 2)).await;
+        noted.map_err(|_| Error::Unconfirmed("no node's disk has noted the change in time".into()))??;
         Ok(Response::Done)
     }
 
-    /// Comes before an acknowledgement, so that this node notices if etcd forgets the change.
-    pub(super) async fn note_on_disk(&self) {
-        tokio::time::timeout(NOTE_TIMEOUT, self.catalog.flush_watermark()).await.ok();
+    /// Comes before an acknowledgement, so that some node notices if etcd forgets the change.
+    ///
+    /// This node's disk also gets the model's record, if it takes that within `patience`.
+    pub(super) async fn note_on_disk(&self, patience: Duration) -> Result<()> {
+        let record = tokio::time::timeout(patience.min(RECORD_TIMEOUT), self.catalog.flush_watermark());
+        let (_, noted) = tokio::join!(record, self.catalog.await_note_of_change());
+        noted.map_err(|error| Error::Unconfirmed(error.to_string()))
     }
 
     pub(super) async fn locate(

@@ -247,7 +247,7 @@ impl<'a> Publish<'a> {
         let model =
             self.saves.models.edit(&upload.model, || Ok(Edit::Commit(upload.clone())), &holders).await?;
         self.saves.models.remember_placement_groups(shipment);
-        self.saves.models.note_on_disk().await;
+        self.saves.models.note_on_disk(Duration::MAX).await?;
         Ok(model.and_then(|model| model.resolve(&upload.version).cloned()))
     }
 

@@ -123,6 +123,8 @@ pub enum Channel {
     Farewells,
     /// What a replica has applied of a session whose shard does not answer.
     Records,
+    /// Requests to note etcd's latest write on disk.
+    Witnesses,
 }
 
 /// Why messages to or from a peer may have been lost. The next send dials again.

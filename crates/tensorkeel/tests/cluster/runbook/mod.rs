@@ -5,6 +5,7 @@ pub(crate) mod clocks;
 pub(crate) mod restores;
 mod unlisted;
 mod upgrades;
+mod witnesses;
 
 use anyhow::Result;
 use serde_json::Value;
