@@ -16,8 +16,10 @@ use crate::script::{Words, decode, steps};
 static WORDS: LazyLock<Words> = LazyLock::new(|| {
     let mut state = ShardState::empty(1);
     let command = Command::Session(session(), SessionOp::Open);
-    let reply = state
-        .apply(&Entry { from: id(0), id: RequestId(0), oldest_open: RequestId(0), command }, &mut |_, _| {});
+    let reply = state.apply(
+        &Entry { from: id(0), id: RequestId(0), oldest_open: RequestId(0), at: Default::default(), command },
+        &mut |_, _| {},
+    );
     Words::new()
         .with(id(0))
         .with(id(1))
@@ -55,6 +57,7 @@ fn shard(input: &[u8]) {
                     from: id(pick / 8 % 3),
                     id: RequestId(step as u64),
                     oldest_open: RequestId(0),
+                    at: Default::default(),
                     command,
                 };
                 let reply = state.apply(&entry, &mut |_, notice| copies.notified(&notice));

@@ -3,6 +3,9 @@
 use std::collections::BTreeSet;
 
 use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, SessionId};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::chains::first_own;
+use tensorkeel_protocol::state::Seen;
 
 use crate::host::{Host, Input};
 use crate::sim::namespace;
@@ -44,21 +47,29 @@ impl Sim {
         BTreeSet::from_iter(chunks).into_iter().collect()
     }
 
-    /// Has `node` free the chains of dead homes in its shards, of which nothing is left. How it asks is not simulated.
-    pub(crate) fn clear_orphans(&mut self, node: usize) {
+    /// Has `node` free the records in its shards that have outlived their lifetimes, and the chains of which nothing is
+    /// left. How it asks is not simulated.
+    pub fn free_idle(&mut self, node: usize) {
         let Some(process) = &self.nodes[node].process else { return };
-        let (directory, topology) = (&process.host.directory, process.host.directory.topology());
-        let owned = topology.shards().filter(|config| config.owner == process.host.id);
-        let chains = owned.filter_map(|config| directory.state_of(config)).flat_map(|state| state.sessions());
-        let orphans = chains.filter(|(id, chain)| {
-            let mut holders = self.hosts().filter(|host| chain.involves(host.id));
-            let is_listed = |id| chain.chunks.iter().any(|chunk| chunk.id == id);
-            id.as_chain().is_some()
-                && topology.is_proved_dead(chain.home)
-                && !holders.any(|host| host.sessions.held().any(is_listed))
+        let (directory, now) = (&process.host.directory, Time(self.now - process.clock_origin));
+        let owned =
+            directory.topology().shards().filter_map(|config| directory.owned_at(now, config.shard.0));
+        let records = owned.flat_map(|(state, time)| state.sessions().map(move |record| (record, time)));
+        let idle = records.filter_map(|((id, record), time)| {
+            let mut holders = self.hosts().filter(|host| record.involves(host.id));
+            let seen = match (id.as_chain(), record.lifetime()) {
+                (Some(head), _) => {
+                    let own = &record.chunks[first_own(&id.namespace, head, record.chunks.iter())..];
+                    let is_own = |id| own.iter().any(|chunk| chunk.id == id);
+                    (!holders.any(|host| host.sessions.is_putting_in(id) || host.sessions.held().any(is_own)))
+                        .then(|| Seen::emptied(record))
+                }
+                (None, lifetime) => (time.since(record.used) >= lifetime?).then(|| Seen::unused(record)),
+            };
+            Some((id.clone(), seen?))
         });
-        for (id, epoch) in Vec::from_iter(orphans.map(|(id, chain)| (id.clone(), chain.epoch))) {
-            self.begin(node, &id, Call::Clear(epoch));
+        for (id, seen) in Vec::from_iter(idle) {
+            self.begin(node, &id, Call::Clear(seen));
         }
     }
 
@@ -73,7 +84,7 @@ impl Sim {
                 self.resident(node).into_iter().for_each(|chunk| self.evict(node, chunk));
             }
             for node in running {
-                self.clear_orphans(node);
+                self.free_idle(node);
                 self.audit(node);
             }
             self.settle()?;

@@ -104,8 +104,8 @@ interleavings! {
     AppendOverlapsEnd,
     /// A draining node hands over a session that has another home by then.
     HandoffComesLate,
-    /// A home frees a session that has been idle or empty for too long.
-    HomeEndsLifetime,
+    /// An owner frees a record that has outlived its lifetime, or of which nothing is left.
+    OwnerFreesIdleRecord,
     /// A put loses its first key.
     PutLoses,
     /// A put opens a chain so that a rival, which has the link, can no longer append.

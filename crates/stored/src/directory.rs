@@ -83,6 +83,9 @@ pub struct Shard {
     /// Those that have only taken copies.
     #[prost(message, repeated, tag = "12")]
     pub readers: Vec<Node>,
+    /// For how many microseconds it had had an owner at its last entry.
+    #[prost(uint64, tag = "13")]
+    pub time: u64,
 }
 
 /// One process.
@@ -157,6 +160,9 @@ pub struct Session {
     /// Other nodes that took a copy.
     #[prost(message, repeated, tag = "11")]
     pub holders: Vec<Holder>,
+    /// Its last use, by [`Shard::time`].
+    #[prost(uint64, tag = "12")]
+    pub used: u64,
     /// The move under way.
     #[prost(message, optional, tag = "16")]
     pub moving: Option<Move>,

@@ -174,7 +174,12 @@ impl Prefixes {
         let (mut displaced, mut fences) = (Vec::new(), 0);
         // An append drops the chunks that follow a rival, unless they are here.
         let mut _recovered;
+        let mut _in_use;
         loop {
+            // The chain's owner must not find it empty while this put may yet bring a chunk of it back.
+            if let PutStep::Open(head) | PutStep::Read(head, _) = step {
+                _in_use = sessions.in_use(&chain(head));
+            }
             let reply = match step {
                 PutStep::Stored(head) => {
                     let index = self.note_stored(&chain(head), &before, new, &displaced);

@@ -124,6 +124,7 @@ impl Prefixes {
             self.search(query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         memory.touch_read(chunks());
+        chunks().next_back().into_iter().for_each(|last| self.sessions.note_hit(last));
         if is_full && len < query.keys.len() {
             return Err(Error::Full(format!("there is no room here for more than {len} of these blocks")));
         }

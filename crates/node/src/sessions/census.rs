@@ -1,7 +1,7 @@
 //! Asks all of a session's holders for some chunks, before anything is done that would be wrong if one had them.
 //!
 //! A fetch asks a few holders, of those that the copy knows, and takes silence for a miss. That may cost a turn its
-//! blocks, but it must not free a session, release a former home or replace a key.
+//! blocks, but it must not release a former home or replace a key.
 
 use foldhash::HashSet;
 use futures::stream::{self, StreamExt};

@@ -3,6 +3,7 @@
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -11,8 +12,9 @@ use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
+use tensorkeel_protocol::idle::{MIN_SLACK, slack};
 use tensorkeel_protocol::residency::{Class, Demand};
-use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Verdict};
+use tensorkeel_protocol::state::{Holder, Reply, SessionOp, Usage, Verdict};
 use tokio::sync::Notify;
 
 use super::LocalCopy;
@@ -20,6 +22,7 @@ use super::admission::SharedTicket;
 use super::attachments::AttachedChunks;
 use super::records::Repeats;
 use super::unwritten::has_stripes;
+use super::usage::Unreported;
 use crate::clock::Clock;
 use crate::session_lock::SessionLocks;
 use crate::store::{Arrival, Cached, Purpose, Store, Want};
@@ -29,8 +32,6 @@ pub(super) const MAX_SOURCES: usize = 8;
 
 /// A chunk of a copy, with its index.
 type Listed = (usize, ChunkId);
-/// A session that is used, and which incarnation of it if that is known.
-pub(crate) type Used = (SessionId, Option<Stamp>);
 type Watcher = Box<dyn Fn(&SessionId, Option<LocalCopy>)>;
 
 /// Every local copy of a session.
@@ -53,18 +54,13 @@ pub(crate) struct Holdings {
     pub(super) repeats: Repeats,
     /// The sessions with stripes that have become at home here and are being fetched, each with its former homes.
     pub(super) gained: RefCell<HashMap<SessionId, Vec<NodeId>>>,
-    /// The sessions with lifetimes whose views have ended after they had moved away. Their homes have yet to be told.
-    pub(super) viewed_after_a_move: RefCell<HashSet<Used>>,
-    /// The sessions of this host's earlier lives that former homes have viewed, each with when and with its lifetime.
-    pub(super) viewed_orphans: RefCell<HashMap<SessionId, (tokio::time::Instant, std::time::Duration)>>,
+    pub(super) unreported: Unreported,
 }
 
 /// How many use a session, and the tickets of its turns.
 #[derive(Default)]
 struct Users {
     count: usize,
-    /// How many of them only copy it here.
-    copying: usize,
     /// How many of them are views of each incarnation. A view may outlast its session, whose name may be used again.
     views: SmallVec<[(Stamp, usize); 1]>,
     /// This incarnation was at home here, and a drain or a migration has removed the copy that said so.
@@ -94,8 +90,6 @@ pub(crate) struct InUse {
     pub(super) incarnation: Option<Stamp>,
     /// An engine holds it, so the session has been idle only since its end.
     is_view: bool,
-    /// It is for a move, a prefetch or a spare.
-    only_copies: bool,
 }
 
 /// Some chunks of a copy as it stood at one moment. Those that are here are pinned.
@@ -125,8 +119,7 @@ impl Holdings {
             attached,
             repeats: Repeats::default(),
             gained: RefCell::default(),
-            viewed_after_a_move: RefCell::default(),
-            viewed_orphans: RefCell::default(),
+            unreported: Unreported::default(),
         }
     }
 
@@ -222,20 +215,43 @@ impl Holdings {
         self.changed(session);
     }
 
-    /// Removes the copy of a session that has been handed over. Its views still count as use.
-    pub(super) fn remove_handed_over(&self, session: &SessionId) {
-        if let Some(users) = self.users.borrow_mut().get_mut(session) {
-            let left =
-                self.with_copy(session, |copy| copy.has_been_home().then(|| copy.handle().incarnation));
-            users.left = left.flatten().or(users.left);
-        }
+    /// Removes the copy of a session that lives on elsewhere. Its last use and its views still count.
+    pub(super) fn discard(&self, session: &SessionId) {
+        let now = self.clock.now();
+        self.with_copy(session, |copy| {
+            if let Some(users) = self.users.borrow_mut().get_mut(session) {
+                users.left = copy.has_been_home().then(|| copy.handle().incarnation).or(users.left);
+            }
+            let has_lifetime = matches!(copy.retention(), Retention::WhileUsed(_));
+            let is_news = copy.unreported() >= MIN_SLACK || has_lifetime && !copy.unreported().is_zero();
+            if let Some(usage) = copy.usage(now).filter(|_| is_news) {
+                self.unreported.keep(now, session, usage, slack(copy.retention()));
+            }
+        });
         self.remove(session);
     }
 
-    /// Whether `session` may have a lifetime, and a home that does not see its uses here.
-    pub(super) fn has_left(&self, session: &SessionId) -> bool {
-        self.with_copy(session, SessionCopy::has_left_with_a_lifetime) == Some(true)
-            || self.users.borrow().get(session).is_some_and(|users| users.left.is_some())
+    /// An engine has a view of this incarnation of `session`, or has had one until now.
+    pub(super) fn note_view(&self, session: &SessionId, incarnation: Stamp) {
+        let now = self.clock.now();
+        let touch = |copy: &mut SessionCopy<Cached>| {
+            (incarnation >= copy.handle().incarnation).then(|| copy.touch(now))
+        };
+        if self.copies.borrow_mut().edit(session, touch).is_none() {
+            let is_at_home = self.users.borrow().get(session).is_some_and(|it| it.left == Some(incarnation));
+            let usage = Usage { incarnation, ago: Duration::ZERO, is_at_home };
+            is_at_home.then(|| self.unreported.keep(now, session, usage, MIN_SLACK));
+        }
+    }
+
+    /// The sessions of which engines have views, each with its incarnation.
+    pub(super) fn views(&self) -> Vec<(SessionId, Stamp)> {
+        let users = self.users.borrow();
+        users.iter().flat_map(|(id, it)| it.views.iter().map(|(viewed, _)| (id.clone(), *viewed))).collect()
+    }
+
+    pub(super) fn is_viewed(&self, session: &SessionId, incarnation: Stamp) -> bool {
+        self.users.borrow().get(session).is_some_and(|it| it.views.iter().any(|(it, _)| *it == incarnation))
     }
 
     /// Returns once the copy no longer lists `chunk` at `index`.
@@ -259,15 +275,18 @@ impl Holdings {
         purpose: Purpose,
         tiers: Tiers,
     ) -> Gathered {
-        let mut gathered = self.fetch(session, blocks, |_, _| true, purpose, tiers);
-        gathered.in_use.only_copies = true;
-        self.users.borrow_mut().get_mut(session).expect("a use has its entry").copying += 1;
+        let gathered = self.fetch(session, blocks, |_, _| true, purpose, tiers);
+        self.refresh(session, gathered.parts.len());
+        gathered
+    }
+
+    /// Keeps the first `chunks` of the copy as a use would, but lengthens no lifetime.
+    pub(super) fn refresh(&self, session: &SessionId, chunks: usize) {
         self.copies.borrow_mut().edit(session, |copy| {
             copy.refresh(self.clock.now());
-            let chunks = copy.chunks().iter().take(gathered.parts.len());
+            let chunks = copy.chunks().iter().take(chunks);
             self.store.memory().touch(session, chunks.filter_map(|held| held.bytes.as_ref()));
         });
-        gathered
     }
 
     /// As [`Self::gather`], leaving out the chunks before `first_chunk`.
@@ -375,12 +394,6 @@ impl Holdings {
             || self.locks.is_busy(session)
     }
 
-    /// The same, without the copies that are being made for a move, a prefetch or a spare.
-    pub(super) fn is_used_by_engines(&self, session: &SessionId) -> bool {
-        let is_used = |users: &Users| users.count > users.copying + self.earlier_views(session, users);
-        self.users.borrow().get(session).is_some_and(is_used) || self.locks.is_busy(session)
-    }
-
     /// How many of `users` are views of earlier sessions than the one whose copy is here.
     fn earlier_views(&self, session: &SessionId, users: &Users) -> usize {
         let current = self.incarnation(session);
@@ -391,17 +404,6 @@ impl Holdings {
         self.with_copy(session, |copy| copy.handle().incarnation)
     }
 
-    /// The sessions that engines are using.
-    pub(super) fn in_use(&self) -> Vec<Used> {
-        let mut used = Vec::new();
-        for (id, users) in self.users.borrow().iter() {
-            let views: usize = users.views.iter().map(|(_, count)| count).sum();
-            used.extend(users.views.iter().map(|(viewed, _)| (id.clone(), Some(*viewed))));
-            used.extend((users.count > users.copying + views).then(|| (id.clone(), None)));
-        }
-        used
-    }
-
     /// Whether a chunk is here or on its way.
     pub(super) fn may_have(&self, held: &Held<Cached>) -> bool {
         is_resident(held) || self.store.is_fetching(held.chunk.id)
@@ -409,9 +411,14 @@ impl Holdings {
 
     /// Whether anything is here or on its way for `copy`, apart from what it inherited and others refer to as well.
     pub(super) fn holds_any(&self, session: &SessionId, copy: &SessionCopy<Cached>) -> bool {
-        let (inherited, own) = copy.chunks().split_at(first_own_chunk(session, copy));
-        let inherited = inherited.iter().filter(|held| own.is_empty() || is_alone(held));
-        own.iter().chain(inherited).any(|held| self.may_have(held))
+        let first_own = first_own_chunk(session, copy);
+        self.keeps_any(copy, if first_own < copy.chunks().len() { first_own } else { 0 })
+    }
+
+    /// The same, if the chunks from index `first_own` on count as its own.
+    pub(super) fn keeps_any(&self, copy: &SessionCopy<Cached>, first_own: usize) -> bool {
+        let (inherited, own) = copy.chunks().split_at(first_own);
+        own.iter().chain(inherited.iter().filter(|held| answers_for(held))).any(|held| self.may_have(held))
     }
 
     /// Tells the store why the chunks of `copy` are wanted.
@@ -436,7 +443,7 @@ impl InUse {
         let users = users.entry(session.clone()).or_default();
         users.count += 1;
         let (holdings, incarnation) = (holdings.clone(), holdings.incarnation(session).or(users.left));
-        Self { holdings, session: session.clone(), incarnation, is_view: false, only_copies: false }
+        Self { holdings, session: session.clone(), incarnation, is_view: false }
     }
 
     /// The same, to last as long as an engine's view.
@@ -474,24 +481,13 @@ impl InUse {
 
 impl Drop for InUse {
     fn drop(&mut self) {
-        if self.is_view {
-            self.holdings.copies.borrow_mut().edit(&self.session, |copy| {
-                if self.incarnation.is_none_or(|viewed| viewed >= copy.handle().incarnation) {
-                    copy.touch(self.holdings.clock.now());
-                }
-            });
-            if self.holdings.has_left(&self.session) {
-                self.holdings
-                    .viewed_after_a_move
-                    .borrow_mut()
-                    .insert((self.session.clone(), self.incarnation));
-            }
+        if let Some(viewed) = self.incarnation.filter(|_| self.is_view) {
+            self.holdings.note_view(&self.session, viewed);
         }
         let mut users = self.holdings.users.borrow_mut();
         match users.get_mut(&self.session) {
-            Some(Users { count: count @ 2.., copying, views, .. }) => {
+            Some(Users { count: count @ 2.., views, .. }) => {
                 *count -= 1;
-                *copying -= usize::from(self.only_copies);
                 views.retain(|(viewed, count)| {
                     *count -= usize::from(self.is_view && self.incarnation == Some(*viewed));
                     *count > 0
@@ -511,9 +507,9 @@ pub(super) fn is_resident(held: &Held<Cached>) -> bool {
     held.bytes.as_ref().is_some_and(Cached::is_resident)
 }
 
-/// Whether the copy that has `held` refers to its chunk, and nothing else here does.
-pub(super) fn is_alone(held: &Held<Cached>) -> bool {
-    held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared())
+/// Whether the copy that has `held` refers to its chunk and nothing else here does, or is the chain to which its keys lead.
+fn answers_for(held: &Held<Cached>) -> bool {
+    held.bytes.as_ref().is_some_and(|bytes| !bytes.is_shared() || bytes.is_announced())
 }
 
 /// Where to look for the chunk of `copy` that begins at `position`.

@@ -24,6 +24,7 @@ mod spares;
 mod streaming;
 mod unwritten;
 mod upkeep;
+mod usage;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -44,6 +45,8 @@ use holdings::{Holdings, resident};
 pub(crate) use moves::Moves;
 use prefix::Prefix;
 use records::Records;
+pub(crate) use retention::Hint;
+use retention::Hints;
 pub(crate) use spares::Spares;
 use tensorkeel_core::engine::{Certainty, Handle, View};
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, Result, SessionId, Stamp, Version};
@@ -72,6 +75,7 @@ pub(crate) struct Sessions {
     directory: Rc<Directory>,
     holdings: Rc<Holdings>,
     doubts: Doubts,
+    hints: Hints,
     owed_links: OwedLinks,
     farewells: Rc<Farewells>,
     records: Records,
@@ -104,16 +108,16 @@ impl Sessions {
             listed
                 .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
-        let (doubts, owed_links, freezes) = Default::default();
+        let (doubts, hints, owed_links, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());
         let farewells = Farewells::new(links, directory.clone());
-        let this = Rc::new(Self { me, directory, holdings, doubts, owed_links, farewells, records, freezes });
+        let this =
+            Rc::new(Self { me, directory, holdings, doubts, hints, owed_links, farewells, records, freezes });
         this.hear_farewells();
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().recheck());
-        spawn_local(this.clone().sweep());
-        spawn_local(this.clone().clear_away());
+        spawn_local(this.clone().review_copies());
         spawn_local(this.clone().link_later());
         spawn_local(this.clone().watch_former_homes());
         this

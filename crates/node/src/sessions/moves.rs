@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, Name, NodeId, NodeKey, Result, SessionId};
 use tensorkeel_protocol::sessions::{Handoff, MoveFailure, MoveStep, Moving};
 use tensorkeel_protocol::state::{Reply, Session, SessionOp};
@@ -21,7 +20,6 @@ use crate::peer_calls::Calls;
 use crate::store::Purpose;
 
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
-const IDLENESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks for moves and prefetches, and carries out those whose target is this node.
 pub(crate) struct Moves {
@@ -36,15 +34,12 @@ enum Errand {
     Prefetch(SessionId),
     /// Is a move of this session to you under way?
     IsArriving(SessionId),
-    /// This session has just moved from you to me. For how long has it been idle?
-    Idleness(SessionId),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Report {
     Done,
     IsArriving(bool),
-    Idle(Duration),
 }
 
 impl Moves {
@@ -111,9 +106,6 @@ impl Moves {
     async fn run(self: Rc<Self>, errand: Errand, deadline: Instant) -> Result<Report> {
         match errand {
             Errand::IsArriving(id) => return Ok(Report::IsArriving(self.arriving.borrow().contains(&id))),
-            Errand::Idleness(id) => {
-                return Ok(Report::Idle(self.sessions.idle_on_leaving(&id, deadline).await));
-            }
             Errand::Prefetch(id) => {
                 let session = self.sessions.list_to_copy(&id, deadline).await?;
                 let blocks = self.copy(&id, &session, Purpose::Background, None, deadline).await?.blocks;
@@ -166,8 +158,6 @@ impl Moves {
                 }
                 MoveStep::Moved(from) => {
                     self.sessions.holdings.store.memory().arrived(id.clone());
-                    // Once it is settled, the former home may forget the session.
-                    self.carry_idleness(id, from, deadline).await;
                     self.sessions.settle_if_whole(id);
                     self.sessions.directory.history().note(Note::Received(id.clone(), from));
                     return Ok(());
@@ -175,23 +165,6 @@ impl Moves {
                 MoveStep::Stayed => return Ok(()),
                 MoveStep::Failed(failure) => return Err(explain(failure, id)),
             };
-        }
-    }
-
-    /// Lets the lifetime of a session that has just arrived go on where it was. If `from` is silent, it begins again.
-    async fn carry_idleness(&self, id: &SessionId, from: NodeId, deadline: Instant) {
-        let holdings = &self.sessions.holdings;
-        let standing = holdings.with_copy(id, |copy| (copy.retention(), copy.handle().epoch));
-        let Some((Retention::WhileUsed(_), epoch)) = standing else { return };
-        let now = Instant::now();
-        let until = now + IDLENESS_TIMEOUT.min(deadline.saturating_duration_since(now) / 2);
-        if let Some(Ok(Report::Idle(idle))) = self.calls.call(from, Errand::Idleness(id.clone()), until).await
-        {
-            holdings.copies.borrow_mut().edit(id, |copy| {
-                if copy.handle().epoch == epoch {
-                    copy.carry_idleness(self.sessions.now(), idle);
-                }
-            });
         }
     }
 

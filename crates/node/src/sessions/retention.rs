@@ -1,28 +1,48 @@
 //! Sessions that outstay or leave before the others: pinned ones, those with an idle lifetime, and those of a node
 //! that is being drained.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, Error, NodeId, Result, SessionId, Stamp};
-use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Handoff;
-use tensorkeel_protocol::state::{SessionOp, Verdict};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tensorkeel_protocol::state::{Seen, SessionOp, Verdict};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use super::Sessions;
-use super::holdings::{MAX_SOURCES, Used, resident};
+use super::holdings::{MAX_SOURCES, resident};
 use crate::store::Cached;
 
-/// How much later than its lifetime says a session may be freed.
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How much later than its last chunk anywhere a chain may be freed.
-const MAX_CHAIN_PAUSE: Duration = Duration::from_secs(4);
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Why the owner of a session's shard should look at its record.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Hint {
+    /// Nothing is left of it here.
+    Emptied,
+    /// It has been given a lifetime.
+    Lifetime,
+}
+
+/// Those that have yet to be sent.
+#[derive(Default)]
+pub(super) struct Hints {
+    waiting: RefCell<Vec<(SessionId, Hint)>>,
+    has_any: Notify,
+}
+
+impl Hints {
+    pub(super) fn push(&self, session: SessionId, hint: Hint) {
+        self.waiting.borrow_mut().push((session, hint));
+        self.has_any.notify_one();
+    }
+}
 
 impl Sessions {
     /// Only the home does this, so that it is sure to know.
@@ -40,93 +60,32 @@ impl Sessions {
         if reply.verdict != Verdict::Applied {
             return Err(Error::Moved(format!("{session} is no longer at home here")));
         }
+        if let Retention::WhileUsed(_) = retention {
+            self.hints.push(session.clone(), Hint::Lifetime);
+        }
         if let Some(record) = reply.session.filter(|record| record.retention == Retention::Pinned) {
             self.holdings.store.disks().pinned(session, reply.as_of, &record.chunks, deadline).await;
         }
         Ok(())
     }
 
-    /// Frees `session` unless it has been opened since `epoch`.
-    pub(crate) async fn expire(&self, session: &SessionId, epoch: Stamp, deadline: Instant) -> Result<()> {
-        let lock = self.lock(session, deadline).await?;
+    /// Frees `session` if it is as this node, the owner of its shard, has `seen` it. Returns whether it has.
+    pub(crate) async fn expire(&self, session: &SessionId, seen: Seen, deadline: Instant) -> bool {
+        let Ok(lock) = self.lock(session, deadline).await else { return false };
         let owed = self.owed_links.of(session);
-        let (reply, _) = self.commit(lock, SessionOp::Expire(epoch), Vec::new(), deadline).await?;
-        if reply.attached.is_empty() {
-            return Ok(());
+        let Ok((reply, _)) = self.commit(lock, SessionOp::Expire(seen), Vec::new(), deadline).await else {
+            return false;
+        };
+        if !reply.attached.is_empty() {
+            drop(self.free_attached(session, reply.attached, owed, deadline).await);
         }
-        self.free_attached(session, reply.attached, owed, deadline).await
+        reply.verdict == Verdict::Applied
     }
 
-    /// Whether this node has used `session`, or has started, within the last `lifetime`.
-    pub(crate) fn has_used(&self, session: &SessionId, lifetime: Duration) -> bool {
-        let unused = self.holdings.with_copy(session, |copy| copy.unused_for(self.now()));
-        let viewed = self.holdings.viewed_orphans.borrow().get(session).map(|(at, _)| at.elapsed());
-        self.now().since(Time::default()) < lifetime
-            || unused.is_some_and(|it| it < lifetime)
-            || viewed.is_some_and(|it| it < lifetime)
-            || self.holdings.is_used_by_engines(session)
-    }
-
-    /// Counts `session`, whose home was an earlier life of this node, as used here.
-    pub(crate) fn prolong_orphan(&self, session: SessionId, lifetime: Duration) {
-        self.holdings.viewed_orphans.borrow_mut().insert(session, (Instant::now(), lifetime));
-    }
-
-    /// The sessions with lifetimes that are in use here although they have moved away, or have been since the last call.
-    pub(crate) fn used_after_a_move(&self) -> BTreeSet<Used> {
-        let in_use = self.holdings.in_use().into_iter().filter(|(id, _)| self.holdings.has_left(id));
-        in_use.chain(self.holdings.viewed_after_a_move.take()).collect()
-    }
-
-    /// Begins the lifetime of `session` again, if it is at home here.
-    pub(crate) fn prolong(&self, session: &SessionId) -> Result<()> {
-        if self.role(session) != Some(Role::Home) {
-            return Err(Error::Moved(format!("{session} is not at home here")));
-        }
-        self.holdings.touch(session, |_, _| false);
-        Ok(())
-    }
-
-    /// For how long `session`, which has just moved away, has been idle. It is zero if that cannot be told.
-    ///
-    /// It waits to hear of the move, since only the uses from then on are reported to the new home.
-    pub(super) async fn idle_on_leaving(&self, session: &SessionId, deadline: Instant) -> Duration {
-        while self.role(session) == Some(Role::Home) {
-            if timeout_at(deadline, self.holdings.change.notified()).await.is_err() {
-                return Duration::ZERO;
-            }
-        }
-        let idle = self.holdings.with_copy(session, |copy| copy.idle_for(self.now()));
-        idle.filter(|_| !self.holdings.is_in_use(session)).unwrap_or_default()
-    }
-
-    /// Ends lifetimes, completes chains, and forgets the copies of which eviction has left nothing.
-    pub(super) async fn clear_away(self: Rc<Self>) {
-        loop {
-            sleep(EXPIRY_INTERVAL).await;
-            let (now, holdings) = (self.now(), &self.holdings);
-            holdings.viewed_orphans.borrow_mut().retain(|_, (at, lifetime)| at.elapsed() < *lifetime);
-            let (mut due, mut emptied) = (Vec::new(), Vec::new());
-            for (id, copy) in holdings.copies.borrow().iter() {
-                match copy.role() {
-                    Role::Home if copy.has_outlived(now) || self.may_have_ended(now, id, copy) => {
-                        due.push(id.clone())
-                    }
-                    Role::Home if may_settle(now, id, copy) => due.push(id.clone()),
-                    Role::Home => {}
-                    _ if copy.prolongs_lifetime(now) => {}
-                    _ if now.since(copy.used()) < EXPIRY_INTERVAL || holdings.holds_any(id, copy) => {}
-                    _ => emptied.push(id.clone()),
-                }
-            }
-            self.doubt(due.iter().filter(|id| !holdings.is_in_use(id)));
-            emptied.iter().filter(|id| !holdings.is_in_use(id)).for_each(|id| holdings.remove(id));
-        }
-    }
-
-    /// Whether any bytes of `session` are here.
-    pub(crate) fn holds(&self, session: &SessionId) -> bool {
-        self.holdings.with_copy(session, |copy| self.holdings.holds_any(session, copy)).unwrap_or(false)
+    /// The hints that have gathered. If there are none, it waits for some, for this long `at_most`.
+    pub(crate) async fn take_hints(&self, at_most: Duration) -> Vec<(SessionId, Hint)> {
+        drop(timeout(at_most, self.hints.has_any.notified()).await);
+        self.hints.waiting.take()
     }
 
     /// The spares that have a chunk. Their homes may have died or evicted it, and the drives may lack it.
@@ -184,15 +143,8 @@ impl Sessions {
         };
         drop(timeout(SETTLEMENT_TIMEOUT, released).await);
         if self.holdings.with_copy(session, |copy| handoff.covers(copy, can_give)) == Some(true) {
-            self.holdings.remove_handed_over(session);
+            self.holdings.discard(session);
         }
-    }
-
-    /// Whether it is time to ask if a chain that is no longer here is anywhere else. It is asked less and less often.
-    fn may_have_ended(&self, now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
-        let is_due = now.since(copy.confirmed()) >= copy.confirmed().since(copy.used()).min(MAX_CHAIN_PAUSE);
-        let is_on_disk = || copy.chunks().last().is_some_and(|held| held.chunk.stripe.is_some());
-        id.as_chain().is_some() && is_due && !is_on_disk() && !self.holdings.holds_any(id, copy)
     }
 }
 
@@ -203,10 +155,4 @@ fn can_give(held: &Held<Cached>) -> bool {
 
 fn in_memory(copy: &SessionCopy<Cached>) -> impl Iterator<Item = ChunkRef> {
     copy.chunks().iter().filter(|held| can_give(held)).map(|held| held.chunk)
-}
-
-/// Whether it is time to ask a chain's former homes again for what they did not give. They are asked less and less often.
-fn may_settle(now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
-    let is_due = now.since(copy.confirmed()) >= copy.confirmed().since(copy.used()).max(EXPIRY_INTERVAL);
-    id.as_chain().is_some() && copy.owes_settlement() && is_due
 }

@@ -174,7 +174,7 @@ impl Spares {
         };
         let plan = self.replication.borrow_mut().plan(now, idle_bytes, |it| self.holding(it), seems_down);
         plan.ended.iter().for_each(|session| holdings.set_replica(session, false));
-        plan.orphans.iter().for_each(|session| holdings.touch(session, |_, _| true));
+        plan.orphans.iter().for_each(|session| holdings.refresh(session, usize::MAX));
         plan.decline.into_iter().for_each(|(home, session)| self.decline(home, session));
         plan.top_ups.into_iter().for_each(|top_up| drop(spawn_local(self.clone().top_up(top_up))));
         if plan.is_throttled {

@@ -1,6 +1,6 @@
 //! What keeps copies from leaking, none of it on a turn's path.
 //!
-//! Notices are sent once and may be lost. Whenever that may have happened, and now and then regardless, the
+//! Notices are sent once and may be lost. Whenever that may have happened, and ever more rarely regardless, the
 //! node asks the directory about the copies concerned.
 
 use std::cell::RefCell;
@@ -10,18 +10,20 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::{ChunkRef, Result, SessionId, ShardId, Slot};
-use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
-use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence, SWEEP};
-use tensorkeel_protocol::state::{Change, Command, Notice};
+use tensorkeel_core::{Result, SessionId, ShardId, Slot};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
+use tensorkeel_protocol::idle::MIN_SLACK;
+use tensorkeel_protocol::sessions::{Finding, Inquiry, SWEEP};
+use tensorkeel_protocol::state::{Change, Command};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Sessions;
-use super::holdings::{first_own_chunk, is_alone, is_resident};
+use super::holdings::is_resident;
+use super::{Hint, Sessions};
 use crate::directory::News;
-use crate::store::{Cached, Patience, Possession, Purpose};
+use crate::store::{Cached, Purpose};
 
 /// The most copies that are asked about at once, apart from those whose answers are late.
 const MAX_CHECKS: usize = 8;
@@ -32,6 +34,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a settlement waits for an append, with which it shares every message on the way to its commit.
 const SETTLEMENT_LINGER: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Reviews are this much further apart for each copy.
+const PAUSE_PER_COPY: Duration = Duration::from_micros(100);
 /// How many copies are looked at before other tasks get their turn.
 const COPIES_AT_ONCE: usize = 1024;
 
@@ -78,11 +82,6 @@ impl Sessions {
     pub(super) fn hear(self: &Rc<Self>, news: &News) {
         match news {
             News::Members | News::Silence => {}
-            News::Notice(Notice { session, change: Change::Expiring, .. }) => {
-                if self.holdings.with_copy(session, SessionCopy::has_been_home) == Some(true) {
-                    self.doubt([session]);
-                }
-            }
             News::Notice(notice) => {
                 self.holdings.copies.borrow_mut().notified(notice);
                 let left = if let Change::Away { blocks, .. } = notice.change { blocks } else { 0 };
@@ -116,12 +115,39 @@ impl Sessions {
         }
     }
 
-    pub(super) async fn sweep(self: Rc<Self>) {
+    /// Passes over the copies: for uses to report, for those that are due a question, and for what eviction has emptied.
+    pub(super) async fn review_copies(self: Rc<Self>) {
+        let (holdings, mut count) = (&self.holdings, 0);
         loop {
-            sleep(SWEEP).await;
-            let now = self.now();
-            let is_due = |copy: &SessionCopy<Cached>| now.since(copy.confirmed()) >= SWEEP;
-            walk(&self.holdings.copies, |id, copy| self.doubt(is_due(copy).then_some(id))).await;
+            sleep(MIN_SLACK.max(PAUSE_PER_COPY * std::mem::take(&mut count))).await;
+            let (now, mut emptied) = (self.now(), Vec::new());
+            let is_emptied = |id: &SessionId, copy: &SessionCopy<Cached>| {
+                (copy.owes_hint() || copy.role() != Role::Home && now.since(copy.used()) >= MIN_SLACK)
+                    && !holdings.holds_any(id, copy)
+                    && !holdings.is_in_use(id)
+            };
+            walk(&holdings.copies, |id, copy| {
+                count += 1;
+                holdings.unreported.note(now, id, copy);
+                self.doubt((is_due(now, id, copy) && !holdings.is_in_use(id)).then_some(id));
+                emptied.extend(is_emptied(id, copy).then(|| id.clone()));
+            })
+            .await;
+            self.report_uses();
+            // Each is looked at again, since the last of several that share a chunk keeps it.
+            crate::directory::walk(emptied, |id| {
+                let standing =
+                    |copy: &SessionCopy<_>| is_emptied(&id, copy).then(|| (copy.owes_hint(), copy.role()));
+                let Some((owes_hint, role)) = holdings.with_copy(&id, standing).flatten() else { return };
+                holdings.copies.borrow_mut().edit(&id, |copy| copy.set_owes_hint(false));
+                if role != Role::Home {
+                    holdings.discard(&id);
+                }
+                if owes_hint {
+                    self.hints.push(id, Hint::Emptied);
+                }
+            })
+            .await;
         }
     }
 
@@ -187,37 +213,6 @@ impl Sessions {
         }
     }
 
-    /// A home that has nothing left asks whether anybody else has, since the session may then be freed.
-    async fn presence(&self, session: &SessionId) -> Option<Presence> {
-        let is_complete = session.as_chain().is_none() || self.complete_chain(session).await;
-        let holdings = &self.holdings;
-        let local = || {
-            holdings.with_copy(session, |copy| {
-                match copy.chunks().is_empty() || holdings.holds_any(session, copy) {
-                    true if is_complete && self.is_whole(session, copy) => Presence::Whole,
-                    false if copy.role() == Role::Home => Presence::Lost,
-                    _ => Presence::Partial,
-                }
-            })
-        };
-        if local()? != Presence::Lost {
-            return local();
-        }
-        let own = || {
-            holdings.with_copy(session, |copy| {
-                let first = Some(first_own_chunk(session, copy)).filter(|first| *first < copy.chunks().len());
-                (copy.handle(), own_chunks(session, copy.chunks(), first.unwrap_or(0)))
-            })
-        };
-        let (handle, chunks) = own()?;
-        let is_elsewhere = self.census(session, &chunks, |_| true, Patience::Once).await
-            != Some(Possession::Lacks)
-            || holdings.store.disks().may_have_any_of(session, &chunks).await;
-        // The answers say nothing of a copy that has changed meanwhile.
-        let is_lost = !is_elsewhere && own()? == (handle, chunks) && local()? == Presence::Lost;
-        Some(if is_lost { Presence::Lost } else { Presence::Partial })
-    }
-
     pub(super) fn doubt<'a>(self: &Rc<Self>, sessions: impl IntoIterator<Item = &'a SessionId>) {
         let mut queues = self.doubts.queues.borrow_mut();
         for session in sessions {
@@ -252,11 +247,15 @@ impl Sessions {
     }
 
     async fn check(&self, session: &SessionId) -> Result<Finding> {
-        let Some(presence) = self.presence(session).await else { return Ok(Finding::Resolved) };
-        let (deadline, is_in_use) = (Instant::now() + TIMEOUT, self.holdings.is_in_use(session));
-        let about =
-            |copy: &SessionCopy<Cached>| Inquiry::about(self.now(), session, copy, presence, is_in_use);
-        let first = self.holdings.with_copy(session, about);
+        let is_complete = session.as_chain().is_none() || self.complete_chain(session).await;
+        // A home that has nothing left may yet find it at a former home.
+        let is_whole = |copy: &SessionCopy<Cached>| {
+            is_complete
+                && self.is_whole(session, copy)
+                && (copy.chunks().is_empty() || self.holdings.holds_any(session, copy))
+        };
+        let deadline = Instant::now() + TIMEOUT;
+        let first = self.holdings.with_copy(session, |copy| Inquiry::about(copy, is_whole(copy)));
         let mut finding = first.map_or(Finding::Resolved, Finding::FollowUp);
         while let Finding::FollowUp(inquiry) = finding {
             finding = self.inquire(session, inquiry, deadline).await?;
@@ -265,26 +264,25 @@ impl Sessions {
     }
 
     async fn inquire(&self, session: &SessionId, inquiry: Inquiry, deadline: Instant) -> Result<Finding> {
-        let lock = match inquiry.is_exclusive().then(|| self.holdings.locks.try_lock(session)) {
-            Some(None) => return Ok(Finding::Overlapped),
-            lock => lock,
-        };
         let (holdings, id) = (self.holdings.clone(), session.clone());
         let command = Command::Session(id.clone(), inquiry.op().clone());
         let apply = move |reply| {
             let (now, is_busy) = (holdings.clock.now(), holdings.locks.is_busy(&id));
             let finding = inquiry.replied(now, &id, &reply, &mut holdings.copies.borrow_mut(), is_busy);
             holdings.changed(&id);
-            drop(lock);
-            (finding, reply.attached)
+            finding
         };
-        let owed = self.owed_links.of(session);
-        let (finding, attached) = self.directory.commit(session.slot(), command, deadline, apply).await?;
-        if !attached.is_empty() {
-            self.free_attached(session, attached, owed, deadline).await?;
-        }
-        Ok(finding)
+        self.directory.commit(session.slot(), command, deadline, apply).await
     }
+}
+
+/// Whether it is time to ask about a copy, although no notice is known to be lost. The longer it is idle, the rarer that is.
+///
+/// A chain's former homes are asked again for what they did not give. What was put for a session is served without a question.
+fn is_due(now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
+    let least = if id.as_chain().is_some() && copy.owes_settlement() { MIN_SLACK } else { SWEEP };
+    let idle = copy.attached_to().map_or(copy.confirmed().since(copy.used()), |_| Duration::ZERO);
+    now.since(copy.confirmed()) >= idle.max(least)
 }
 
 /// Visits every copy that stays meanwhile. Done at once, that could outlast a lease, and so cause more handovers.
@@ -303,42 +301,13 @@ pub(super) async fn walk<B>(copies: &RefCell<Copies<B>>, mut visit: impl FnMut(&
     }
 }
 
-/// Those from the `first` on, and what a named session has inherited and no longer shares with another here.
-fn own_chunks(session: &SessionId, all: &[Held<Cached>], first: usize) -> Vec<ChunkRef> {
-    let inherited = all[..first].iter().filter(|held| session.as_chain().is_none() && is_alone(held));
-    inherited.chain(&all[first..]).map(|held| held.chunk).collect()
-}
-
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures::FutureExt;
-    use tensorkeel_core::{ChunkId, Digest, Incarnation, KeyId, Name, Namespace, NodeId, NodeKey};
-    use tensorkeel_memory::Arena;
-    use tensorkeel_protocol::Time;
-    use tensorkeel_protocol::residency::Class;
+    use tensorkeel_core::{Incarnation, Name, Namespace, NodeId, NodeKey};
     use tensorkeel_protocol::state::{Entry, RequestId, SessionOp, ShardState};
 
     use super::*;
-    use crate::store::Memory;
-
-    #[test]
-    fn what_a_fork_has_inherited_is_its_own_once_its_parent_is_gone() {
-        let memory = Memory::new(Arena::unbacked(4096).unwrap(), Memory::RELEASE_WAIT);
-        let namespace = Namespace::new("m").unwrap();
-        let chain = SessionId::chain(&namespace, KeyId::of(&namespace, b"key"));
-        let fork = Arc::new(SessionId { namespace, name: Name::new("fork").unwrap() });
-        let chunks = [0, 1].map(|number| ChunkRef::bare(ChunkId(Digest::of(&[number])), 1, 1));
-        let hold = |chunk| Held { chunk, bytes: Some(memory.refer(&fork, chunk, Class::Primary)) };
-        let (of_parent, all) = (hold(chunks[0]), chunks.map(hold));
-        assert_eq!(own_chunks(&fork, &all, 1), chunks[1..]);
-
-        drop(of_parent);
-
-        assert_eq!(own_chunks(&fork, &all, 1), chunks);
-        assert_eq!(own_chunks(&chain, &all, 1), chunks[1..]);
-    }
 
     #[tokio::test]
     async fn a_walk_over_many_copies_lets_other_tasks_run_and_misses_none() {
@@ -349,7 +318,10 @@ mod tests {
             let (session, id) =
                 (SessionId { namespace: Namespace::new("m").unwrap(), name }, RequestId(number));
             let command = Command::Session(session.clone(), SessionOp::Open);
-            let reply = state.apply(&Entry { from: me, id, oldest_open: id, command }, &mut |_, _| {});
+            let reply = state.apply(
+                &Entry { from: me, id, oldest_open: id, at: Default::default(), command },
+                &mut |_, _| {},
+            );
             copies.borrow_mut().replied(Time::default(), &session, &SessionOp::Open, &reply, Vec::new());
         }
         let (all, seen) =

@@ -1,12 +1,13 @@
 //! Everything that changes where sessions and shards live without an engine asking: policies, drains, operators'
-//! rules, and the clearing away of what dead hosts left. None of it adds protocol.
+//! rules, and the freeing of idle records. None of it adds protocol.
 
+mod batches;
+mod collector;
 mod drain;
 mod gauges;
 mod migration;
 mod operator;
 mod orders;
-mod orphans;
 mod policies;
 mod rules;
 mod shutdown;
@@ -20,11 +21,11 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 
+use self::collector::Collector;
 use self::drain::Drain;
 pub(crate) use self::gauges::Gauges;
 use self::operator::Operator;
 use self::orders::Orders;
-use self::orphans::Orphans;
 pub(crate) use self::policies::Policies;
 use self::policies::WEIGHTS;
 pub(crate) use self::rules::Rulebook;
@@ -107,16 +108,13 @@ impl Steering {
             drain: drain.clone(),
         }
         .start();
-        spawn_local(
-            Orphans {
-                me,
-                grace: forget_lost_after,
-                store: store.clone(),
-                directory: directory.clone(),
-                sessions: sessions.clone(),
-                orders: orders.clone(),
-            }
-            .sweep(),
+        Collector::start(
+            forget_lost_after,
+            clock,
+            links.clone(),
+            directory.clone(),
+            store.clone(),
+            sessions.clone(),
         );
         let policies = Policies::start(links.clone(), gauges.clone(), orders.clone(), rules.clone());
         let (allowed, restore) = (rules.clone(), weights.clone().restore());

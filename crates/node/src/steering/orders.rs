@@ -3,18 +3,13 @@
 //! The taker does the work, so nothing is ever begun towards a node that does not answer. An order may arrive late
 //! or twice. It names the configuration that it was meant for, and does nothing to any other.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::Retention;
 use tensorkeel_core::policy::Action;
 use tensorkeel_core::{Error, NodeId, Result, SessionId, ShardConfig, ShardId};
 use tensorkeel_protocol::sessions::Handoff;
-use tensorkeel_protocol::state::Session;
-use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use crate::clock::Clock;
@@ -27,7 +22,6 @@ use crate::steering::gauges::Gauges;
 /// A handover takes milliseconds unless the metadata store is down.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
-const VIEW_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Gives orders to other nodes, and carries out theirs.
 pub(crate) struct Orders {
@@ -52,16 +46,8 @@ pub(crate) enum Order {
     Receive(SessionId, f64),
     /// Become the home of this session, in place of a node that is leaving or nearly full.
     TakeOver(SessionId, Handoff),
-    /// Answer `Miss` if you have nothing of this session.
-    Vouch(SessionId),
     /// Only answer.
     Answer,
-    /// Answer `Miss` if you have run for so long without using this session.
-    ConfirmUse(SessionId, Duration),
-    /// Count this session as used, since its former home still has a view of it.
-    Prolong(SessionId),
-    /// The same for a session with this lifetime whose home was an earlier life of yours.
-    ProlongOrphan(SessionId, Duration),
 }
 
 impl Orders {
@@ -70,44 +56,7 @@ impl Orders {
         let this = Rc::new(self);
         let orders = this.clone();
         this.calls.serve(move |order, deadline| orders.clone().obey(order, deadline));
-        spawn_local(this.clone().report_views());
         this
-    }
-
-    /// A session may move while an engine has a view of it. That view still counts as use, up to its end.
-    async fn report_views(self: Rc<Self>) {
-        let (mut before, reporting) = (BTreeSet::new(), Rc::new(RefCell::new(BTreeSet::new())));
-        loop {
-            sleep(VIEW_REPORT_INTERVAL).await;
-            let ended = std::mem::replace(&mut before, self.sessions.used_after_a_move());
-            // Each has a task of its own, so that a shard which is down holds up no other.
-            for used in before.union(&ended).filter(|it| reporting.borrow_mut().insert((*it).clone())) {
-                let (this, reporting, (session, viewed)) = (self.clone(), reporting.clone(), used.clone());
-                spawn_local(async move {
-                    let deadline = Instant::now() + HANDOVER_TIMEOUT;
-                    // It may be moving on just now.
-                    while let Ok(record) = this.sessions.peek_record(&session, deadline).await
-                        && viewed.is_none_or(|viewed| viewed == record.incarnation)
-                        && let Some(Err(Error::Moved(_))) =
-                            this.report_view(&session, &record, deadline).await
-                        && Instant::now() < deadline
-                    {
-                        sleep(POLL).await;
-                    }
-                    reporting.borrow_mut().remove(&(session, viewed));
-                });
-            }
-        }
-    }
-
-    async fn report_view(&self, id: &SessionId, record: &Session, deadline: Instant) -> Option<Result<()>> {
-        let Retention::WhileUsed(lifetime) = record.retention else { return None };
-        let node = self.directory.machine().topology().member(record.home.key)?.id;
-        let has_restarted = node.incarnation > record.home.incarnation;
-        match has_restarted {
-            true => self.give(node, Order::ProlongOrphan(id.clone(), lifetime), deadline).await,
-            false => self.give(record.home, Order::Prolong(id.clone()), deadline).await,
-        }
     }
 
     /// Returns once `node` has carried out `order`, or `None` if it does not answer.
@@ -125,18 +74,7 @@ impl Orders {
                 Ok(())
             }
             Order::TakeOver(session, handoff) => self.moves.move_here(session, Some(handoff), deadline).await,
-            Order::Vouch(session) if !self.sessions.holds(&session) => {
-                Err(Error::Miss(format!("nothing of {session} is here")))
-            }
-            Order::ConfirmUse(session, lifetime) if !self.sessions.has_used(&session, lifetime) => {
-                Err(Error::Miss(format!("{session} has not been used here")))
-            }
-            Order::Prolong(session) => self.sessions.prolong(&session),
-            Order::ProlongOrphan(session, lifetime) => {
-                self.sessions.prolong_orphan(session, lifetime);
-                Ok(())
-            }
-            Order::Vouch(_) | Order::ConfirmUse(..) | Order::Answer => Ok(()),
+            Order::Answer => Ok(()),
         }
     }
 

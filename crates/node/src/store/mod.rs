@@ -138,6 +138,11 @@ impl Store {
         self.promises.is_pending(chunk)
     }
 
+    /// Whether a chunk of this size is in memory or on its way.
+    pub(crate) fn may_have(&self, chunk: ChunkId, bytes: u32) -> bool {
+        self.memory().kept(chunk).is_some_and(|it| it.bytes() == bytes) || self.is_fetching(chunk)
+    }
+
     /// The blocks of each chunk that could be fetched now. It moves no payload.
     pub(crate) async fn describe(&self, wants: &[Want]) -> Vec<Option<Arc<[BlockInfo]>>> {
         let mut found = self.manifests.ask(wants).await;

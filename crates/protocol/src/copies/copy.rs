@@ -6,7 +6,7 @@ use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkRef, NodeId, Stamp};
 
 use crate::lists::make_room;
-use crate::state::{AttachedTo, Holder, Session, prefix};
+use crate::state::{AttachedTo, Holder, Session, Usage, prefix};
 use crate::{Safeguard, Time};
 
 /// The blocks that a node lists for a session, and the bytes that it has of them.
@@ -21,8 +21,6 @@ pub struct SessionCopy<B> {
     earlier_cut: (Stamp, u32),
     pub(super) as_of: Stamp,
     role: Role,
-    /// Whether its home is this host, in this life or an earlier one.
-    is_on_home_host: bool,
     has_been_home: bool,
     retention: Retention,
     attached_to: Option<AttachedTo>,
@@ -33,10 +31,12 @@ pub struct SessionCopy<B> {
     sources: Vec<Holder>,
     pub(super) others_needed: bool,
     used: Time,
-    /// For how many milliseconds before `used` the session is known to have been idle, here and at its former homes.
-    idle_before_ms: u32,
-    /// For how many no engine had used this copy. That says nothing about other nodes.
+    /// For how many milliseconds before `used` no engine had used this copy. The greatest means that none ever has.
     unused_before_ms: u32,
+    /// By how many that use is later than the last of which the shard has heard from this node.
+    unreported_ms: u32,
+    /// The shard's owner waits for a hint that nothing is left of it.
+    owes_hint: bool,
     confirmed: Time,
     /// The last reply that listed or extended it.
     pub(super) last_reply: Stamp,
@@ -72,7 +72,6 @@ impl<B> SessionCopy<B> {
             earlier_cut: (Stamp::default(), 0),
             as_of: Stamp::default(),
             role: Role::Spare,
-            is_on_home_host: false,
             has_been_home: false,
             retention: Retention::default(),
             attached_to: None,
@@ -82,8 +81,9 @@ impl<B> SessionCopy<B> {
             sources: Vec::new(),
             others_needed: false,
             used: Time::default(),
-            idle_before_ms: 0,
             unused_before_ms: u32::MAX,
+            unreported_ms: 0,
+            owes_hint: false,
             confirmed: Time::default(),
             last_reply: Stamp::default(),
         }
@@ -212,42 +212,39 @@ impl<B> SessionCopy<B> {
         self.used
     }
 
-    /// For how long it has not been used, here or at the homes from which it has been moved.
-    pub fn idle_for(&self, now: Time) -> Duration {
-        now.since(self.used) + Duration::from_millis(self.idle_before_ms.into())
+    /// An engine's last use of this copy, however often it has been copied to since.
+    pub fn usage(&self, now: Time) -> Option<Usage> {
+        // The count may be a millisecond too great, and a lifetime must never end sooner for that.
+        let ago =
+            now.since(self.used) + Duration::from_millis(self.unused_before_ms.saturating_sub(1).into());
+        let usage = Usage { incarnation: self.incarnation, ago, is_at_home: self.has_been_home };
+        (self.unused_before_ms < u32::MAX).then_some(usage)
     }
 
-    /// For how long no engine has used this copy, however often it has been copied to since.
-    pub fn unused_for(&self, now: Time) -> Duration {
-        now.since(self.used) + Duration::from_millis(self.unused_before_ms.into())
+    /// By how much that use is later than the last of which the shard has heard from this node.
+    pub fn unreported(&self) -> Duration {
+        Duration::from_millis(self.unreported_ms.into())
     }
 
-    /// Its former home says that the session has been `idle` for so long. A later use of this copy counts instead.
-    pub fn carry_idleness(&mut self, now: Time, idle: Duration) {
-        self.refresh(now);
-        self.idle_before_ms = millis(idle).min(self.unused_before_ms);
+    /// The shard has heard of a use that was `ago` before `now`.
+    pub fn reported(&mut self, now: Time, ago: Duration) {
+        let later = ago.saturating_sub(self.usage(now).map_or(ago, |it| it.ago));
+        self.unreported_ms = self.unreported_ms.min(millis(later));
+    }
+
+    /// Whether the shard's owner waits for a hint that nothing is left of it.
+    pub fn owes_hint(&self) -> bool {
+        self.owes_hint
+    }
+
+    /// The owner has been told that something is left of it, or has been sent the hint.
+    pub fn set_owes_hint(&mut self, owes_hint: bool) {
+        self.owes_hint = owes_hint;
     }
 
     /// When the directory last vouched for it.
     pub fn confirmed(&self) -> Time {
         self.confirmed
-    }
-
-    /// Whether it is at home here, and has been idle for as long as its retention allows.
-    pub fn has_outlived(&self, now: Time) -> bool {
-        self.role == Role::Home
-            && matches!(self.retention, Retention::WhileUsed(lifetime) if self.idle_for(now) >= lifetime)
-    }
-
-    /// Whether its last use still keeps the session alive. That of a home which has restarted does, although it is a spare.
-    pub fn prolongs_lifetime(&self, now: Time) -> bool {
-        self.is_on_home_host
-            && matches!(self.retention, Retention::WhileUsed(lifetime) if now.since(self.used) < lifetime)
-    }
-
-    /// Whether the session has a lifetime and its home has moved away or restarted, so that its home does not see the views that are held here.
-    pub fn has_left_with_a_lifetime(&self) -> bool {
-        self.has_been_home && self.role != Role::Home && matches!(self.retention, Retention::WhileUsed(_))
     }
 
     /// Whether the session is or has been at home on this host.
@@ -262,20 +259,20 @@ impl<B> SessionCopy<B> {
 
     /// An engine is using it.
     pub fn touch(&mut self, now: Time) {
-        (self.used, self.idle_before_ms, self.unused_before_ms) = (now, 0, 0);
+        self.refresh(now);
+        self.unreported_ms = self.unreported_ms.saturating_add(std::mem::take(&mut self.unused_before_ms));
+    }
+
+    /// The same, by a request that the shard has logged as a use.
+    pub(super) fn touch_logged(&mut self, now: Time) {
+        (self.used, self.unused_before_ms, self.unreported_ms) = (now, 0, 0);
     }
 
     /// It is being copied here. That keeps the copy as a use does, but does not lengthen the session's lifetime.
     pub fn refresh(&mut self, now: Time) {
-        let passed = millis(now.since(std::mem::replace(&mut self.used, now)));
-        self.idle_before_ms = self.idle_before_ms.saturating_add(passed);
-        self.unused_before_ms = self.unused_before_ms.saturating_add(passed);
-    }
-
-    /// Another node may have used the session until now.
-    fn doubt_idleness(&mut self, now: Time) {
-        self.refresh(now);
-        self.idle_before_ms = 0;
+        // Whole milliseconds of the clock, so that frequent calls lose none.
+        let passed = now.0.as_millis().saturating_sub(std::mem::replace(&mut self.used, now).0.as_millis());
+        self.unused_before_ms = self.unused_before_ms.saturating_add(passed.try_into().unwrap_or(u32::MAX));
     }
 
     /// Takes on the holders of `session`. They are only hints, so a record of any age is safe.
@@ -309,9 +306,7 @@ impl<B> SessionCopy<B> {
         self.len = session.len;
         self.inherited = session.inherited;
         self.incarnation = session.incarnation;
-        if std::mem::replace(&mut self.epoch, session.epoch) != session.epoch {
-            self.doubt_idleness(now);
-        }
+        self.epoch = session.epoch;
         let cut_len = if session.truncated_in == session.epoch { session.len } else { session.truncator_len };
         self.note_cut(session.truncated_in, cut_len);
         self.refresh(now);
@@ -344,7 +339,8 @@ impl<B> SessionCopy<B> {
         make_room(&mut self.chunks, chunks.len());
         self.chunks
             .extend(chunks.iter().zip(bytes).map(|(&chunk, bytes)| Held { chunk, bytes: Some(bytes) }));
-        self.touch(now);
+        self.touch_logged(now);
+        self.owe_hint_if_in_memory_only();
         self.confirmed = now;
     }
 
@@ -392,21 +388,24 @@ impl<B> SessionCopy<B> {
 
     fn learn_standing(&mut self, now: Time, me: NodeId, as_of: Stamp, session: &Session) {
         let is_needed = session.holders.iter().any(|holder| holder.node == me && holder.needed);
-        if session.home == me && self.role != Role::Home {
-            self.doubt_idleness(now);
-        }
         self.role = match (session.home == me, is_needed) {
             (true, _) => Role::Home,
             (false, true) => Role::Needed,
             (false, false) => Role::Spare,
         };
-        self.is_on_home_host = session.home.key == me.key;
-        self.has_been_home |= self.is_on_home_host;
+        self.has_been_home |= session.home.key == me.key;
+        self.owe_hint_if_in_memory_only();
         self.retention = session.retention;
         self.attached_to = session.attached_to;
         self.others_needed = session.holders.iter().any(|holder| holder.needed);
         self.as_of = as_of;
         (self.confirmed, self.last_reply) = (now, as_of);
+    }
+
+    /// Otherwise the drives send the hint, and the owner then asks this node.
+    fn owe_hint_if_in_memory_only(&mut self) {
+        let is_in_memory_only = self.chunks.last().is_some_and(|held| held.chunk.stripe.is_none());
+        self.owes_hint |= self.role == Role::Home && is_in_memory_only;
     }
 
     /// How many of its first chunks `session` has at the same positions. The last may be of another length there.
@@ -432,7 +431,6 @@ impl<B> SessionCopy<B> {
     }
 }
 
-/// It rounds down, so a lifetime never ends sooner for it.
 fn millis(span: Duration) -> u32 {
     span.as_millis().try_into().unwrap_or(u32::MAX)
 }
@@ -445,33 +443,28 @@ mod tests {
     use crate::sessions::{Handoff, Moving};
 
     #[test]
-    fn a_new_home_counts_the_session_as_idle_only_for_as_long_as_both_it_and_the_former_have_seen() {
+    fn only_an_engine_s_use_is_reported_and_an_append_makes_that_needless() {
         let node = |key| NodeId { key: NodeKey(key), incarnation: Incarnation(1) };
         let (stamp, seconds) = (|index| Stamp { generation: 1, index }, Duration::from_secs);
         let at = |it| Time(seconds(it));
         let before = Session::new(stamp(1), node(2), Vec::new());
         let moved = Session { home: node(1), epoch: stamp(2), ..before.clone() };
-        let mut prefetched = SessionCopy::<()>::empty();
-        prefetched.adopt(at(10), node(1), stamp(1), &before);
-        assert_eq!(prefetched.idle_for(at(11)), seconds(1));
+        let mut copy = SessionCopy::<()>::empty();
+        copy.adopt(at(10), node(1), stamp(1), &before);
+        assert_eq!((copy.usage(at(11)), copy.unreported()), (None, Duration::ZERO));
 
-        for (read, is_reply_lost, idle) in [(None, false, 100), (None, true, 100), (Some(15), false, 6)] {
-            let mut copy = prefetched.clone();
-            read.into_iter().for_each(|it| copy.touch(at(it)));
-            match is_reply_lost {
-                true => copy.reconcile(at(20), node(1), stamp(2), &moved),
-                false => copy.adopt(at(20), node(1), stamp(2), &moved),
-            }
-            assert_eq!(copy.idle_for(at(21)), seconds(1), "the former home has yet to answer");
+        copy.touch(at(15));
+        assert!(copy.unreported() > seconds(3600) && !copy.usage(at(15)).unwrap().is_at_home);
+        copy.adopt(at(20), node(1), stamp(2), &moved);
+        let usage = copy.usage(at(21)).unwrap();
+        assert!(usage.is_at_home && (seconds(5)..=seconds(6)).contains(&usage.ago), "{usage:?}");
 
-            copy.carry_idleness(at(21), seconds(100));
-            assert_eq!(copy.idle_for(at(21)), seconds(idle));
-            copy.refresh(at(25));
-            assert_eq!(copy.idle_for(at(31)), seconds(idle + 10));
-            copy.touch(at(32));
-            copy.carry_idleness(at(33), seconds(100));
-            assert_eq!(copy.idle_for(at(33)), seconds(1));
-        }
+        copy.touch(at(22));
+        copy.reported(at(23), seconds(8));
+        assert_eq!(copy.unreported(), seconds(7));
+        copy.append(at(24), stamp(2), 0, &[], Vec::new());
+        copy.touch(at(26));
+        assert_eq!(copy.unreported(), seconds(2));
     }
 
     #[test]

@@ -86,8 +86,8 @@ impl<B> Copies<B> {
                 self.copies.entry(id.clone()).or_insert_with(SessionCopy::empty);
                 self.edit(id, |copy| {
                     copy.adopt(now, me, reply.as_of, session);
-                    if !op.only_copies() {
-                        copy.touch(now);
+                    if op.is_use() {
+                        copy.touch_logged(now);
                     }
                     if op.creates() {
                         copy.attach(op.chunks(), bytes);
@@ -108,8 +108,6 @@ impl<B> Copies<B> {
         }
         match notice.change {
             Change::Freed => self.remove(&notice.session),
-            // Only a reply changes a copy's retention. It is for the node to ask.
-            Change::Expiring => {}
             Change::Away { blocks, needed } => {
                 _ = self.edit(&notice.session, |copy| copy.demote(notice.as_of, blocks, needed))
             }

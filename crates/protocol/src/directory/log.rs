@@ -18,7 +18,7 @@ use tensorkeel_core::{NodeId, ShardConfig, Slot};
 
 use super::message::{Message, Outbox};
 use super::tail::Tail;
-use crate::state::{Command, Entry, ShardState};
+use crate::state::{Command, Entry, ShardState, ShardTime};
 use crate::{Safeguard, Time};
 
 /// With this many entries waiting for a backup, further requests are refused.
@@ -52,6 +52,9 @@ pub(super) struct Log {
     samples: VecDeque<Slot>,
     /// What it has applied last.
     tail: Tail,
+    /// When this configuration was first known to be issued. The shard's time has run since, from that of its cut.
+    issued_at: Option<Time>,
+    cut_time: ShardTime,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -83,7 +86,18 @@ impl Log {
             requests: 0,
             samples,
             tail,
+            issued_at: None,
+            cut_time: state.time(),
         }
+    }
+
+    /// The configuration is issued, so the shard's time runs.
+    pub(super) fn start_clock(&mut self, now: Time) {
+        self.issued_at.get_or_insert(now);
+    }
+
+    pub(super) fn time(&self, now: Time) -> ShardTime {
+        self.cut_time + now.since(self.issued_at.unwrap_or(now))
     }
 
     /// The share of recent requests that concern one name.
@@ -110,9 +124,11 @@ impl Log {
         now: Time,
         config: &ShardConfig,
         state: &mut ShardState,
-        entry: Entry,
+        mut entry: Entry,
         out: &mut Outbox,
     ) {
+        self.start_clock(now);
+        entry.at = self.time(now);
         let needs_backup =
             if entry.command.is_read() { Safeguard::ConfirmReads } else { Safeguard::CommitBeforeReply };
         self.count(&entry);

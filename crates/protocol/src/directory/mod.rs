@@ -43,7 +43,7 @@ use tensorkeel_core::{Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
 pub use topology::Topology;
 pub use transfers::{Part, Subject, TransferId};
 
-use crate::state::{Command, Entry, RequestId, ShardState};
+use crate::state::{Command, Entry, RequestId, ShardState, ShardTime};
 use crate::{Safeguard, Time};
 
 /// The [`Settings::hedge`] of a node: many round trips in a data centre, and little for a turn to lose.
@@ -397,6 +397,13 @@ impl Directory {
         self.leases.term()
     }
 
+    /// The committed state of the shard of `slot` and the shard's present time, if this node is its unsealed owner.
+    pub fn owned_at(&self, now: Time, slot: Slot) -> Option<(&ShardState, ShardTime)> {
+        let replica = self.replicas.get(self.topology.shard_at(slot)?.into())?;
+        let Role::Owner(log) = &replica.role else { return None };
+        Some((&replica.state, log.time(now)))
+    }
+
     /// How many requests this node has logged as an owner.
     pub fn requests(&self) -> u64 {
         self.replicas.requests
@@ -411,7 +418,7 @@ impl Directory {
         match message {
             Message::Request { replica, id, oldest_open, command } => {
                 self.compare_notes(now, from, replica);
-                let entry = Entry { from, id, oldest_open, command };
+                let entry = Entry { from, id, oldest_open, at: ShardTime::default(), command };
                 if !self.replicas.request(now, replica, entry, &self.leases, &mut self.out) {
                     self.out.send(from, Message::Refused(id));
                 }

@@ -182,6 +182,7 @@ impl Replica {
     pub(super) fn tick(&mut self, now: Time, leases: &Leases, out: &mut Outbox) {
         if let Role::Owner(log) = &mut self.role {
             let answers = |backup| matches!(leases.health(now, backup), Health::Alive(_));
+            log.start_clock(now);
             log.tick(&self.config, &self.state, answers, out);
         }
     }

@@ -74,6 +74,7 @@ struct Asked {
     pulse: u32,
     is_late: bool,
     is_drained: bool,
+    is_excused: bool,
     has_unread_drive: bool,
     is_driveless: bool,
     /// The same for all members on one host.
@@ -107,6 +108,12 @@ impl Search {
     /// Drained members have given their fragments to others, which may then have several of one chunk.
     pub fn with_drained(mut self, is_drained: impl Fn(NodeId) -> bool) -> Self {
         self.members.iter_mut().for_each(|member| member.is_drained = is_drained(member.node));
+        self
+    }
+
+    /// These have been silent since before the chunks were written. They are asked, but their silence hides nothing.
+    pub fn excusing(mut self, excused: &[NodeId]) -> Self {
+        self.members.iter_mut().for_each(|member| member.is_excused = excused.contains(&member.node));
         self
     }
 
@@ -247,6 +254,7 @@ impl Asked {
             pulse: 0,
             is_late: false,
             is_drained: false,
+            is_excused: false,
             has_unread_drive: false,
             is_driveless: false,
             host: node,
@@ -254,7 +262,7 @@ impl Asked {
     }
 
     fn may_have_more(&self) -> bool {
-        self.state != State::Answered || self.has_unread_drive
+        self.state != State::Answered && !self.is_excused || self.has_unread_drive
     }
 }
 

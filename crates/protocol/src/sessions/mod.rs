@@ -8,7 +8,7 @@ mod inquiry;
 mod moving;
 
 pub use append::{AppendStep, Appending};
-pub use inquiry::{Finding, Inquiry, Presence, SWEEP};
+pub use inquiry::{Finding, Inquiry, SWEEP};
 pub use moving::{Handoff, MoveFailure, MoveStep, Moving};
 
 use crate::state::{Reply, SessionOp, Verdict};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
-use super::{Link, LinkOp, Origin, Session};
+use super::{Link, LinkOp, Origin, Seen, Session, ShardTime, Uses};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Entry {
     pub id: RequestId,
     /// The requester has the verdicts of all its requests to this shard before this one.
     pub oldest_open: RequestId,
+    /// When the owner logged it.
+    pub at: ShardTime,
     /// What was asked.
     pub command: Command,
 }
@@ -39,6 +41,8 @@ pub enum Command {
     Branch(SessionId, Vec<ChunkRef>, Branching),
     /// Refuses every branch that was prepared before. So a listing that follows it shows all heirs of what had been freed.
     Fence,
+    /// Reports uses that have not passed through the log. Without any, it only brings the shard's time up to date.
+    Used(Uses),
 }
 
 /// How a new chain has come by what it inherits.
@@ -53,14 +57,14 @@ pub struct Branching {
 impl Command {
     /// Whether it can be repeated or abandoned at any time without harm.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Session(_, SessionOp::Read { .. }))
+        matches!(self, Self::Session(_, SessionOp::Read { .. }) | Self::Used(_))
     }
 
     /// What to send in its place once its caller has given up.
     pub fn cancellation(&self) -> Self {
         match self {
             Self::Session(id, _) | Self::Branch(id, ..) => Self::Cancel(Some(id.clone())),
-            Self::Link(..) | Self::Fence => Self::Cancel(None),
+            Self::Link(..) | Self::Fence | Self::Used(_) => Self::Cancel(None),
             Self::Cancel(_) => self.clone(),
         }
     }
@@ -93,8 +97,8 @@ pub enum SessionOp {
     },
     /// Frees it if it is this incarnation, and otherwise lists it, so that a late free cannot hit a successor.
     Free(Option<Stamp>),
-    /// Frees it if nobody has opened it since this epoch.
-    Expire(Stamp),
+    /// Frees it if it is still as its owner has seen it. See [`crate::idle`].
+    Expire(Seen),
     /// The home of this epoch holds all of it, so other copies are spares.
     Settle(Stamp),
     /// Begins a move to the sender, unless one is under way.
@@ -135,12 +139,10 @@ impl SessionOp {
         matches!(self, Self::Create(_) | Self::CreateAttached(..))
     }
 
-    /// Whether it may serve only to copy the session to its sender, and so is no use of it by itself.
-    pub(crate) fn only_copies(&self) -> bool {
-        matches!(
-            self,
-            Self::Read { .. } | Self::BeginMove | Self::Freeze(_) | Self::CommitMove(_) | Self::StandIn
-        )
+    /// Whether it is a use of the session, once it has been applied. A move is none.
+    pub(crate) fn is_use(&self) -> bool {
+        self.creates()
+            || matches!(self, Self::Open | Self::Reopen(_) | Self::Append { .. } | Self::Retain(..))
     }
 
     /// Whether the session is gone once it has been applied.
@@ -228,6 +230,4 @@ pub enum Change {
         /// Its home may not have them yet.
         needed: bool,
     },
-    /// The session has been given a lifetime, so its home must hear of the views that former homes still hold.
-    Expiring,
 }

@@ -11,6 +11,7 @@ mod session;
 mod sessions;
 mod shared_map;
 mod stored;
+mod usage;
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ pub(crate) use pieces::Pieces;
 use receipts::Receipts;
 pub use session::{AttachedTo, Holder, Move, Origin, Session, prefix};
 use sessions::Sessions;
+pub(crate) use usage::lifetime;
+pub use usage::{Seen, ShardTime, Usage, Uses};
 
 use crate::Safeguard;
 
@@ -37,6 +40,8 @@ pub struct ShardState {
     stamp: Stamp,
     /// That of the last [`Command::Fence`], or of the generation's beginning.
     fence: Stamp,
+    /// That of the last entry.
+    time: ShardTime,
     sessions: Sessions,
     links: Links,
     receipts: Receipts,
@@ -48,6 +53,7 @@ impl ShardState {
         Self {
             stamp: Stamp { generation, index: 0 },
             fence: Stamp { generation, index: 0 },
+            time: ShardTime::default(),
             sessions: Sessions::default(),
             links: Links::default(),
             receipts: Receipts::default(),
@@ -108,9 +114,15 @@ impl ShardState {
         self.stamp
     }
 
+    /// The time of its last entry.
+    pub fn time(&self) -> ShardTime {
+        self.time
+    }
+
     /// Applies the next entry. What holders should hear of it goes to `notify`.
     pub fn apply(&mut self, entry: &Entry, notify: &mut dyn FnMut(NodeId, Notice)) -> Reply {
         self.stamp.index += 1;
+        self.time = self.time.max(entry.at);
         let verdict = if entry.command.is_read() {
             self.receipts.note_reader(entry);
             self.execute(entry, notify)
@@ -157,7 +169,7 @@ impl ShardState {
                 Verdict::Conflict
             }
             Command::Session(id, op) => {
-                self.sessions.apply(self.stamp, entry.from, id, op, self.room(), notify)
+                self.sessions.apply((self.stamp, self.time), entry.from, id, op, self.room(), notify)
             }
             Command::Link(namespace, LinkOp::Claim(key, link)) => match self.chain_of(namespace, *key) {
                 Some(_) if !self.links.get(namespace, *key).is_some_and(|old| link.supersedes(old)) => {
@@ -177,11 +189,16 @@ impl ShardState {
             Command::Branch(.., branching) if branching.since < self.fence => Verdict::Superseded,
             Command::Branch(id, chunks, branching) => {
                 let (op, is_new) = (SessionOp::Create(chunks.clone()), self.sessions.get(id).is_none());
-                let verdict = self.sessions.apply(self.stamp, entry.from, id, &op, self.room(), notify);
+                let verdict =
+                    self.sessions.apply((self.stamp, self.time), entry.from, id, &op, self.room(), notify);
                 if is_new {
                     self.sessions.set_origin(id, branching.origin);
                 }
                 verdict
+            }
+            Command::Used(uses) => {
+                uses.iter().for_each(|(id, usage)| self.sessions.note_usage(self.time, id, *usage));
+                Verdict::Applied
             }
             Command::Fence => {
                 self.fence = self.stamp;
@@ -207,6 +224,7 @@ impl ShardState {
         Self {
             stamp: self.stamp,
             fence: self.fence,
+            time: self.time,
             sessions,
             links: self.links.part_for(config),
             receipts: self.receipts.clone(),

@@ -37,8 +37,13 @@ impl ShardState {
 
     /// A state that lists nothing, and the pieces that make it this one.
     pub(crate) fn into_pieces(self) -> (Self, Pieces) {
-        let bare =
-            Self { stamp: self.stamp, fence: self.fence, receipts: self.receipts.clone(), ..Self::empty(0) };
+        let bare = Self {
+            stamp: self.stamp,
+            fence: self.fence,
+            time: self.time,
+            receipts: self.receipts.clone(),
+            ..Self::empty(0)
+        };
         (bare, Pieces { state: self, next_session: Bound::Unbounded, next_chunk: 0, last_link: None })
     }
 
@@ -56,6 +61,7 @@ impl Entry {
             Command::Session(_, SessionOp::Reopen(chunks)) | Command::Branch(_, chunks, _) => chunks.len(),
             Command::Session(_, op) => op.chunks().len(),
             Command::Link(_, LinkOp::Remove(links)) => links.len() * LINK_SIZE,
+            Command::Used(uses) => uses.len() * LINK_SIZE,
             _ => 0,
         }
     }

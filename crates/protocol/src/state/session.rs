@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
 
+use super::ShardTime;
+
 /// Which blocks a session has, who may append to it, and where copies may be.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Session {
@@ -37,6 +39,8 @@ pub struct Session {
     pub attached_to: Option<AttachedTo>,
     /// The chain from which it inherited, if it is one itself.
     pub origin: Option<Origin>,
+    /// When it was last opened, appended to or given a retention, or a later use that has been reported.
+    pub used: ShardTime,
 }
 
 /// The session whose free removes a chain.
@@ -105,6 +109,7 @@ impl Session {
             retention: Retention::default(),
             origin: None,
             attached_to: None,
+            used: ShardTime::default(),
         }
     }
 

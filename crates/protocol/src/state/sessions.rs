@@ -4,11 +4,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, NodeId, SessionId, Stamp};
 
 use super::shared_map::SharedMap;
-use super::{AttachedTo, Change, Holder, Move, Notice, Origin, Session, SessionOp, Verdict, prefix};
+use super::{
+    AttachedTo, Change, Holder, Move, Notice, Origin, Session, SessionOp, ShardTime, Usage, Verdict, prefix,
+};
 use crate::Safeguard;
 use crate::lists::make_room;
 
@@ -79,9 +80,15 @@ impl Sessions {
         }
     }
 
+    pub(super) fn note_usage(&mut self, now: ShardTime, id: &SessionId, usage: Usage) {
+        if let Some(session) = self.by_id.get_mut(id) {
+            Arc::make_mut(session).note_usage(now, usage);
+        }
+    }
+
     pub(super) fn apply(
         &mut self,
-        now: Stamp,
+        (now, time): (Stamp, ShardTime),
         from: NodeId,
         id: &SessionId,
         op: &SessionOp,
@@ -100,12 +107,17 @@ impl Sessions {
             if chunks.len() >= room {
                 return Verdict::Full;
             }
-            self.extend(id.clone(), Session { attached_to, ..Session::new(now, from, chunks) });
+            self.extend(id.clone(), Session { attached_to, used: time, ..Session::new(now, from, chunks) });
             return Verdict::Applied;
         };
         let notify = &mut |node, change| notify(node, Notice { session: id.clone(), as_of: now, change });
         self.chunks = self.chunks.saturating_sub(session.chunks.len());
         let verdict = Edit { session: Arc::make_mut(session), now, from, room, notify }.apply(op);
+        // A chain is used without being opened. A put that has read it may bring an evicted chunk back, and logs nothing more.
+        let reads_chain = id.as_chain().is_some() && *op == SessionOp::Read { hold: true };
+        if verdict == Verdict::Applied && (op.is_use() || reads_chain) {
+            Arc::make_mut(session).note_use(time);
+        }
         if verdict == Verdict::Applied && op.frees() {
             self.by_id.remove(id);
         } else {
@@ -153,8 +165,8 @@ impl Edit<'_> {
             SessionOp::StandIn => self.stand_in(),
             SessionOp::Free(incarnation) if *incarnation == Some(session.incarnation) => self.announce_free(),
             SessionOp::Free(Some(_)) if !Safeguard::FreeNamesIncarnation.is_on() => self.announce_free(),
-            SessionOp::Expire(epoch) if session.epoch == *epoch => self.announce_free(),
-            SessionOp::Retain(epoch, retention) if is_home_in(epoch) => self.retain(*retention),
+            SessionOp::Expire(seen) if seen.holds_for(session) => self.announce_free(),
+            SessionOp::Retain(epoch, retention) if is_home_in(epoch) => session.retention = *retention,
             SessionOp::Settle(epoch) if is_home_in(epoch) => self.settle(),
             SessionOp::BeginMove if session.moving.is_some() => return Verdict::Conflict,
             SessionOp::BeginMove => self.advance_move(self.now, false),
@@ -255,13 +267,6 @@ impl Edit<'_> {
     fn advance_move(&mut self, id: Stamp, frozen: bool) {
         self.session.moving = Some(Move { id, target: self.from, frozen });
         self.hold();
-    }
-
-    fn retain(&mut self, retention: Retention) {
-        let before = std::mem::replace(&mut self.session.retention, retention);
-        if matches!(retention, Retention::WhileUsed(_)) && !matches!(before, Retention::WhileUsed(_)) {
-            self.session.holders.iter().for_each(|holder| (self.notify)(holder.node, Change::Expiring));
-        }
     }
 
     fn settle(&mut self) {

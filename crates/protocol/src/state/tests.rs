@@ -26,7 +26,8 @@ impl Shard {
     }
 
     fn apply(&mut self, from: NodeId, id: u64, command: Command) -> Reply {
-        let entry = Entry { from, id: RequestId(id), oldest_open: RequestId(id), command };
+        let entry =
+            Entry { from, id: RequestId(id), oldest_open: RequestId(id), at: Default::default(), command };
         self.state.apply(&entry, &mut |node, _| self.notified.push(node))
     }
 

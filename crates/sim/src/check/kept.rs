@@ -20,8 +20,13 @@ pub(super) fn check(
         hosts.iter().filter(|host| host.id == config.owner).flat_map(|host| host.directory.replicas());
     let Some(replica) = replicas.find(|replica| replica.config == config) else { return Ok(()) };
     let command = Command::Session(id.clone(), SessionOp::Read { hold: false });
-    let read =
-        Entry { from: config.owner, id: RequestId::default(), oldest_open: RequestId::default(), command };
+    let read = Entry {
+        from: config.owner,
+        id: RequestId::default(),
+        oldest_open: RequestId::default(),
+        at: Default::default(),
+        command,
+    };
     let Some(session) = replica.state.clone().apply(&read, &mut |_, _| {}).session else { return Ok(()) };
     let involved = hosts.iter().filter(|host| session.involves(host.id));
     let kept: BTreeSet<_> = involved.flat_map(|host| host.sessions.kept()).collect();

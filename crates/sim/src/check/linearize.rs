@@ -169,6 +169,8 @@ impl Search<'_> {
         let mut next = state.clone();
         let fits = match kind {
             Kind::Write(Some(Verdict::Conflict)) if next.may_conflict(&request.op) => true,
+            // The reference knows neither uses nor holders, and to keep a record is always safe.
+            Kind::Write(Some(Verdict::Superseded)) if matches!(request.op, SessionOp::Expire(_)) => true,
             Kind::Write(Some(verdict)) => next.apply(request.from, &request.op) == *verdict,
             Kind::Write(None) => next.apply(request.from, &request.op) == Verdict::Applied && next != *state,
             Kind::List { session, follows_write } => {

@@ -93,7 +93,7 @@ impl Reference {
             SessionOp::Free(Some(incarnation)) if live.incarnation == Label::Is(*incarnation) => {
                 self.session = None
             }
-            SessionOp::Expire(epoch) if live.epoch == Label::Is(*epoch) => self.session = None,
+            SessionOp::Expire(seen) if live.epoch == Label::Is(seen.epoch) => self.session = None,
             SessionOp::Settle(epoch) if is_home(epoch) => {}
             SessionOp::Retain(epoch, retention) if is_home(epoch) => live.retention = *retention,
             SessionOp::Read { .. } | SessionOp::StandIn => {}

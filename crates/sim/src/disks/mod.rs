@@ -98,9 +98,7 @@ impl Tier {
         }
         match input {
             Input::Packet(from, Packet::Disk(message)) => self.receive(from, message, context),
-            Input::Packet(_, Packet::Directory(directory::Message::Notice(notice)))
-                if notice.change != Change::Expiring =>
-            {
+            Input::Packet(_, Packet::Directory(directory::Message::Notice(notice))) => {
                 let left = if let Change::Away { blocks, .. } = notice.change { blocks } else { 0 };
                 self.tasks.cut(&notice.session, notice.as_of, left, context);
             }

@@ -1,9 +1,9 @@
 //! What a simulated engine asks of its node.
 
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, KeyHash, SessionId};
 use tensorkeel_protocol::sessions::Handoff;
-use tensorkeel_protocol::state::Verdict;
+use tensorkeel_protocol::state::{Seen, Verdict};
 
 /// An engine's call about one session.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -44,8 +44,8 @@ pub enum Call {
     Put(Vec<ChunkRef>, Option<KeyHash>),
     /// Lists a chain, and fetches what can be had of it.
     Gather,
-    /// Frees a chain whose home has died, unless it has been opened since this epoch.
-    Clear(Stamp),
+    /// Frees it if it is still as its owner has seen it.
+    Clear(Seen),
 }
 
 impl Call {

@@ -80,6 +80,10 @@ impl Sessions {
         chains.flat_map(|(_, copy)| copy.chunks()).filter_map(|held| held.bytes)
     }
 
+    pub(crate) fn is_putting_in(&self, chain: &SessionId) -> bool {
+        self.jobs.iter().any(|job| job.session == *chain && matches!(job.machine, Machine::Put(_)))
+    }
+
     pub(super) fn offers(&self, seek: Seek, chunk: ChunkId) -> bool {
         if seek == Seek::Bytes { self.holds(chunk) } else { self.resident().any(|here| here == chunk) }
     }

@@ -9,7 +9,9 @@ use tensorkeel_core::{ChunkId, NodeId, SessionId, Slot};
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
 use tensorkeel_protocol::sessions::{Appending, MoveStep, Moving, free_again};
-use tensorkeel_protocol::state::{Change, Command, Notice, Reply, RequestId, SessionOp, Verdict, prefix};
+use tensorkeel_protocol::state::{
+    Change, Command, Notice, Reply, RequestId, Seen, SessionOp, Verdict, prefix,
+};
 use tensorkeel_protocol::{Safeguard, Time};
 
 use super::chains::Seek;
@@ -245,8 +247,7 @@ impl Sessions {
 
     fn is_ready(&self, job: &Job) -> bool {
         let is_ahead = |other: &Job| other.session == job.session && other.has_pass;
-        let has_lock =
-            || job.has_pass || !(self.jobs.iter().any(is_ahead) || self.upkeep.has_pass(&job.session));
+        let has_lock = || job.has_pass || !self.jobs.iter().any(is_ahead);
         match &job.stage {
             Stage::New | Stage::Submit(_) | Stage::Extend(_) => has_lock(),
             Stage::Seek(Seek::Rival(_), _) if Safeguard::ProbeAfterAppends.is_on() => has_lock(),
@@ -285,13 +286,12 @@ impl Sessions {
                 SessionOp::Create(prefix(local_chunks(self.copies.get(parent)?), *blocks).collect())
             }
             Call::Free => SessionOp::Free(handle.map(|handle| handle.incarnation)),
-            Call::Expire => SessionOp::Expire(handle?.epoch),
             Call::Retain(retention) => SessionOp::Retain(handle?.epoch, *retention),
             Call::Move | Call::Inherit(_) => {
                 job.machine = Machine::Move(Moving::new(self.me, job.call.handoff(), job.deadline));
                 SessionOp::BeginMove
             }
-            Call::Unfreeze | Call::Clear(_) => SessionOp::Read { hold: false },
+            Call::Unfreeze | Call::Expire | Call::Clear(_) => SessionOp::Read { hold: false },
             Call::Resolve | Call::Put(..) => unreachable!("it has begun already"),
         })
     }
@@ -317,8 +317,13 @@ impl Sessions {
         let session = reply.session.as_deref();
         job.listed = session.map_or(std::mem::take(&mut job.listed), |session| session.chunks.clone());
         // An owner sees the epoch in its own state. The checkers learn of it only from a reply.
-        if let (Call::Clear(epoch), SessionOp::Read { .. }) = (&job.call, op) {
-            return job.stage = Stage::Submit(SessionOp::Expire(*epoch));
+        let seen = match &job.call {
+            Call::Clear(seen) => Some(seen.clone()),
+            Call::Expire => session.map(Seen::unused),
+            _ => None,
+        };
+        if let (Some(seen), SessionOp::Read { .. }) = (seen, op) {
+            return job.stage = Stage::Submit(SessionOp::Expire(seen));
         }
         match (op, reply.verdict) {
             (SessionOp::Read { .. }, Verdict::Applied) if job.call == Call::Gather => {
@@ -341,6 +346,10 @@ impl Sessions {
                 Some(again) => job.stage = Stage::Submit(again),
                 None => job.succeed(out),
             },
+            (SessionOp::Expire(_), Verdict::Applied) if job.call != Call::Expire => {
+                out.reports.push(Report::Reached(Interleaving::OwnerFreesIdleRecord));
+                job.succeed(out)
+            }
             (_, Verdict::Applied) => job.succeed(out),
             (_, verdict) => job.end(Outcome::Refused(verdict), out),
         }

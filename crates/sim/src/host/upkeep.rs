@@ -6,7 +6,7 @@ use tensorkeel_core::{ChunkId, SessionId, Stamp};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, SessionCopy};
 use tensorkeel_protocol::directory::Directory;
-use tensorkeel_protocol::sessions::{Finding, Inquiry, Presence};
+use tensorkeel_protocol::sessions::{Finding, Inquiry};
 use tensorkeel_protocol::state::{Command, Reply, RequestId, Verdict};
 
 use super::chains::holds_own;
@@ -36,18 +36,12 @@ impl Upkeep {
         self.due.is_empty() && self.postponed.is_empty() && self.open.is_empty()
     }
 
-    /// Whether engines' requests about `session` must wait.
-    pub(super) fn has_pass(&self, session: &SessionId) -> bool {
-        self.open.values().any(|(id, inquiry)| id == session && inquiry.is_exclusive())
-    }
-
     pub(super) fn doubt(&mut self, session: &SessionId) {
         self.due.entry(session.clone()).or_default();
     }
 
     pub(super) fn settle_if_whole(&mut self, session: &SessionId, copies: &Copies<ChunkId>) {
-        if copies.get(session).is_some_and(|copy| copy.owes_settlement() && presence(copy) == Presence::Whole)
-        {
+        if copies.get(session).is_some_and(|copy| copy.owes_settlement() && is_whole(copy)) {
             self.doubt(session);
         }
     }
@@ -86,23 +80,16 @@ impl Upkeep {
     ) {
         for (session, follow_up) in std::mem::take(&mut self.due) {
             let Some(copy) = copies.get(&session) else { continue };
-            let is_in_use = jobs.iter().any(|job| job.session == session);
-            let presence = match session.as_chain() {
-                None => presence(copy),
-                Some(_)
-                    if follow_up.is_none()
-                        && (self.is_unfetched(&session, copy) || is_seeking(&session, jobs)) =>
-                {
-                    self.postponed.insert(session);
-                    continue;
-                }
-                Some(_) if holds_own(&session, copies) => Presence::Whole,
-                Some(_) => Presence::Lost,
-            };
-            let inquiry =
-                follow_up.unwrap_or_else(|| Inquiry::about(now, &session, copy, presence, is_in_use));
-            let is_crowded = self.open.values().filter(|(id, _)| *id == session).count() >= self.most_open;
-            if is_crowded || (inquiry.is_exclusive() && self.is_busy(&session, jobs)) {
+            if session.as_chain().is_some()
+                && follow_up.is_none()
+                && (self.is_unfetched(&session, copy) || is_seeking(&session, jobs))
+            {
+                self.postponed.insert(session);
+                continue;
+            }
+            let is_whole = session.as_chain().map_or(is_whole(copy), |_| holds_own(&session, copies));
+            let inquiry = follow_up.unwrap_or_else(|| Inquiry::about(copy, is_whole));
+            if self.open.values().filter(|(id, _)| *id == session).count() >= self.most_open {
                 self.postponed.insert(session);
                 continue;
             }
@@ -125,15 +112,13 @@ impl Upkeep {
         out: &mut Output,
     ) {
         let (session, inquiry) = self.open.remove(&request).expect("only open requests are answered");
-        let (had_copy, is_exclusive) = (copies.get(&session).is_some(), inquiry.is_exclusive());
-        match inquiry.replied(now, &session, reply, copies, self.is_busy(&session, jobs)) {
+        let had_copy = copies.get(&session).is_some();
+        let is_busy = jobs.iter().any(|job| job.session == session && job.has_pass);
+        match inquiry.replied(now, &session, reply, copies, is_busy) {
             Finding::Overlapped => _ = self.postponed.insert(session),
             Finding::FollowUp(next) => _ = self.due.insert(session, Some(next)),
             Finding::Resolved if reply.verdict == Verdict::Missing && had_copy => {
                 out.reports.push(Report::Reached(Interleaving::MissedFree))
-            }
-            Finding::Resolved if reply.verdict == Verdict::Applied && is_exclusive => {
-                out.reports.push(Report::Reached(Interleaving::HomeEndsLifetime))
             }
             Finding::Resolved => {}
         }
@@ -141,11 +126,7 @@ impl Upkeep {
 
     fn is_unfetched(&self, id: &SessionId, copy: &SessionCopy<ChunkId>) -> bool {
         let is_fresh = self.fetched.contains(&(id.clone(), copy.handle().epoch));
-        id.as_chain().is_some() && copy.owes_settlement() && presence(copy) != Presence::Whole && !is_fresh
-    }
-
-    fn is_busy(&self, session: &SessionId, jobs: &[Job]) -> bool {
-        self.has_pass(session) || jobs.iter().any(|job| job.session == *session && job.has_pass)
+        id.as_chain().is_some() && copy.owes_settlement() && !is_whole(copy) && !is_fresh
     }
 }
 
@@ -153,10 +134,6 @@ fn is_seeking(chain: &SessionId, jobs: &[Job]) -> bool {
     jobs.iter().any(|job| job.session == *chain && matches!(job.stage, Stage::Seek(..) | Stage::Seeking(_)))
 }
 
-fn presence(copy: &SessionCopy<ChunkId>) -> Presence {
-    match copy.chunks().iter().filter(|held| held.bytes.is_some()).count() {
-        held if held == copy.chunks().len() => Presence::Whole,
-        0 => Presence::Lost,
-        _ => Presence::Partial,
-    }
+fn is_whole(copy: &SessionCopy<ChunkId>) -> bool {
+    copy.chunks().iter().all(|held| held.bytes.is_some())
 }

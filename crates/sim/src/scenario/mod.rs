@@ -410,7 +410,10 @@ impl Scenario {
                     ),
                 )
             }
-            _ => return self.sim.audit(at_home),
+            _ => {
+                self.sim.free_idle(anywhere);
+                return self.sim.audit(at_home);
+            }
         };
         if matches!(call, Call::Open | Call::Move) {
             self.homes[which] = node;

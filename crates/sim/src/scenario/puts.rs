@@ -49,7 +49,7 @@ impl Scenario {
             78..81 => self.sim.evict_spares(node),
             81..90 => {
                 let node = self.rng.random_range(0..self.sim.nodes.len());
-                self.sim.clear_orphans(node);
+                self.sim.free_idle(node);
                 self.sim.audit(node);
             }
             _ => {

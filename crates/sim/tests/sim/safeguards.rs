@@ -1,10 +1,11 @@
 //! Each safeguard is turned off in turn, and the checker of the promise that rests on it must notice.
 
 use std::process::Command;
+use std::time::Duration;
 
 use tensorkeel_protocol::Safeguard;
 use tensorkeel_sim::{
-    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Summary, has_disks, is_by_key, run_seed,
+    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Sim, Summary, has_disks, is_by_key, key, run_seed,
     run_seed_with,
 };
 
@@ -87,12 +88,26 @@ without! {
     erasing_what_a_fork_still_lists: CountFragmentUses breaks OnDisk,
 }
 
-/// About one seed in 100,000 gets there.
+/// About one random seed in 100,000 gets there, so this races the two puts on purpose.
 #[test]
 fn bringing_back_a_chunk_that_an_append_is_dropping() {
-    let broken = || Vec::from_iter(run_seed(32_059_791, false).failures.iter().map(|(_, it)| it.promise));
-    assert_eq!(broken(), []);
-    assert_eq!(Safeguard::ProbeAfterAppends.turned_off(broken), [Promise::FirstWins]);
+    let race = |seed: u64| {
+        let mut sim = Sim::with_nodes(5, seed);
+        let chunks = [0, 1, 2].map(|number| sim.new_block(key(number)));
+        for (number, chunk) in chunks.iter().enumerate() {
+            sim.put(0, *chunk, number.checked_sub(1).map(key));
+        }
+        chunks[1..].iter().for_each(|chunk| sim.evict(0, chunk.id));
+        let [replacement, rival] = [1, 2].map(|number| sim.new_block(key(number)));
+        sim.begin(0, &Sim::chain(key(1)), Call::Put(vec![replacement], Some(key(0))));
+        sim.run_for(Duration::from_micros(10 * seed));
+        sim.put(0, chunks[2], Some(key(0)));
+        sim.run_for(LONG);
+        sim.put(1, rival, None);
+        sim.wind_up(&[]).err().map(|violation| violation.promise)
+    };
+    assert_eq!((0..200).find_map(race), None);
+    assert_eq!(Safeguard::ProbeAfterAppends.turned_off(|| (0..200).find_map(race)), Some(Promise::FirstWins));
 }
 
 #[test]

@@ -112,13 +112,13 @@ fn a_pin_follows_its_session_through_a_failover_and_a_move_and_only_the_home_set
 }
 
 #[test]
-fn a_lifetime_follows_its_session_and_the_new_home_ends_it() {
+fn a_lifetime_follows_its_session_and_its_shard_s_owner_ends_it() {
     let mut story = Story::begin();
     story.expect_all(story.home, Call::Retain(Retention::WhileUsed(LONG)));
     story.expect_all(story.bystander, Call::Move);
     story.sim.run_for(LONG + MOMENT);
 
-    story.sim.audit(story.bystander);
+    story.sim.free_idle(story.owner);
 
     story.sim.run_for(MOMENT);
     story.sim.require_no_leak().unwrap();

@@ -3,4 +3,5 @@
 #![cfg(all(target_os = "linux", target_arch = "x86_64"))]
 
 mod drives;
+mod idle;
 mod simulator;

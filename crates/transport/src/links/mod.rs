@@ -115,6 +115,8 @@ pub enum Channel {
     Chains,
     /// What a node lists for a session whose shard is down.
     Lists,
+    /// What is left of idle records.
+    Idle,
     /// Which of some chunks a node has.
     Possession,
     /// For which sessions a holder keeps some chunks on disk.

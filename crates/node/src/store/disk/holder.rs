@@ -14,7 +14,7 @@ use std::{io, thread};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
-use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Stamp, Stripe};
+use tensorkeel_core::{ChunkId, Digest, KeyId, Namespace, SessionId, Slot, Stamp, Stripe};
 use tensorkeel_disk::{Contents, Drives, Found, Options, Record, RecordId, Usage, WriteError};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{Age, Fill, FragmentId, Holdings, Idle, Reference, References, Stored};
@@ -71,6 +71,7 @@ struct State {
     quotas: Quotas,
     expected: Expected,
     swept: Swept,
+    evicted: BTreeSet<Slot>,
     /// The references that no label or note has yet.
     unnoted: BTreeMap<SessionId, Vec<(FragmentId, Stamp, u32)>>,
     /// Shared fragments that have been written anew, or found twice. A label of each is gone, as are notes on a failed drive.
@@ -208,6 +209,11 @@ impl Holder {
         self.release(change, true);
     }
 
+    /// See [`super::Disks::take_evicted`].
+    pub(super) fn take_evicted(&self) -> BTreeSet<Slot> {
+        std::mem::take(&mut self.state.lock().evicted)
+    }
+
     fn release<T>(&self, change: impl FnOnce(&mut References) -> T, is_sweep: bool) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state.references);
@@ -219,6 +225,7 @@ impl Holder {
         }
         let mut records: Vec<_> = released.fragments.into_iter().map(record_id).collect();
         for session in &released.sessions {
+            state.evicted.extend((!is_sweep).then(|| session.slot()));
             state.unnoted.remove(session);
             records.extend(state.notes.remove(session).into_iter().flatten());
         }

@@ -54,8 +54,8 @@ pub(super) enum Scope<'a> {
     Everywhere,
     /// The same, to read the chunks. Every holder that is asked counts that as a use, also that of the parity.
     Reading,
-    /// Every member, about what it keeps for this session alone.
-    OnlyOf(&'a SessionId),
+    /// Every member, before a record is freed: see [`Search::excusing`]. With a session, about what it keeps for that alone.
+    Remains { excused: &'a [NodeId], only_of: Option<&'a SessionId> },
     /// The stripe's members.
     Near,
     /// The same, to say that the session of the references has been pinned.
@@ -307,8 +307,11 @@ impl Locator {
             .with_drained(is_drained)
             .with_hosts(|node| topology.member(node.key).map(|it| &it.host));
         match scope {
-            Scope::Everywhere | Scope::Reading | Scope::OnlyOf(_) => {
+            Scope::Everywhere | Scope::Reading => {
                 search.and_beyond(members_beyond(topology, stripe).map(|it| it.id))
+            }
+            Scope::Remains { excused, .. } => {
+                search.and_beyond(members_beyond(topology, stripe).map(|it| it.id)).excusing(excused)
             }
             _ => search,
         }
@@ -348,7 +351,7 @@ impl Locator {
                 is_pinned,
                 is_read,
                 is_early,
-                only_of: if let Scope::OnlyOf(session) = scope { Some(session.clone()) } else { None },
+                only_of: if let Scope::Remains { only_of, .. } = scope { only_of.cloned() } else { None },
             },
             Instant::now() + TICK,
         );

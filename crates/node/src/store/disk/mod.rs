@@ -34,14 +34,14 @@ mod wire;
 mod writer;
 
 use std::cell::{Cell, OnceCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::DiskStatus;
-use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, SessionId, Stamp, Stripe};
+use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, NodeId, SessionId, Slot, Stamp, Stripe};
 use tensorkeel_disk::{Drives, Options};
 use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
 use tensorkeel_transport::Transport;
@@ -301,15 +301,27 @@ impl Disks {
         !self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await.is_all_lost
     }
 
-    /// The same, before `session` is freed for having none. For a named one, any member that is away counts as having some.
-    pub(crate) async fn may_have_any_of(&self, session: &SessionId, chunks: &[ChunkRef]) -> bool {
-        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await;
-        !if session.as_chain().is_some() { found.is_all_lost } else { found.is_surely_lost }
+    /// The same, before a record is freed for having none. A member that is away may have some, unless it is `excused`.
+    pub(crate) async fn may_have_any_of(&self, chunks: &[ChunkRef], excused: &[NodeId]) -> bool {
+        let scope = Scope::Remains { excused, only_of: None };
+        !self.locator.find(chunks, &[], Goal::Readable, scope).await.is_surely_lost
     }
 
-    /// Whether the drives may have any of `chunks` that no session but `session` refers to.
-    pub(crate) async fn may_have_any_only_of(&self, session: &SessionId, chunks: &[ChunkRef]) -> bool {
-        !self.locator.find(chunks, &[], Goal::Readable, Scope::OnlyOf(session)).await.is_surely_lost
+    /// The same, leaving out those that another record than `session` has used `within` this time.
+    pub(crate) async fn may_have_any_unless_used(
+        &self,
+        session: &SessionId,
+        chunks: &[ChunkRef],
+        within: Duration,
+        excused: &[NodeId],
+    ) -> bool {
+        let scope = Scope::Remains { excused, only_of: Some(session).filter(|_| !within.is_zero()) };
+        !self.locator.find(chunks, &[], Goal::Readable, scope).await.is_surely_lost
+    }
+
+    /// The slots of the records of which this node's drives have evicted something since the last call.
+    pub(crate) fn take_evicted(&self) -> BTreeSet<Slot> {
+        self.holder.take_evicted()
     }
 
     /// Those of `chunks` that their stripes' members could not restore now, or that have no stripe.

@@ -234,7 +234,13 @@ mod tests {
             request += 1;
             let from = NodeId { key: NodeKey(from), incarnation: Incarnation(1) };
             let command = Command::Session(id.clone(), op);
-            let entry = Entry { from, id: RequestId(request), oldest_open: RequestId(request), command };
+            let entry = Entry {
+                from,
+                id: RequestId(request),
+                oldest_open: RequestId(request),
+                at: Default::default(),
+                command,
+            };
             assert_eq!(state.apply(&entry, &mut |_, _| {}).verdict, Verdict::Applied);
             (state.stamp(), answer(&state, &id, Vec::new()).1.unwrap().activity)
         };

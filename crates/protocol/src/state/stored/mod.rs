@@ -15,7 +15,7 @@ use tensorkeel_stored::Unreadable;
 use tensorkeel_stored::directory::{self as stored, Part, PartWriter};
 
 use super::receipts::{Account, Receipts};
-use super::{AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, Verdict};
+use super::{AttachedTo, Holder, Link, Move, Origin, RequestId, Session, ShardState, ShardTime, Verdict};
 use crate::directory::Checkpoint;
 
 /// A part is closed once it has so many sessions, chunks and links. It then stays in the processor's cache.
@@ -26,7 +26,8 @@ type Result<T> = std::result::Result<T, Unreadable>;
 impl Checkpoint {
     /// Appends its parts to the body of a saved directory.
     pub fn store(&self, body: &mut Vec<u8>) {
-        let Self { config, member, state: ShardState { stamp, fence, sessions, links, receipts } } = self;
+        let Self { config, member, state: ShardState { stamp, fence, time, sessions, links, receipts } } =
+            self;
         let ShardConfig { shard, last, token: Token { generation, epoch, config }, owner, backups } = config;
         let Receipts { accounts, readers } = receipts;
         let mut writer = PartWriter::default();
@@ -41,6 +42,7 @@ impl Checkpoint {
             member: (*member).into(),
             stamp: (*stamp).into(),
             fence: (*fence).into(),
+            time: time.0,
             accounts: accounts.iter().map(store_account).collect(),
             readers: readers.iter().map(|(&key, &incarnation)| NodeId { key, incarnation }.into()).collect(),
         });
@@ -106,6 +108,7 @@ fn load_shard(shard: stored::Shard) -> Result<Checkpoint> {
     let state = ShardState {
         stamp: shard.stamp.into(),
         fence: shard.fence.into(),
+        time: ShardTime(shard.time),
         sessions: Default::default(),
         links: Default::default(),
         receipts: Receipts {
@@ -173,6 +176,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         retention,
         attached_to,
         origin,
+        used,
     } = *session;
     for &ChunkRef { id, blocks, bytes, first_key, stripe, claimed_in } in chunks {
         writer.add_stripe(stripe.map_or(0, |stripe| stripe.0.get()));
@@ -218,6 +222,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
             renewed: renewed.into(),
         }),
         origin: origin.map_or(0, Origin::get),
+        used: used.0,
     };
     writer.part.sessions.push(session);
 }
@@ -259,6 +264,7 @@ fn load_session(
             .attached_to
             .map(|it| AttachedTo { session: KeyId(it.session), renewed: it.renewed.into() }),
         origin: NonZeroU64::new(stored.origin).map(Origin),
+        used: ShardTime(stored.used),
     };
     let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;
     Ok((SessionId { name, namespace: entry(namespaces, stored.namespace)? }, session))

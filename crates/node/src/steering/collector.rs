@@ -1,0 +1,274 @@
+//! Frees the idle records of the shards that this node owns. [`tensorkeel_protocol::idle`] decides; this asks.
+//!
+//! It also carries this node's hints to other owners, and their questions to its copies.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use foldhash::HashSet;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{ChunkRef, NodeId, Result, SessionId, ShardId, Slot};
+use tensorkeel_protocol::idle::{self, Answer, Look, MIN_SLACK, Question, Step};
+use tensorkeel_protocol::state::Command;
+use tensorkeel_transport::{Channel, Links};
+use tokio::sync::Notify;
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::batches::Batches;
+use crate::clock::Clock;
+use crate::directory::{Directory, walk};
+use crate::peer_calls::Calls;
+use crate::sessions::{Hint, Sessions};
+use crate::store::Store;
+
+/// Passes are this much further apart for each record, which takes about a thousandth of that to visit.
+const PAUSE_PER_RECORD: Duration = Duration::from_micros(100);
+/// The most looks that begin together, and the rest between them.
+const LOOKS_AT_ONCE: usize = 256;
+const REST: Duration = Duration::from_millis(50);
+/// The most records that are taken from a queue for them.
+const POLLS_AT_ONCE: usize = 4096;
+/// The most hints in one message, and about the most chunks that its questions name.
+const BATCH: usize = 4096;
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// This node's, for all of its shards.
+pub(crate) struct Collector {
+    forget_lost_after: Duration,
+    clock: Clock,
+    links: Rc<Links>,
+    directory: Rc<Directory>,
+    store: Rc<Store>,
+    sessions: Rc<Sessions>,
+    calls: Rc<Calls<Message, Vec<Answer>>>,
+    shards: RefCell<BTreeMap<ShardId, idle::Collector>>,
+    has_work: Notify,
+    holders: Rc<Batches<NodeId, Question, Answer>>,
+    /// Whether the drives can restore a chunk. Most looks end with that, and one search serves many of them.
+    on_drives: Rc<Batches<(), ChunkRef, bool>>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Questions(Vec<Question>),
+    /// With the slots of the records of which the sender's drives have evicted something.
+    Hints(Vec<(SessionId, Hint)>, Vec<Slot>),
+}
+
+impl Collector {
+    pub(crate) fn start(
+        forget_lost_after: Duration,
+        clock: Clock,
+        links: Rc<Links>,
+        directory: Rc<Directory>,
+        store: Rc<Store>,
+        sessions: Rc<Sessions>,
+    ) {
+        let calls = Calls::new(links.clone(), Channel::Idle);
+        let (to_holders, to_drives) = (calls.clone(), store.clone());
+        let holders = Batches::new(BATCH, move |holder, questions| {
+            let (calls, message) = (to_holders.clone(), Message::Questions(questions));
+            async move {
+                calls
+                    .call(holder, message, Instant::now() + TIMEOUT)
+                    .await
+                    .and_then(Result::ok)
+                    .unwrap_or_default()
+            }
+        });
+        let on_drives = Batches::new(BATCH, move |(), chunks: Vec<ChunkRef>| {
+            let store = to_drives.clone();
+            async move {
+                let lacking = HashSet::from_iter(store.disks().lacking(&chunks).await.iter().map(|it| it.id));
+                chunks.iter().map(|chunk| !lacking.contains(&chunk.id)).collect()
+            }
+        });
+        let (shards, has_work) = Default::default();
+        let this = Rc::new(Self {
+            forget_lost_after,
+            clock,
+            links,
+            directory,
+            store,
+            sessions,
+            calls,
+            shards,
+            has_work,
+            holders,
+            on_drives,
+        });
+        let collector = this.clone();
+        this.calls.serve(move |message, _| collector.clone().receive(message));
+        spawn_local(this.clone().make_passes());
+        spawn_local(this.clone().begin_looks());
+        spawn_local(this.send_hints());
+    }
+
+    async fn receive(self: Rc<Self>, message: Message) -> Result<Vec<Answer>> {
+        let (now, mut answers) = (self.clock.now(), Vec::new());
+        match message {
+            Message::Questions(questions) => {
+                for question in questions {
+                    answers.push(self.sessions.answer(&question));
+                    // One answer may take a pass over the copies.
+                    yield_now().await;
+                }
+            }
+            Message::Hints(hints, evicted) => {
+                for (id, hint) in hints {
+                    self.with_shard(id.slot(), |shard| match hint {
+                        Hint::Emptied => shard.suspect(now, &id),
+                        Hint::Lifetime => shard.note_lifetime(now, &id),
+                    });
+                }
+                evicted.into_iter().for_each(|slot| _ = self.with_shard(slot, |it| it.note_eviction(slot)));
+                self.has_work.notify_one();
+            }
+        }
+        Ok(answers)
+    }
+
+    /// A hint is sent once. If it is lost, the owner looks later.
+    async fn send_hints(self: Rc<Self>) {
+        loop {
+            let (hints, evicted) =
+                (self.sessions.take_hints(MIN_SLACK).await, self.store.disks().take_evicted());
+            let owner = |slot| self.directory.machine().topology().shard_at(slot).map(|it| it.owner);
+            let mut by_owner = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+            walk(hints, |hint| by_owner.entry(owner(hint.0.slot())).or_default().0.push(hint)).await;
+            walk(evicted, |slot| by_owner.entry(owner(slot)).or_default().1.push(slot)).await;
+            for (owner, (hints, evicted)) in by_owner.into_iter().filter_map(|(it, all)| Some((it?, all))) {
+                let hints = hints.chunks(BATCH).map(|it| Message::Hints(it.into(), Vec::new()));
+                for message in
+                    hints.chain(evicted.chunks(BATCH).map(|it| Message::Hints(Vec::new(), it.into())))
+                {
+                    let calls = self.calls.clone();
+                    spawn_local(async move { calls.call(owner, message, Instant::now() + TIMEOUT).await });
+                }
+            }
+            sleep(REST).await;
+        }
+    }
+
+    async fn make_passes(self: Rc<Self>) {
+        loop {
+            let states = self.directory.owned_states();
+            self.shards.borrow_mut().retain(|shard, _| states.iter().any(|(owned, _)| owned == shard));
+            let records = states.iter().map(|(_, state)| state.entries() as u32).sum::<u32>();
+            let pause = MIN_SLACK.max(PAUSE_PER_RECORD * records);
+            let silent =
+                self.directory.silent_members().into_iter().map(|it| (it, self.links.pulse(it))).collect();
+            for shard in Vec::from_iter(states.into_iter().map(|(shard, _)| shard)) {
+                self.pass(shard, pause, &silent).await;
+            }
+            self.has_work.notify_one();
+            sleep(pause).await;
+        }
+    }
+
+    async fn pass(
+        self: &Rc<Self>,
+        shard: ShardId,
+        pause: Duration,
+        silent: &BTreeMap<NodeId, u32>,
+    ) -> Option<()> {
+        let now = self.clock.now();
+        let (state, time) =
+            self.directory.machine().owned_at(now, shard.0).map(|(it, time)| (it.clone(), time))?;
+        let mut pass = self.with_shard(shard.0, |it| it.begin_pass(now, (&state, time), pause, silent))?;
+        walk(state.sessions(), |(id, record)| {
+            let (machine, mut shards) = (self.directory.machine(), self.shards.borrow_mut());
+            shards.entry(shard).and_modify(|it| it.visit(&mut pass, machine.topology(), id, record));
+        })
+        .await;
+        if time.since(state.time()) >= self.shards.borrow_mut().get_mut(&shard)?.end_pass(pass) {
+            let this = self.clone();
+            spawn_local(async move { this.can_commit(shard.0).await });
+        }
+        Some(())
+    }
+
+    async fn begin_looks(self: Rc<Self>) {
+        loop {
+            let (now, mut looks) = (self.clock.now(), Vec::new());
+            let mut next = now + MIN_SLACK;
+            for (shard, collector) in self.shards.borrow_mut().iter_mut() {
+                let machine = self.directory.machine();
+                let Some(owned) = machine.owned_at(now, shard.0) else { continue };
+                let (most, mut polls) = (looks.len() + LOOKS_AT_ONCE, 0..POLLS_AT_ONCE);
+                while looks.len() < most
+                    && collector.poll_timeout().is_some_and(|due| due <= now)
+                    && polls.next().is_some()
+                {
+                    looks.extend(collector.poll_look(now, owned, machine.topology()).map(|it| (*shard, it)));
+                }
+                next = next.min(collector.poll_timeout().unwrap_or(next));
+            }
+            for (shard, look) in looks {
+                spawn_local(self.clone().look(shard, look));
+            }
+            sleep(REST).await;
+            drop(timeout_at(self.clock.instant(next), self.has_work.notified()).await);
+        }
+    }
+
+    async fn look(self: Rc<Self>, shard: ShardId, mut look: Look) {
+        let (disks, mut step) = (self.store.disks(), Step::AskHolders);
+        let is_freed = loop {
+            step = match step {
+                Step::AskHolders => {
+                    let (holders, question) =
+                        (look.holders(self.directory.machine().topology()), look.question());
+                    let ask = |holder| self.holders.ask(holder, question.clone(), 1 + question.own.len());
+                    let answers = join_all(holders.into_iter().map(ask)).await;
+                    match answers.contains(&None) && look.has_outlived() && !self.can_commit(shard.0).await {
+                        true => look.was_cut_off(),
+                        false => look.holders_answered(self.clock.now(), &answers),
+                    }
+                }
+                Step::AskDrivesForOwn if self.has_first_on_drives(look.own()).await => look.found_on_drives(),
+                Step::AskDrivesForOwn => {
+                    look.own_answered(disks.may_have_any_of(look.own(), &look.excused).await)
+                }
+                Step::AskDrivesForInherited(within) => {
+                    let may_have_any =
+                        disks.may_have_any_unless_used(&look.id, look.inherited(), within, &look.excused);
+                    look.inherited_answered(may_have_any.await)
+                }
+                Step::Free(seen) => {
+                    break self.sessions.expire(&look.id, seen, Instant::now() + TIMEOUT).await;
+                }
+                Step::Keep => break false,
+            };
+        };
+        self.shards.borrow_mut().entry(shard).and_modify(|it| it.finish(self.clock.now(), look, is_freed));
+        self.has_work.notify_one();
+    }
+
+    /// Drives evict from the tail.
+    async fn has_first_on_drives(&self, chunks: &[ChunkRef]) -> bool {
+        let Some(first) = chunks.iter().find(|chunk| chunk.stripe.is_some()) else { return false };
+        self.on_drives.ask((), *first, 1).await == Some(true)
+    }
+
+    /// Commits nothing but the time.
+    async fn can_commit(&self, slot: Slot) -> bool {
+        let deadline = Instant::now() + TIMEOUT;
+        !self.directory.is_down(slot)
+            && self.directory.commit(slot, Command::Used(Vec::new()), deadline, drop).await.is_ok()
+    }
+
+    /// Changes the collector of the shard of `slot`, if this node owns that.
+    fn with_shard<T>(&self, slot: Slot, change: impl FnOnce(&mut idle::Collector) -> T) -> Option<T> {
+        let machine = self.directory.machine();
+        let config = machine.topology().shard_at(slot).filter(|it| it.owner == self.links.id())?;
+        let mut shards = self.shards.borrow_mut();
+        Some(change(
+            shards.entry(config.shard).or_insert_with(|| idle::Collector::new(self.forget_lost_after)),
+        ))
+    }
+}

@@ -1,0 +1,281 @@
+//! Which of a shard's records its owner looks at, and when.
+//!
+//! It keeps nothing for a record that is simply idle. All that it does keep can be lost: the next owner's passes derive
+//! it again, and until then no record is freed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use tensorkeel_core::engine::Retention;
+use tensorkeel_core::{Namespace, NodeId, SessionId, Slot, Stamp};
+
+use super::look::{Look, Progress};
+use super::{MIN_SLACK, MISSED_FOR, slack};
+use crate::Time;
+use crate::chains::first_own;
+use crate::directory::Topology;
+use crate::state::{Session, ShardState, ShardTime, prefix};
+
+/// The age of a record's first look without a hint, unless `forget_lost_after` is shorter.
+const FIRST_LOOK: Duration = Duration::from_secs(600);
+/// A namespace that has lost no session to eviction for this long is forgotten.
+const HORIZON_KEPT_FOR: Duration = Duration::from_secs(24 * 3600);
+
+/// One shard's.
+#[derive(Debug, Clone)]
+pub struct Collector {
+    forget_lost_after: Duration,
+    watches: BTreeMap<SessionId, Watch>,
+    /// Those of them that are not being looked at, by when that is due.
+    queue: BTreeSet<(Time, SessionId)>,
+    /// The slots of which the drives have evicted something since the last pass.
+    evicted: BTreeSet<Slot>,
+    /// When this owner first knew of the proved deaths that its records name.
+    deaths: BTreeMap<NodeId, Time>,
+    /// The members that are silent, each with its pulse and with the shard's stamp when that was first seen.
+    outages: BTreeMap<NodeId, (u32, Stamp)>,
+    /// The latest use of any named session that eviction has ended in each namespace, and when that was noted.
+    horizons: BTreeMap<Namespace, (ShardTime, Time)>,
+    last_pass: Option<(Time, ShardTime)>,
+    /// A pass schedules the lifetimes that end within this time.
+    reach: Duration,
+}
+
+/// A pass over all of the shard's records. It sends nothing.
+#[derive(Debug)]
+pub struct Pass {
+    now: Time,
+    time: ShardTime,
+    /// The same at the last pass.
+    before: (Time, ShardTime),
+    evicted: BTreeSet<Slot>,
+    deaths: BTreeMap<NodeId, Time>,
+    least_slack: Option<Duration>,
+}
+
+/// What is remembered of a record from one look to the next.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Watch {
+    /// It may be empty, and this is when to ask.
+    pub(super) suspect_from: Option<Time>,
+    /// Its lifetime does not end before this.
+    pub(super) lasts_until: Time,
+    /// Since when a holder has been silent beyond its lifetime.
+    pub(super) silent_since: Option<Time>,
+    /// Since when nobody has been able to say whether its own chunks are gone.
+    pub(super) doubted_since: Option<Time>,
+    /// Since when they are.
+    pub(super) bare_since: Option<Time>,
+    /// The record's incarnation and last use, for which all that holds.
+    of: Option<(Stamp, ShardTime)>,
+    /// Its place in the queue, unless it is being looked at.
+    due: Option<Time>,
+    /// It was suspected again during that look.
+    is_suspected_again: bool,
+}
+
+impl Collector {
+    /// A dead home's named sessions are kept for `forget_lost_after`, whatever is left of them.
+    pub fn new(forget_lost_after: Duration) -> Self {
+        let (watches, queue, evicted, deaths, outages, horizons, last_pass, reach) = Default::default();
+        Self { forget_lost_after, watches, queue, evicted, deaths, outages, horizons, last_pass, reach }
+    }
+
+    /// A hint that a holder has nothing left of `id`.
+    pub fn suspect(&mut self, now: Time, id: &SessionId) {
+        self.schedule(id, now).suspect_from = Some(now);
+        self.watches.entry(id.clone()).and_modify(|it| it.is_suspected_again = it.due.is_none());
+    }
+
+    /// A hint that `id` has been given a lifetime.
+    pub fn note_lifetime(&mut self, now: Time, id: &SessionId) {
+        self.schedule(id, now);
+    }
+
+    /// A hint that the drives have evicted a chunk of a record in `slot`. The next pass finds that record.
+    pub fn note_eviction(&mut self, slot: Slot) {
+        self.evicted.insert(slot);
+    }
+
+    /// Begins a pass over `state`, whose shard's time is `time`. The next follows within `pause`.
+    ///
+    /// `silent` are the members that seem dead, each with a number that changes whenever anything comes from it.
+    pub fn begin_pass(
+        &mut self,
+        now: Time,
+        (state, time): (&ShardState, ShardTime),
+        pause: Duration,
+        silent: &BTreeMap<NodeId, u32>,
+    ) -> Pass {
+        if self.outages.keys().any(|node| !silent.contains_key(node)) {
+            self.ask_doubted_again(now);
+        }
+        self.outages.retain(|node, (pulse, _)| silent.get(node) == Some(pulse));
+        self.reach = 2 * pause;
+        for (node, pulse) in silent {
+            self.outages.entry(*node).or_insert((*pulse, state.stamp()));
+        }
+        self.horizons.retain(|_, (_, noted)| now.since(*noted) < HORIZON_KEPT_FOR);
+        let before = self.last_pass.replace((now, time)).unwrap_or((now, time));
+        let (evicted, deaths) = (std::mem::take(&mut self.evicted), BTreeMap::new());
+        Pass { now, time, before, evicted, deaths, least_slack: None }
+    }
+
+    /// Shows the pass one record.
+    pub fn visit(&mut self, pass: &mut Pass, topology: &Topology, id: &SessionId, record: &Session) {
+        let (now, idle) = (pass.now, pass.time.since(record.used));
+        let slack = slack(record.retention);
+        pass.least_slack = Some(pass.least_slack.map_or(slack, |least| least.min(slack)));
+        if let Some(left) = record.lifetime().map(|it| it.saturating_sub(idle)).filter(|it| *it <= self.reach)
+            && self.watches.get(id).is_none_or(|it| it.of != Some((record.incarnation, record.used)))
+        {
+            self.schedule(id, now + left);
+        }
+        let first_look = self.forget_lost_after.clamp(MIN_SLACK, FIRST_LOOK);
+        let doublings = |idle: Duration| (idle.as_micros() / first_look.as_micros()).checked_ilog2();
+        let has_doubled = doublings(idle) > doublings(pass.before.1.since(record.used));
+        // No hint comes from a dead node.
+        let mut death = |node: NodeId| {
+            let known = || self.deaths.get(&node).copied();
+            topology.is_proved_dead(node).then(|| {
+                pass.deaths.entry(node).or_insert(known().unwrap_or(now));
+                known()
+            })
+        };
+        let holders = record.holders.iter().map(|it| it.node).filter(|_| !has_stripe(record));
+        let has_lost_holder = holders.filter(|node| death(*node) == Some(None)).count() > 0;
+        let is_orphan_due = match death(record.home) {
+            None => false,
+            Some(None) => !has_stripe(record) || self.forget_lost_after.is_zero(),
+            Some(Some(at)) => (pass.before.0.since(at)..now.since(at)).contains(&self.forget_lost_after),
+        };
+        let is_hinted = !pass.evicted.is_empty() && pass.evicted.contains(&id.slot());
+        let is_watched = || self.watches.get(id).is_some_and(|it| it.suspect_from.is_some());
+        if has_lost_holder || is_orphan_due || is_hinted || has_doubled && !is_watched() {
+            self.suspect(now, id);
+        }
+    }
+
+    /// Ends it. Returns by how much the time in the shard's log may lag, which is what a takeover adds to a lifetime.
+    pub fn end_pass(&mut self, pass: Pass) -> Duration {
+        self.deaths = pass.deaths;
+        pass.least_slack.unwrap_or(Duration::MAX)
+    }
+
+    /// When [`Self::poll_look`] may next have something.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.queue.first().map(|(due, _)| *due)
+    }
+
+    /// Takes the next record that is due, and gives a look at it if that is still called for.
+    pub fn poll_look(
+        &mut self,
+        now: Time,
+        (state, time): (&ShardState, ShardTime),
+        topology: &Topology,
+    ) -> Option<Look> {
+        self.poll_timeout().filter(|due| *due <= now)?;
+        let (_, id) = self.queue.pop_first()?;
+        let mut watch = Watch { due: None, is_suspected_again: false, ..self.watches.remove(&id)? };
+        let record = state.session(&id)?.clone();
+        let of = Some((record.incarnation, record.used));
+        if watch.of != of {
+            watch = Watch { of, suspect_from: watch.suspect_from.map(|it| it.min(now)), ..Watch::default() };
+        }
+        let idle = time.since(record.used);
+        let is_orphan = topology.is_proved_dead(record.home);
+        let dead_for = self.deaths.get(&record.home).map_or(Duration::ZERO, |at| now.since(*at));
+        // Nobody comes back for a chain.
+        let (min_idle, wait) = match id.as_chain() {
+            Some(_) => (Duration::ZERO, Duration::ZERO),
+            None if is_orphan => (Duration::ZERO, self.forget_lost_after.saturating_sub(dead_for)),
+            None => (MISSED_FOR, MISSED_FOR.saturating_sub(idle)),
+        };
+        let own = self.own(&id, &record, idle, is_orphan);
+        watch.suspect_from = watch.suspect_from.filter(|_| own.is_some()).map(|from| from.max(now + wait));
+        let own = own.filter(|_| watch.suspect_from.is_some_and(|from| from <= now));
+        let is_older = |since: &Stamp| *since < record.incarnation;
+        let excused = self.outages.iter().filter(|(_, (_, since))| is_older(since)).map(|(node, _)| *node);
+        let (excused, progress) = (excused.collect(), Progress::default());
+        let look = Look { id, record, excused, watch, began: now, idle, own, min_idle, progress };
+        if look.own.is_none() && !(look.has_outlived() && look.watch.lasts_until <= now) {
+            self.requeue(now, look);
+            return None;
+        }
+        self.watches.insert(look.id.clone(), look.watch.clone());
+        Some(look)
+    }
+
+    /// `look` has ended. `is_freed` if its free was committed and applied.
+    pub fn finish(&mut self, now: Time, mut look: Look, is_freed: bool) {
+        let watch = self.watches.remove(&look.id).unwrap_or_default();
+        if watch.is_suspected_again {
+            look.watch.suspect_from = Some(now);
+        } else {
+            look.watch.suspect_from = look.watch.suspect_from.filter(|_| !is_freed);
+        }
+        let was_evicted = look.progress.is_emptied && !look.min_idle.is_zero() && !look.own().is_empty();
+        if is_freed && was_evicted {
+            let horizon = self.horizons.entry(look.id.namespace.clone()).or_default();
+            *horizon = (horizon.0.max(look.record.used), now);
+        }
+        if !is_freed || watch.is_suspected_again {
+            self.requeue(now + MIN_SLACK / 4, look);
+        }
+    }
+
+    /// The chunks that keep a record listed wherever they are, or `None` if it stays without any.
+    ///
+    /// A session that has nothing of its own loses nothing to eviction. So it counts as evicted once eviction has ended
+    /// a session that was used later. Until then a fork is kept by what it inherited, whoever uses that.
+    fn own(&self, id: &SessionId, record: &Session, idle: Duration, is_orphan: bool) -> Option<Range<usize>> {
+        let all = record.chunks.len();
+        let first = match id.as_chain() {
+            Some(head) => first_own(&id.namespace, head, record.chunks.iter()),
+            None => prefix(record.chunks.iter().copied(), record.inherited).count(),
+        };
+        let is_overtaken = idle >= self.forget_lost_after
+            && self.horizons.get(&id.namespace).is_some_and(|(used, _)| *used > record.used);
+        match () {
+            () if record.retention == Retention::Pinned && !is_orphan => None,
+            () if first < all || is_overtaken => Some(first..all),
+            () if all == 0 && !is_orphan && id.as_chain().is_none() => None,
+            () => Some(0..all),
+        }
+    }
+
+    /// Queues the record of `look` for when it is next in question, but not before `earliest`.
+    fn requeue(&mut self, earliest: Time, Look { id, record, mut watch, began, idle, .. }: Look) {
+        let left = record.lifetime().map(|it| it.saturating_sub(idle));
+        let left = left.filter(|left| *left <= self.reach || watch.suspect_from.is_some());
+        let end = left.map(|left| (began + left.min(FIRST_LOOK)).max(watch.lasts_until));
+        if let Some(due) = end.into_iter().chain(watch.suspect_from).min().map(|due| due.max(earliest)) {
+            watch.due = Some(due);
+            self.queue.insert((due, id.clone()));
+            self.watches.insert(id, watch);
+        }
+    }
+
+    /// Makes `id` due no later than `at`, unless it is being looked at.
+    fn schedule(&mut self, id: &SessionId, at: Time) -> &mut Watch {
+        let watch = self.watches.entry(id.clone()).or_insert(Watch { due: Some(at), ..Watch::default() });
+        if let Some(due) = &mut watch.due {
+            self.queue.remove(&(*due, id.clone()));
+            *due = at.min(*due);
+            self.queue.insert((*due, id.clone()));
+        }
+        watch
+    }
+
+    /// A member that was silent is back, or has been forgotten.
+    fn ask_doubted_again(&mut self, now: Time) {
+        let doubted =
+            self.watches.iter_mut().filter_map(|(id, it)| it.doubted_since.take().map(|_| id.clone()));
+        Vec::from_iter(doubted).iter().for_each(|id| self.suspect(now, id));
+    }
+}
+
+fn has_stripe(record: &Session) -> bool {
+    record.chunks.last().is_some_and(|chunk| chunk.stripe.is_some())
+}

@@ -1,0 +1,282 @@
+//! When owners free idle records: at the end of a lifetime, and once nothing is left.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use tensorkeel_client::{Error, Retention};
+use tensorkeel_simcluster::{Shape, Sim, block, blocks, key, story};
+use tokio::time::Instant;
+
+fn lifetime(seconds: u64) -> Retention {
+    Retention::WhileUsed(Duration::from_secs(seconds))
+}
+
+/// To ask for its home is no use of a session.
+async fn is_listed(sim: &Sim, asked: usize, name: &str) -> Result<bool> {
+    let ask = async || match sim.cache(asked).home(name).await {
+        Err(Error::Miss(why)) => Ok(!why.starts_with("there is no")),
+        answer => Ok(answer.map(|_| true)?),
+    };
+    sim.eventually(ask).await
+}
+
+/// For how many seconds after `since` it stays listed, up to `limit`.
+async fn lasts(sim: &Sim, asked: usize, name: &str, since: Instant, limit: u64) -> Result<u64> {
+    while is_listed(sim, asked, name).await? && since.elapsed().as_secs() < limit {
+        sim.rest(1).await;
+    }
+    Ok(since.elapsed().as_secs())
+}
+
+async fn entries(sim: &Sim) -> Result<u64> {
+    let of = async |host| anyhow::Ok(sim.client(host).status().await?.directory_entries);
+    Ok(try_join_all(sim.running().into_iter().map(of)).await?.into_iter().sum())
+}
+
+/// A name whose shard host 0 does not own, and its owner.
+async fn name_elsewhere(sim: &Sim) -> Result<(String, usize)> {
+    for name in (0..).map(|number| format!("agent-{number}")) {
+        if let owner @ 1.. = sim.owner_of(&name, 0).await? {
+            return Ok((name, owner));
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_lifetime_ends_although_its_home_is_dead() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        sim.cache(0).open("brief").await?.append(blocks(0..2)).await?;
+        let used = Instant::now();
+        sim.cache(0).retain("brief", lifetime(4)).await?;
+
+        sim.lose_power(0);
+
+        let lasted = lasts(&sim, 1, "brief", used, 60).await?;
+        assert!((4..16).contains(&lasted), "{lasted}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lifetime_counts_from_the_last_local_use_of_a_home_that_is_cut_off_and_that_serves_it_as_stale() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        let session = sim.cache(0).open("agent").await?;
+        session.append(blocks(0..2)).await?;
+        sim.cache(0).retain("agent", lifetime(100)).await?;
+        for _ in 0..19 {
+            sim.rest(10).await;
+            drop(session.resolve().await?);
+        }
+        let used = Instant::now();
+
+        sim.isolate(0);
+
+        let lasted = lasts(&sim, 1, "agent", used, 300).await?;
+        assert!((100..170).contains(&lasted), "{lasted}");
+        let view = sim.cache(0).read("agent").await?;
+        assert!(view.stale() && view.len() == 2);
+        sim.heal();
+        sim.rest(10).await;
+        assert!(matches!(sim.cache(0).read("agent").await, Err(Error::Miss(_))));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_view_keeps_its_session_through_an_outage_of_etcd_in_which_the_owner_is_cut_off() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4)).await;
+        let (name, owner) = name_elsewhere(&sim).await?;
+        let session = sim.cache(0).open(&name).await?;
+        session.append(blocks(0..2)).await?;
+        let view = session.resolve().await?;
+        sim.cache(0).retain(&name, lifetime(3)).await?;
+
+        sim.etcd().pause();
+        sim.rest(20).await;
+        sim.isolate(owner);
+        sim.rest(60).await;
+        sim.heal();
+        sim.rest(20).await;
+        sim.etcd().resume();
+        sim.rest(20).await;
+
+        assert!(is_listed(&sim, 0, &name).await?);
+        let released = Instant::now();
+        drop(view);
+        let lasted = lasts(&sim, 0, &name, released, 60).await?;
+        assert!((3..6).contains(&lasted), "{lasted}");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_age_outlasts_a_takeover_and_a_stop_and_the_stop_does_not_count() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        let (name, owner) = name_elsewhere(&sim).await?;
+        sim.cache(0).open(&name).await?.append(blocks(0..2)).await?;
+        let used = Instant::now();
+        sim.cache(0).retain(&name, lifetime(600)).await?;
+        sim.lose_power(0);
+        sim.rest(200).await;
+        sim.kill(owner);
+        sim.rest(200).await;
+
+        let staying = sim.running();
+        try_join_all(staying.iter().map(|host| sim.terminate(*host))).await?;
+        sim.rest(1000).await;
+        staying.iter().for_each(|host| sim.restart(*host));
+
+        // The takeover and the stop add up to 30 s each, and the silent home a minute.
+        let lasted = lasts(&sim, staying[0], &name, used, 2000).await? - 1000;
+        assert!((600..760).contains(&lasted), "{lasted}");
+        Ok(())
+    });
+}
+
+/// A quota of so many blocks of 64 KiB evicts from the tail.
+async fn twins_under_a_quota(shape: Shape, quota_blocks: u64) -> Result<()> {
+    let (sim, large) = (Sim::start(shape).await, |number| vec![block(number, 64 << 10)]);
+    let cache = sim.cache(0);
+    let parent = cache.open("parent").await?;
+    for number in 0..10 {
+        parent.append(large(number)).await?;
+    }
+    for (twin, own) in [("one", 10), ("other", 11)] {
+        cache.fork("parent", twin, None).await?.append(large(own)).await?;
+    }
+    cache.free("parent").await?;
+    sim.rest(100).await;
+    cache.set_quota(Some(quota_blocks * (64 << 10))).await?;
+    drop(cache.put(blocks(20..21)).await);
+
+    sim.rest(1500).await;
+
+    cache.set_quota(None).await?;
+    sim.rest(5).await;
+    for twin in ["one", "other"] {
+        let len = cache.read(twin).await?.len();
+        ensure!((1..10).contains(&len), "{twin} has {len} blocks");
+    }
+    Ok(())
+}
+
+#[test]
+fn twin_forks_keep_what_they_share_after_memory_has_evicted_their_own_blocks() {
+    story(async || twins_under_a_quota(Shape::in_memory(1), 6).await);
+}
+
+#[test]
+fn twin_forks_keep_what_they_share_after_the_drives_have_evicted_their_own_blocks() {
+    story(async || twins_under_a_quota(Shape { disk_bytes: 16 << 20, ..Shape::with_drives(1) }, 3).await);
+}
+
+/// Forks of one prompt, with and without blocks of their own, and chains after another. Nobody frees any.
+async fn endless_traffic(shape: Shape, dead: Option<usize>) -> Result<()> {
+    let sim = Sim::start(shape.arg("--forget-lost-after=60s")).await;
+    sim.cache(0).open("prompt").await?.append(blocks(0..4)).await?;
+    sim.cache(0).put(blocks(4..8)).await?;
+    sim.cache(0).set_quota(Some(512 << 10)).await?;
+    dead.into_iter().for_each(|host| sim.lose_power(host));
+    sim.rest(10).await;
+    let (mut sizes, prompt) = (Vec::new(), Vec::from_iter((4..8).map(key)));
+    for number in 1..=300 {
+        let cache = sim.cache(number as usize % 2);
+        cache.fork("prompt", &format!("bare-{number}"), None).await?;
+        let fork = cache.fork("prompt", &format!("agent-{number}"), None).await?;
+        fork.append(vec![block(10 * number, 64 << 10)]).await?;
+        ensure!(cache.resolve(&prompt).await?.len() == 4, "the prompt was evicted");
+        cache.put_after(Some(key(7)), vec![block(10 * number + 1, 64 << 10)]).await?;
+        sim.rest(5).await;
+        sizes.push(entries(&sim).await?);
+    }
+    // Each round adds four entries.
+    let (before, last) = (sizes[149], sizes[299]);
+    ensure!(last < before + 60, "the directory has grown from {before} to {last} entries");
+    Ok(())
+}
+
+#[test]
+fn the_directory_stays_bounded_under_endless_forks_and_puts_in_memory() {
+    story(async || endless_traffic(Shape::in_memory(3), None).await);
+}
+
+#[test]
+fn the_directory_stays_bounded_under_endless_forks_and_puts_with_drives_and_a_dead_host() {
+    story(async || endless_traffic(Shape { disk_bytes: 16 << 20, ..Shape::with_drives(4) }, Some(3)).await);
+}
+
+#[test]
+fn a_chain_leaves_the_directory_seconds_after_the_drives_have_evicted_it() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(3)).await;
+        for number in 0..10 {
+            sim.cache(0).put(blocks(number..number + 1)).await?;
+        }
+        sim.rest(50).await;
+        assert_eq!(entries(&sim).await?, 10);
+
+        sim.cache(0).set_quota(Some(1)).await?;
+
+        sim.rest(15).await;
+        assert_eq!(entries(&sim).await?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn put_blocks_stay_listed_while_the_one_host_that_has_them_whole_is_away() {
+    story(async || {
+        // They are written whole on two hosts, since the third is down.
+        let sim = Sim::start(Shape::with_drives(3)).await;
+        sim.terminate(2).await?;
+        sim.rest(10).await;
+        for number in 0..10 {
+            sim.cache(0).put(blocks(number..number + 1)).await?;
+        }
+        sim.rest(5).await;
+        ensure!(sim.blocks_on_drives(1)?.len() == 10, "host 1 lacks some");
+
+        sim.restart(2);
+        sim.eventually(async || Ok(sim.client(2).status().await?)).await?;
+        sim.rest(1).await;
+        sim.pause(1);
+        sim.rest(5).await;
+        sim.kill(0);
+        sim.wipe_drives(0)?;
+        sim.restart(0);
+        sim.rest(1500).await;
+        sim.resume(1);
+        sim.rest(30).await;
+
+        for number in 0..10 {
+            assert_eq!(sim.cache(2).resolve(&[key(number)]).await?.len(), 1, "block {number}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn idle_records_cost_ever_fewer_commits() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for number in 0..200 {
+            let cache = sim.cache(number as usize % 4);
+            cache.open(&format!("agent-{number}")).await?.append(blocks(number..number + 1)).await?;
+            cache.put(blocks(1000 + number..1001 + number)).await?;
+        }
+        sim.flush_memory().await?;
+        sim.rest(600).await;
+
+        let work = sim.work_during(sim.rest(600)).await;
+
+        assert!(work.commits < 1000, "{work:?}");
+        assert_eq!(entries(&sim).await?, 400);
+        Ok(())
+    });
+}
