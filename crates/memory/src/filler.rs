@@ -2,7 +2,7 @@
 //!
 //! Blocks share pages, and a mapping cannot end inside one. So most are written with `pwritev`, which needs no mapping.
 //! The kernel lets one such call at a time into a file, which would hold a large append to one core's speed. Huge pages
-//! that lie wholly inside a reservation are therefore mapped writable, for as long as its copy takes.
+//! that lie wholly inside a reservation are therefore made writable, for as long as its copy takes.
 //! `journal/writing-in-place.md` has the alternatives and their costs.
 
 use std::fs::File;
@@ -13,14 +13,14 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::io::{pwritev, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
 use tensorkeel_core::{Error, Namespace, Result, Version, VersionHasher};
 
 use crate::extents::PAGE_BYTES;
-use crate::prefault::populate;
-use crate::region::{HUGE_PAGE_BYTES, Region};
-use crate::space::{GRANULE_BYTES, LARGEST_PAGE_BYTES};
+use crate::region::{Access, Advice, HUGE_PAGE_BYTES, Region};
+use crate::space::GRANULE_BYTES;
 use crate::streaming::snapshot_and_hash;
 use crate::{Mapping, footprint};
 
@@ -33,6 +33,9 @@ pub struct Filler {
     file: Arc<File>,
     /// The read-only mapping, from which written bytes are hashed.
     stored: Arc<Region>,
+    /// The last window's mapping, which is read-only again. To unmap it would free page tables, and the kernel
+    /// interrupts even idle processors for that.
+    idle: Arc<Mutex<Option<Region>>>,
 }
 
 /// One reservation, while it is being written. Drop it before the node is told to seal or discard that.
@@ -69,7 +72,7 @@ impl Filler {
         let mut file = File::from(arena.as_fd().try_clone_to_owned()?);
         // The file cannot grow, so a `write` that was meant for an earlier owner of this descriptor's number fails.
         file.seek(SeekFrom::End(0))?;
-        Ok(Self { file: Arc::new(file), stored: mapping.arena.clone() })
+        Ok(Self { file: Arc::new(file), stored: mapping.arena.clone(), idle: Arc::default() })
     }
 
     /// Begins to write `blocks`, which are all of one reservation.
@@ -94,8 +97,21 @@ impl Filler {
         let mut open = Vec::from_iter(whole.filter(|pages| !pages.is_empty()));
         open.sort_unstable_by_key(|pages| pages.start);
         // A process that has run out of addresses or mappings can still write.
-        let region = (!open.is_empty()).then(|| Region::window(&*self.file, &open).ok()).flatten();
+        let region = (!open.is_empty()).then(|| self.window(&open).ok()).flatten();
         Ok(Filling { filler: self.clone(), window: region.map(|region| (open, region)) })
+    }
+
+    /// A mapping of the arena that no other copy uses, in which only `open` is writable.
+    fn window(&self, open: &[Range<u64>]) -> io::Result<Region> {
+        let map = || {
+            let region = Region::map(&*self.file, Access::Read)?;
+            // Before any of it is writable, since another thread may fork at any moment.
+            region.advise(0, region.len(), Advice::LeaveOutOfChildren).map(|()| region)
+        };
+        let idle = self.idle.lock().take();
+        let mut region = idle.map_or_else(map, Ok)?;
+        open.iter().try_for_each(|pages| region.protect(pages.clone(), Access::Write))?;
+        Ok(region)
     }
 
     /// Writes `parts`, which are neighbours in the arena.
@@ -140,15 +156,12 @@ impl Filling {
         while !left.is_empty() {
             let group;
             (group, left) = left.split_at(neighbours(left));
-            let (start, end) = (group[0].offset, group[group.len() - 1].end());
             let window = self.window.as_ref().filter(|_| group[0].is_mapped).map(|(_, region)| region);
-            let page = start - start % LARGEST_PAGE_BYTES;
-            let outcome = match window {
-                Some(window) => populate(window, page as usize, (end - page) as usize),
-                None => self.filler.write(group),
-            };
-            outcome
-                .map_err(|error| Error::Unavailable(format!("cannot write to the node's memory: {error}")))?;
+            if window.is_none() {
+                let failed =
+                    |error| Error::Unavailable(format!("cannot write to the node's memory: {error}"));
+                self.filler.write(group).map_err(failed)?;
+            }
             for &Part { offset, bytes, ends, .. } in group {
                 if let Some(window) = window {
                     // SAFETY: the window is writable here, and the node gives a reserved block to one writer alone.
@@ -180,6 +193,17 @@ impl Filling {
                 return;
             }
             (offset, bytes) = (offset + part.len() as u64, rest);
+        }
+    }
+}
+
+impl Drop for Filling {
+    fn drop(&mut self) {
+        let Some((_, mut region)) = self.window.take() else { return };
+        // One call, however many ranges were open, so that other processors are interrupted once. If it fails, the
+        // mapping is dropped instead.
+        if region.protect(0..region.len() as u64, Access::Read).is_ok() {
+            self.filler.idle.lock().get_or_insert(region);
         }
     }
 }

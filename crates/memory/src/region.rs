@@ -76,18 +76,15 @@ impl Region {
         Ok(region)
     }
 
-    /// Maps all of `file` once more, with only these ranges of whole pages writable. No forked child gets them.
-    pub(crate) fn window(file: impl AsFd, writable: &[Range<u64>]) -> io::Result<Self> {
-        let region = Self::map(file, Access::Read)?;
-        // First, since another thread may fork at any moment.
-        region.advise(0, region.len, Advice::LeaveOutOfChildren)?;
-        for range in writable {
-            let piece = Piece { offset: range.start, len: range.end - range.start };
-            let (start, flags) = (region.check(piece)?, MprotectFlags::READ | MprotectFlags::WRITE);
-            // SAFETY: the range is inside a mapping that nothing refers to yet.
-            unsafe { mm::mprotect(start.cast(), piece.len as usize, flags) }?;
-        }
-        Ok(region)
+    /// Changes what a range of whole pages allows.
+    pub(crate) fn protect(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
+        let piece = Piece { offset: range.start, len: range.end - range.start };
+        let flags = match access {
+            Access::Read => MprotectFlags::READ,
+            Access::Write => MprotectFlags::READ | MprotectFlags::WRITE,
+        };
+        // SAFETY: the range is inside this mapping, of which no slice is borrowed.
+        Ok(unsafe { mm::mprotect(self.check(piece)?.cast(), piece.len as usize, flags) }?)
     }
 
     /// Maps `pieces` once more, side by side and with the same access. All but the last must be whole pages.

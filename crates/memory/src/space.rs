@@ -9,7 +9,7 @@ use crate::manifest::{Manifest, Place};
 /// Every block starts on a cache line, and occupies whole ones.
 pub(crate) const GRANULE_BYTES: u64 = 64;
 /// An engine maps the pieces of an extent side by side, so they are whole pages on any machine.
-pub(crate) const LARGEST_PAGE_BYTES: u64 = 64 << 10;
+const LARGEST_PAGE_BYTES: u64 = 64 << 10;
 /// Each piece takes one of a process's mappings, of which Linux allows about this many. So none is taken from a
 /// hole that is smaller than this part of the arena.
 const MAX_PIECES: u64 = 1 << 16;

@@ -79,7 +79,15 @@ fn only_the_reservation_is_writable_only_during_its_copy_and_never_in_a_child() 
     assert_eq!(engine.writable(), [(2 * MIB..6 * MIB, false), (16 * MIB..20 * MIB, false)]);
 
     filling.fill(&namespace(), blocks).unwrap();
+    let neighbour = engine.filler.begin([placed(6 * MIB + 64, &source)]).unwrap();
     drop(filling);
+    assert_eq!(engine.writable(), [(8 * MIB..10 * MIB, false)]);
+
+    // This one gets the first one's mapping.
+    let next = engine.filler.begin([placed(0, &source[..2 * MIB as usize])]).unwrap();
+    drop(neighbour);
+    assert_eq!(engine.writable(), [(0..2 * MIB, false)]);
+    drop(next);
     assert_eq!(engine.writable(), []);
 }
 
