@@ -1,5 +1,7 @@
 # Engines write in place, not through a staging region
 
+The first part chose a standing writable mapping. [The second](#without-a-writable-mapping) keeps the writing in place, and does without that mapping.
+
 New blocks must get from an engine's buffers into the arena. Up to 64 KiB travel inside the call either way. For more there
 are two designs, and both were built. Commit `8e43b29` has both, switched by `TENSORKEEL_STAGING_MIB=64`; `fec3180` removes the loser.
 
@@ -51,3 +53,73 @@ node. Transfers, the scrubber and `verify=True` detect that. A plain local hit d
 
 Not built: staging could fold its two round trips into one, which would save 20 to 100 µs of the 260 to 1,500 that it loses on large appends. A memory
 protection key on the writable mapping could stop wild pointers, though not hostile engines, without a copy.
+
+## Without a writable mapping
+
+That mapping was [a bug](bug-stray-write-changes-another-engines-block.md): one engine's stray pointer gave another a wrong block. The aim was to have nothing writable but the caller's
+own reservation, and that only during its copy. Blocks are aligned to 64 bytes, so no mapping can end where a reservation does. Every way therefore uses `pwrite` for the edges at least.
+
+Commit `c069d487` has all the ways side by side (`cargo run --release --example writers BUSY_THREADS [small-pages]`), and `1eda498b` removes them.
+
+| column | is |
+|---|---|
+| copy | The roofline: `memcpy` into a standing mapping, with no hash |
+| standing | The old append |
+| protect 4K, 2M | `mprotect` around the copy, for the reservation's whole small or huge pages |
+| map 4K, 2M | The same with a new mapping for each copy |
+| snapshot | Copy 64 KiB to a buffer, hash that, and `pwrite` it |
+| warm | The same with 128 KiB, and the place is prefetched meanwhile, so that the file's lock is held for less time |
+| write | `pwrite` 256 KiB from the source, and hash them through the read-only mapping |
+
+The edges in `protect` and `map` were written as in `warm`. Protection keys were not built: these virtual machines have no `pku`, so they could be neither measured nor relied on.
+
+Each cell is the median copy of one append in µs, from a cold source to a cold place, on a quiet virtual machine of 32 cores (AMD EPYC). The first ten rows are medians of three runs, and the others one run.
+
+| append | copy | standing | protect 4K | protect 2M | map 4K | map 2M | snapshot | warm | write |
+|---|---|---|---|---|---|---|---|---|---|
+| 32 × 4 KiB | 23 | 24 | 89 | 38 | 62 | 40 | 38 | 38 | **32** |
+| 16 × 16 KiB | 32 | 39 | 159 | 74 | 83 | 78 | 65 | 74 | **56** |
+| 64 × 16 KiB | 121 | 147 | 607 | 292 | 234 | 303 | 255 | 296 | **232** |
+| 640 KiB | 66 | 76 | 331 | 165 | 143 | 168 | 157 | 169 | **141** |
+| 2 MiB | 215 | 256 | 273 | **260** | 277 | 275 | 505 | 529 | 454 |
+| 8 × 640 KiB, 3 threads | 259 | 289 | 637 | **483** | 408 | 446 | 777 | 639 | 1,077 |
+| 16 × 2 MiB, 8 threads | 1,378 | 1,255 | 1,455 | **1,337** | 1,221 | 1,113 | 5,031 | 3,687 | 6,884 |
+| 32 × 4 KiB, 8 at once | 38 | 36 | 954 | 97 | 893 | 104 | 135 | 109 | **162** |
+| 640 KiB, 8 at once | 225 | 178 | 450 | 496 | 1,340 | 482 | 689 | 489 | **975** |
+| 2 MiB, 8 at once | 604 | 536 | 738 | **670** | 1,077 | 1,050 | 2,364 | 1,615 | 2,871 |
+| beside 22 busy threads: 16 × 16 KiB | 31 | 40 | 254 | 87 | 236 | 87 | 71 | 86 | **60** |
+| 2 MiB | 214 | 323 | 479 | **467** | 466 | 460 | 530 | 616 | 439 |
+| 16 × 2 MiB, 8 threads | 1,262 | 1,077 | 1,464 | **1,292** | 1,238 | 1,212 | 5,306 | 4,741 | 6,383 |
+| 2 MiB, 8 at once | 611 | 553 | 1,188 | **1,338** | 1,472 | 1,465 | 2,165 | 1,882 | 2,484 |
+| the same without huge pages: 2 MiB | 278 | 290 | 651 | **645** | 784 | 751 | 638 | 572 | 590 |
+| 16 × 2 MiB, 8 threads | 1,412 | 1,223 | 4,098 | **3,610** | 5,045 | 4,319 | 6,895 | 6,103 | 9,188 |
+
+Bold is the column nearest to what was kept.
+
+- **Writing alone does not scale.** The kernel locks a memory file for each write, so all engines of a node share 5 to 9 GB/s. A large append takes three to five times as long. It would have been the simplest way.
+- **Small pages are the worst unit.** Opening them splits a huge mapping, or builds 512 entries, under the process's lock. Eight small appends at once took 25 times as long.
+- **Whole huge pages are nearly free** in a quiet process. Beside busy threads, closing them interrupts each, which costs 0.15 to 0.2 ms an append.
+- **Warming** raised the shared rate by a third, and slowed a lone writer. It needs a buffer and code for one instruction set.
+
+**Kept: `mprotect` for whole huge pages, and `write` for the rest.** `write` is the quickest for a lone small append, which is the usual one: half of `workday`'s have at most 176 KiB.
+It is the slowest when many write small appends to one node without a pause. Appends under 2 MiB share about 5 GB/s a node, and `warm` would make that 10.
+If that ever binds, align large reservations to huge pages first: most of `8 × 640 KiB`'s loss is its edges.
+
+**A wrong first choice.** `741ede14` made a new mapping for each copy, which the table shows as about equal. On `turns` the engines then took a tenth more processor time, relative to the nodes, in three pairs of three.
+On a busy machine, opening and closing took 73 and 101 µs in the median and 3 and 4 ms at the 99th percentile, and populating waited up to 2 ms behind them for the process's lock.
+The likely reason why the table hides this is that its threads are pinned and never idle: `munmap` frees page tables, for which the kernel also interrupts idle processors.
+So a connection now keeps one read-only mapping between copies, and populates nothing. A copy has it to itself, so one `mprotect` closes any number of ranges. A second copy at the same time makes its own.
+
+**Whole workloads**, alternately with `765fa00e`, on the same machine. These are the first 35 s of `workday` and 20 s of `turns`, with seeds 11 to 13, and the first choice. No turn failed.
+
+| | `765fa00e` | a new mapping for each copy |
+|---|---|---|
+| `workday`, `tail_ms` | 631, 706, 717 | 646, 592, 693 |
+| `workday`, `p50_ms` | 1.34, 2.42, 1.90 | 1.75, 1.88, 1.88 |
+| `turns`, `tail_ms` | 55, 55, 52 | 66, 60, 50 |
+| `turns`, `p50_ms` | 2.9, 3.6, 3.2 | 4.3, 3.5, 4.3 |
+| `turns`, engines' cores over nodes' | 0.45, 0.44, 0.45 | 0.50, 0.48, 0.50 |
+
+`workday` shows no difference, but its runs vary by more than a few percent. Few of its appends have a whole huge page.
+
+**A failed measurement.** The first version of the example did not pin its threads. The scheduler put two that spin on one core, so every row with several threads gave its tick of 8 ms, in every column.
