@@ -33,6 +33,8 @@ All were found by reasoning about interleavings, before a test ran.
 - **The partner could die during the 25 s that sessions take.** The node asks again before it exits.
 - **Silence looked like a stop of the whole cluster.** For the directory a wrong verdict costs misses, and here it would cost the version. So a node that is cut off must fail, while a cluster with a long dead host must stop well.
   Counting the silent against the rest fails once many departed members are unforgotten. What tells them apart is ownership: a dead host's shards have been taken over, and those of a host beyond a partition have not, as far as this node knows.
+  At first one silent owner was enough to fail. The simulator then showed a whole stop that took 10 s and failed, because a host had lost power just before. Now it takes a third of the owners.
+  So two holders of three that leave while the third stalls still wait for it. If over two thirds of a cluster stop and all the rest is silent, that is taken for the whole.
 
 **Test.** `saves::stops`: holders that leave in turn and at once, with and without cache disks; a receiver that leaves halfway; no etcd; a damaged partner; no taker; a partition; a rolling restart; and whole clusters of two and three.
 

@@ -41,13 +41,15 @@ pub(crate) struct Shutdown {
     has_begun: Cell<bool>,
     /// The processes that have since said that they stop too, or have refused a connection.
     gone: RefCell<BTreeSet<NodeId>>,
+    /// Those that owned a shard at that time.
+    first_owners: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Shutdown {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, catalog: Catalog) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links.clone(), Channel::Shutdown));
-        let (has_begun, gone) = Default::default();
-        let this = Rc::new(Self { me, directory, catalog, calls, has_begun, gone });
+        let (has_begun, gone, first_owners) = Default::default();
+        let this = Rc::new(Self { me, directory, catalog, calls, has_begun, gone, first_owners });
         let told = this.clone();
         links.on_down(move |node, down| {
             told.gone.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
@@ -60,6 +62,7 @@ impl Shutdown {
     /// From now on this node tells whoever asks that it does not stay.
     pub(crate) fn begin(&self) {
         self.has_begun.set(true);
+        self.first_owners.replace(self.owners());
     }
 
     /// Runs `drain` if, and for as long as, another node stays.
@@ -100,7 +103,7 @@ impl Shutdown {
 
     /// Returns whether other hosts keep everything.
     async fn secure(&self, last_copies: &LastCopies) -> bool {
-        let may_go_on = async || self.somebody_stays().await || self.has_silent_owner();
+        let may_go_on = async || self.somebody_stays().await || self.may_be_cut_off();
         let verdict = self.await_other_signals().then(|()| may_go_on()).shared();
         let hand_over = async {
             if !last_copies.survey().await {
@@ -128,12 +131,15 @@ impl Shutdown {
         }
     }
 
-    /// Whether the cluster may be going on where this node cannot hear it. A host that has long been dead owns no shard.
-    fn has_silent_owner(&self) -> bool {
-        let (owners, gone) = (self.owners(), self.gone.borrow());
-        let is_silent = |node: &NodeId| *node != self.me && owners.contains(node) && !gone.contains(node);
+    /// Whether the cluster may be going on where this node cannot hear it: a third or more of the shards' owners are silent.
+    ///
+    /// Other members do not count, since hosts that have long been dead or gone may be any number.
+    fn may_be_cut_off(&self) -> bool {
+        let (owners, gone) = (&self.owners() | &self.first_owners.borrow(), self.gone.borrow());
+        let is_silent = |node: &&NodeId| **node != self.me && owners.contains(node) && !gone.contains(node);
+        let silent = self.unmarked().iter().filter(is_silent).count();
         // One round of questions cannot reach all of a large cluster.
-        owners.intersection(&gone).count() < MAX_ASKED && self.unmarked().iter().any(is_silent)
+        silent > 0 && 3 * silent >= owners.len() && owners.intersection(&gone).count() < MAX_ASKED
     }
 
     async fn announce(&self) {

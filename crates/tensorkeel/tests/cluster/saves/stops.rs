@@ -139,6 +139,16 @@ async fn a_holder_that_is_cut_off_does_not_take_the_silence_for_a_stop_of_the_wh
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_whole_cluster_stops_well_although_a_holder_is_silent_and_still_owns_its_shards() -> Result<()> {
+    let (cluster, _, holders) = start(4, 0, &[]).await?;
+    cluster.metadata().kill(Members::All).await?;
+    cluster.pause(holders[1])?;
+
+    try_join_all((0..4).filter(|&host| host != holders[1]).map(|host| cluster.terminate(host))).await?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rolling_restart_copies_nothing() -> Result<()> {
     let (cluster, files, holders) = start(3, 0, &[]).await?;
 
