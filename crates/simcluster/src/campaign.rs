@@ -8,7 +8,7 @@ use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::{Run, endurance, promises, run};
+use crate::{Run, endurance, promises, run, scale};
 
 /// Runs real nodes in virtual time, under load and faults that follow from a seed. SIM_LOG is the nodes' log filter
 #[derive(Parser)]
@@ -31,6 +31,8 @@ enum Command {
     },
     /// Runs one seed, and prints its log
     Replay { scenario: Scenario, seed: u64 },
+    /// Counts what so many hosts send while they are idle, and for one death
+    Scale { hosts: u64 },
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -61,11 +63,8 @@ impl Scenario {
 /// Runs the command that the arguments name.
 pub fn main() -> Result<ExitCode> {
     let has_passed = match Command::parse() {
-        Command::Replay { scenario, seed } => {
-            let Run { has_passed, log, output, trace, simulated, calls } = scenario.run(seed)?;
-            println!("{log}{output}{simulated:.0?} simulated, {calls} system calls, trace {trace:016x}");
-            has_passed
-        }
+        Command::Replay { scenario, seed } => show(scenario.run(seed)?),
+        Command::Scale { hosts } => show(run(scale::report, hosts)?),
         Command::Campaign { scenario, from, seeds, minutes, jobs } => {
             let (began, tally) = (Instant::now(), Mutex::<Tally>::default());
             let seeds = (from..from + seeds).take_while(|_| began.elapsed().as_secs_f64() < 60.0 * minutes);
@@ -96,4 +95,9 @@ fn try_seed(scenario: Scenario, seed: u64, tally: &Mutex<Tally>) -> Result<()> {
         println!("{why}\n    cargo run --bin tensorkeel-simcluster -- replay {} {seed}", name.get_name());
     }
     Ok(())
+}
+
+fn show(Run { has_passed, log, output, trace, simulated, calls }: Run) -> bool {
+    println!("{log}{output}{simulated:.0?} simulated, {calls} system calls, trace {trace:016x}");
+    has_passed
 }

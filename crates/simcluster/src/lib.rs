@@ -26,6 +26,7 @@ pub mod endurance;
 mod etcd;
 mod files;
 pub mod promises;
+pub mod scale;
 mod shape;
 mod sim;
 mod story;

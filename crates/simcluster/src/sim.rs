@@ -210,7 +210,12 @@ impl Sim {
         }
         let args = args.split(' ').map(String::from).chain(node_args.clone()).collect();
         let log_filter = LOG_FILTER.get().expect("a story sets it").clone();
-        let node = host.spawn(&name, move || run_node(args, &log_filter).unwrap());
+        let node = host.spawn(&name, move || {
+            if let Err(error) = run_node(args, &log_filter) {
+                eprintln!("error: {error:#}");
+                kernel::exit(1);
+            }
+        });
         let machine = &mut self.machines.lock()[index];
         machine.lives.push(node);
         machine.may_end = false;

@@ -36,6 +36,12 @@ pub fn elapsed() -> Duration {
     Duration::from_nanos(with_kernel(|kernel| kernel.now) - BOOT)
 }
 
+/// Ends the calling process. The standard library's `exit` would run the handlers of the whole program.
+pub fn exit(status: i32) -> ! {
+    // SAFETY: the call is trapped, and ends only this simulated process.
+    unsafe { libc::_exit(status) }
+}
+
 /// Ends the faults of all links.
 pub fn heal_network() {
     with_kernel(|kernel| kernel.network.faults.clear());
@@ -74,9 +80,7 @@ impl Host {
         extern "C" fn begin<F: FnOnce()>(main: *mut c_void) -> *mut c_void {
             // SAFETY: it is the box from below, and nobody else has it.
             let main = unsafe { Box::from_raw(main.cast::<F>()) };
-            let status = if catch_unwind(AssertUnwindSafe(main)).is_ok() { 0 } else { 101 };
-            // SAFETY: the call is trapped, and ends only this simulated process.
-            unsafe { libc::_exit(status) }
+            exit(if catch_unwind(AssertUnwindSafe(main)).is_ok() { 0 } else { 101 })
         }
         let pid = with_kernel(|kernel| {
             kernel.network.hosts[self.0].is_on = true;

@@ -102,9 +102,8 @@ fn nothing_unlisted_remains(stage: &Stage, agents: &[Agent]) -> Result<()> {
     let lists =
         agents.iter().flat_map(|it| it.sessions.iter().map(|session| &session.blocks).chain(&it.chains));
     let listed = BTreeSet::from_iter(lists.flatten().map(|block| block.number));
-    // A cut keeps the whole chunk if what stays of it cannot be copied.
     let spared = BTreeSet::from_iter(
-        listed.iter().map(|number| number / 1000).filter(|&batch| stage.ledger.is_excused(batch)),
+        listed.iter().map(|number| number / 1000).filter(|&batch| stage.ledger.may_stay_whole(batch)),
     );
     for host in stage.sim.running() {
         let on_drives = stage.sim.blocks_on_drives(host)?;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_client::{Bytes, Key};
+use tokio::time::Instant;
 
 use crate::Sim;
 
@@ -26,6 +27,12 @@ pub(super) struct Ledger {
     /// By the host that has yet to write them.
     unwritten: RefCell<BTreeMap<usize, BTreeSet<Batch>>>,
     excused: RefCell<BTreeSet<Batch>>,
+    /// When each host was last seen to have left blocks off the drives.
+    left_out_at: RefCell<BTreeMap<usize, Instant>>,
+    /// Those that were cut during a fault, and whose chunk may therefore stay whole.
+    uncut: RefCell<BTreeSet<Batch>>,
+    /// From the start of a round's faults until the cluster has rested.
+    pub(super) is_troubled: Cell<bool>,
     /// Whatever is stored meanwhile is excused.
     pub(super) is_beyond_parity: Cell<bool>,
 }
@@ -56,10 +63,10 @@ impl Ledger {
         (0..count).map(|place| Block { number: self.batches.get() * 1000 + place, len }).collect()
     }
 
-    /// `host` has acknowledged a call that makes it write these blocks.
-    pub(super) fn stored(&self, host: usize, batch: Batch) {
+    /// `host` has acknowledged a call that `began` then, and that makes it write these blocks.
+    pub(super) fn stored(&self, host: usize, batch: Batch, began: Instant) {
         self.unwritten.borrow_mut().entry(host).or_default().insert(batch);
-        if self.is_beyond_parity.get() {
+        if self.is_beyond_parity.get() || self.left_out_at.borrow().get(&host).is_some_and(|&at| at > began) {
             self.excuse(batch);
         }
     }
@@ -74,11 +81,19 @@ impl Ledger {
     }
 
     pub(super) fn is_owed(&self, block: Block) -> bool {
-        !self.is_excused(block.batch())
+        !self.excused.borrow().contains(&block.batch())
     }
 
-    pub(super) fn is_excused(&self, batch: Batch) -> bool {
-        self.excused.borrow().contains(&batch)
+    /// A call has cut a session just after `last`, inside a chunk.
+    pub(super) fn cut(&self, last: Option<Block>) {
+        self.uncut
+            .borrow_mut()
+            .extend(last.filter(|&last| self.is_troubled.get() || !self.is_owed(last)).map(Block::batch));
+    }
+
+    /// A cut keeps the whole chunk if what stays of it cannot be had.
+    pub(super) fn may_stay_whole(&self, batch: Batch) -> bool {
+        self.uncut.borrow().contains(&batch)
     }
 
     /// Blocks count as written once their host has nothing queued, unless it says that it has left some out.
@@ -92,6 +107,7 @@ impl Ledger {
                 let before = left_out.insert(host, status.disk.unwritten_bytes).unwrap_or(0);
                 if status.disk.unwritten_bytes != before && status.disk.unwritten_bytes > 0 {
                     eprintln!("host-{host} has left blocks off the drives");
+                    self.left_out_at.borrow_mut().insert(host, Instant::now());
                     self.excuse_unwritten(host);
                 } else if status.disk.queued_bytes == 0 {
                     self.unwritten.borrow_mut().entry(host).or_default().retain(|it| !batches.contains(it));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::{random_bool, random_range};
 use tensorkeel_client::{Cache, Error, Retention};
+use tokio::time::Instant;
 
 use super::ledger::Block;
 use super::{Stage, pause};
@@ -91,6 +92,7 @@ impl Agent {
             outcome => outcome.map(Some),
         };
         let (host, handle) = insist(stage, stage.any_host(), parent.cut_batch(kept), fork).await?;
+        stage.ledger.cut(parent.cut_batch(kept));
         let Some(handle) = handle else { return Ok(()) };
         eprintln!("{name} is forked from {kept} blocks of {} on host-{host}", parent.name);
         let mut child = Conversation { name, blocks: parent.blocks[..kept].into(), host };
@@ -155,6 +157,7 @@ impl Conversation {
         };
         self.host = insist(stage, host, self.cut_batch(kept).into_iter().chain([new[0]]), change).await?.0;
         eprintln!("{name} keeps {kept} blocks and gets {} on host-{}", numbers(&new), self.host);
+        stage.ledger.cut(self.cut_batch(kept));
         self.blocks.truncate(kept);
         self.blocks.extend(new);
         Ok(())
@@ -184,7 +187,7 @@ async fn insist<T>(
 ) -> Result<(usize, T)> {
     let batches = Vec::from_iter(written.into_iter().map(Block::batch));
     let attempt = async || {
-        let (asked, was_running) = (host, stage.sim.running().contains(&host));
+        let (asked, began, was_running) = (host, Instant::now(), stage.sim.running().contains(&host));
         let outcome = call(stage.sim.cache(asked).with_timeout(TIMEOUT)).await;
         // Nobody can say which host, if any, will write what an unconfirmed call has stored.
         let is_in_doubt = matches!(outcome, Err(Error::Unconfirmed(_)))
@@ -193,7 +196,7 @@ async fn insist<T>(
             if is_in_doubt {
                 stage.ledger.excuse(batch);
             } else if outcome.is_ok() {
-                stage.ledger.stored(asked, batch);
+                stage.ledger.stored(asked, batch, began);
             }
         }
         stage.calls.send(asked).ok();

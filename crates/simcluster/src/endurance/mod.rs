@@ -63,6 +63,7 @@ async fn rounds(stage: &Stage) -> Result<()> {
         stage.is_loading.set(true);
         let faults = async {
             pause(Duration::from_millis(100), Duration::from_secs(10)).await;
+            stage.ledger.is_troubled.set(true);
             faults::episode(stage).await?;
             pause(Duration::from_millis(1), Duration::from_secs(5)).await;
             stage.is_loading.set(false);
@@ -70,6 +71,7 @@ async fn rounds(stage: &Stage) -> Result<()> {
         };
         tokio::try_join!(faults, try_join_all(agents.iter_mut().map(|agent| agent.work(stage))))?;
         stage.sim.rest(REPAIR_S).await;
+        stage.ledger.is_troubled.set(false);
         // An audit's own reads may mend what is wrong, so some rounds leave it for the next fault.
         if round + 1 == ROUNDS || random_bool(0.6) {
             audit::audit(stage, &agents).await.with_context(|| format!("the audit of round {round}"))?;
