@@ -23,7 +23,7 @@ pub(super) async fn audit(stage: &Stage, agents: &[Agent]) -> Result<()> {
     let sim = &stage.sim;
     lists_are_exact(stage, agents).await?;
     sim.eventually(async || drives_are_at_rest(stage).await).await?;
-    if random_bool(0.5) {
+    if stage.broken.get().is_none() && random_bool(0.5) {
         sim.within(ERASURE, async || {
             let outcome = nothing_unlisted_remains(stage, agents);
             sim.rest(if outcome.is_ok() { 0 } else { 10 }).await;
@@ -41,9 +41,11 @@ pub(super) async fn audit(stage: &Stage, agents: &[Agent]) -> Result<()> {
     sim.flush_memory().await?;
     let absent = stage.any_host();
     sim.kill(absent);
-    let outcome = blocks_are_whole(stage, agents).await;
+    blocks_are_whole(stage, agents).await?;
+    if let Some((host, drive)) = stage.broken.take() {
+        sim.set_drive(host, drive, None);
+    }
     sim.restart(absent);
-    outcome?;
     sim.ready().await?;
     sim.rest(super::REPAIR_S).await;
     Ok(())

@@ -1,4 +1,4 @@
-//! One round's faults. At most one host loses anything, and all is mended when the episode ends.
+//! One round's faults. At most one host loses anything, and all but a drive is mended when the episode ends.
 
 use std::time::Duration;
 
@@ -60,7 +60,7 @@ async fn outage() {
 async fn loss(stage: &Stage) -> Result<()> {
     let (sim, hosts) = (&stage.sim, aim(stage).await);
     let host = hosts[0];
-    if random_bool(0.2) {
+    if random_bool(0.3) {
         let drive = random_range(0..sim.shape().drives);
         sim.set_drive(
             host,
@@ -68,7 +68,10 @@ async fn loss(stage: &Stage) -> Result<()> {
             Some(if random_bool(0.5) { DriveFault::Failed } else { DriveFault::Hung }),
         );
         outage().await;
-        // Its operator has it replaced.
+        if random_bool(0.5) {
+            stage.broken.set(Some((host, drive)));
+            return Ok(());
+        }
         sim.kill(host);
         stage.ledger.excuse_unwritten(host);
         sim.set_drive(host, drive, None);

@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tensorkeel_client::{Bytes, Key};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Sim;
 
-const POLL: Duration = Duration::from_millis(200);
+/// A fault soon after a write is the one that finds bugs, so the write must be known of soon.
+const POLL: Duration = Duration::from_millis(10);
 
 /// The blocks of one call, which share their fate.
 pub(super) type Batch = u64;
@@ -26,6 +28,7 @@ pub(super) struct Ledger {
     batches: Cell<Batch>,
     /// By the host that has yet to write them.
     unwritten: RefCell<BTreeMap<usize, BTreeSet<Batch>>>,
+    was_stored: Notify,
     excused: RefCell<BTreeSet<Batch>>,
     /// When each host was last seen to have left blocks off the drives.
     left_out_at: RefCell<BTreeMap<usize, Instant>>,
@@ -66,6 +69,7 @@ impl Ledger {
     /// `host` has acknowledged a call that `began` then, and that makes it write these blocks.
     pub(super) fn stored(&self, host: usize, batch: Batch, began: Instant) {
         self.unwritten.borrow_mut().entry(host).or_default().insert(batch);
+        self.was_stored.notify_one();
         if self.is_beyond_parity.get() || self.left_out_at.borrow().get(&host).is_some_and(|&at| at > began) {
             self.excuse(batch);
         }
@@ -100,6 +104,9 @@ impl Ledger {
     pub(super) async fn follow(&self, sim: &Sim) -> ! {
         let mut left_out = BTreeMap::new();
         loop {
+            if self.unwritten.borrow().values().all(BTreeSet::is_empty) {
+                self.was_stored.notified().await;
+            }
             tokio::time::sleep(POLL).await;
             let waiting = self.unwritten.borrow().clone();
             for (host, batches) in waiting.into_iter().filter(|(_, batches)| !batches.is_empty()) {

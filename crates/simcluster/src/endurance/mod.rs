@@ -34,6 +34,8 @@ struct Stage {
     /// The host of each call, as it ends. Faults aim at those.
     calls: broadcast::Sender<usize>,
     is_loading: Cell<bool>,
+    /// A host and its drive, which nobody replaces before the audit.
+    broken: Cell<Option<(usize, usize)>>,
 }
 
 /// One run, whose shape, load and faults follow from its seed.
@@ -48,7 +50,8 @@ pub async fn endure() -> Result<()> {
     }
     eprintln!("{shape:?}");
     let (sim, calls) = (Sim::start(shape).await, broadcast::Sender::new(1));
-    let stage = Stage { sim, ledger: Ledger::default(), calls, is_loading: false.into() };
+    let stage =
+        Stage { sim, ledger: Ledger::default(), calls, is_loading: false.into(), broken: None.into() };
     tokio::select! {
         biased;
         outcome = rounds(&stage) => outcome,
@@ -73,7 +76,7 @@ async fn rounds(stage: &Stage) -> Result<()> {
         stage.sim.rest(REPAIR_S).await;
         stage.ledger.is_troubled.set(false);
         // An audit's own reads may mend what is wrong, so some rounds leave it for the next fault.
-        if round + 1 == ROUNDS || random_bool(0.6) {
+        if round + 1 == ROUNDS || stage.broken.get().is_some() || random_bool(0.6) {
             audit::audit(stage, &agents).await.with_context(|| format!("the audit of round {round}"))?;
         }
     }
