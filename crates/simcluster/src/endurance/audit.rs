@@ -8,7 +8,7 @@ use rand::{random_bool, random_range};
 use tensorkeel_client::{Blocks, Error, Key};
 
 use super::Stage;
-use super::ledger::Block;
+use super::ledger::{BATCH_NUMBERS, Block};
 use super::load::Agent;
 
 /// The documents give erasure two minutes to begin.
@@ -105,12 +105,15 @@ fn nothing_unlisted_remains(stage: &Stage, agents: &[Agent]) -> Result<()> {
         agents.iter().flat_map(|it| it.sessions.iter().map(|session| &session.blocks).chain(&it.chains));
     let listed = BTreeSet::from_iter(lists.flatten().map(|block| block.number));
     let spared = BTreeSet::from_iter(
-        listed.iter().map(|number| number / 1000).filter(|&batch| stage.ledger.may_stay_whole(batch)),
+        listed
+            .iter()
+            .map(|number| number / BATCH_NUMBERS)
+            .filter(|&batch| stage.ledger.may_stay_whole(batch)),
     );
     for host in stage.sim.running() {
         let on_drives = stage.sim.blocks_on_drives(host)?;
         let unlisted = Vec::from_iter(
-            on_drives.difference(&listed).filter(|&number| !spared.contains(&(number / 1000))),
+            on_drives.difference(&listed).filter(|&number| !spared.contains(&(number / BATCH_NUMBERS))),
         );
         ensure!(unlisted.is_empty(), "nothing lists these blocks, and host-{host} keeps them: {unlisted:?}");
     }

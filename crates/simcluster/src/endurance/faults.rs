@@ -27,7 +27,7 @@ pub(super) async fn episode(stage: &Stage) -> Result<()> {
         _ => {
             // A chunk that is written now may lack a fragment for each of the two faults.
             stage.ledger.is_beyond_parity.set(true);
-            stage.sim.running().into_iter().for_each(|host| stage.ledger.excuse_unwritten(host));
+            stage.sim.running().into_iter().for_each(|host| stage.ledger.excuse_unwritten(&stage.sim, host));
             let outcome = tokio::join!(loss(stage), disturbance(stage)).0;
             stage.ledger.is_beyond_parity.set(false);
             outcome
@@ -73,7 +73,7 @@ async fn loss(stage: &Stage) -> Result<()> {
             return Ok(());
         }
         sim.kill(host);
-        stage.ledger.excuse_unwritten(host);
+        stage.ledger.excuse_unwritten(sim, host);
         sim.set_drive(host, drive, None);
     } else {
         if random_bool(0.5) {
@@ -81,7 +81,7 @@ async fn loss(stage: &Stage) -> Result<()> {
         } else {
             sim.lose_power(host)
         }
-        stage.ledger.excuse_unwritten(host);
+        stage.ledger.excuse_unwritten(sim, host);
         outage().await;
     }
     match random_range(0..5) {
@@ -120,7 +120,7 @@ async fn plan(stage: &Stage) -> Result<()> {
             sim.drain(hosts[0]).await?;
             sim.kill(hosts[0]);
             // An engine may have appended there since.
-            stage.ledger.excuse_unwritten(hosts[0]);
+            stage.ledger.excuse_unwritten(sim, hosts[0]);
             sim.forget(hosts[0]).await?;
         }
         _ => {

@@ -16,7 +16,9 @@ const POLL: Duration = Duration::from_millis(10);
 /// The blocks of one call, which share their fate.
 pub(super) type Batch = u64;
 
-/// Its number is its batch's, times a thousand, and its place there.
+/// A block's number divided by this is its batch.
+pub(super) const BATCH_NUMBERS: u64 = 1000;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Block {
     pub(super) number: u64,
@@ -29,6 +31,8 @@ pub(super) struct Ledger {
     /// By the host that has yet to write them.
     unwritten: RefCell<BTreeMap<usize, BTreeSet<Batch>>>,
     was_stored: Notify,
+    /// Those that forks list, and that have not been seen on the drives since.
+    inherited: RefCell<BTreeSet<Batch>>,
     excused: RefCell<BTreeSet<Batch>>,
     /// When each host was last seen to have left blocks off the drives.
     left_out_at: RefCell<BTreeMap<usize, Instant>>,
@@ -42,7 +46,7 @@ pub(super) struct Ledger {
 
 impl Block {
     pub(super) fn batch(self) -> Batch {
-        self.number / 1000
+        self.number / BATCH_NUMBERS
     }
 
     pub(super) fn key(self) -> Key {
@@ -63,7 +67,7 @@ impl Ledger {
             1 => (2, 70_000),
             _ => (rand::random_range(1..6), rand::random_range(500..3000)),
         };
-        (0..count).map(|place| Block { number: self.batches.get() * 1000 + place, len }).collect()
+        (0..count).map(|place| Block { number: self.batches.get() * BATCH_NUMBERS + place, len }).collect()
     }
 
     /// `host` has acknowledged a call that `began` then, and that makes it write these blocks.
@@ -79,8 +83,19 @@ impl Ledger {
         self.excused.borrow_mut().insert(batch);
     }
 
+    /// A parent's free takes its blocks out of their host's queue, and leaves the writing to its forks.
+    pub(super) fn forked(&self, blocks: &[Block]) {
+        self.inherited.borrow_mut().extend(blocks.iter().map(|block| block.batch()));
+    }
+
     /// Call this when a node has ended without warning.
-    pub(super) fn excuse_unwritten(&self, host: usize) {
+    pub(super) fn excuse_unwritten(&self, sim: &Sim, host: usize) {
+        let mut inherited = self.inherited.borrow_mut();
+        for holder in sim.running() {
+            let numbers = sim.blocks_on_drives(holder).expect("drives can be read from outside");
+            numbers.iter().for_each(|number| _ = inherited.remove(&(number / BATCH_NUMBERS)));
+        }
+        self.excused.borrow_mut().append(&mut inherited);
         self.excused.borrow_mut().extend(self.unwritten.borrow_mut().remove(&host).unwrap_or_default());
     }
 
@@ -115,7 +130,7 @@ impl Ledger {
                 if status.disk.unwritten_bytes != before && status.disk.unwritten_bytes > 0 {
                     eprintln!("host-{host} has left blocks off the drives");
                     self.left_out_at.borrow_mut().insert(host, Instant::now());
-                    self.excuse_unwritten(host);
+                    self.excuse_unwritten(sim, host);
                 } else if status.disk.queued_bytes == 0 {
                     self.unwritten.borrow_mut().entry(host).or_default().retain(|it| !batches.contains(it));
                 }

@@ -92,6 +92,7 @@ impl Agent {
             outcome => outcome.map(Some),
         };
         let (host, handle) = insist(stage, stage.any_host(), parent.cut_batch(kept), fork).await?;
+        stage.ledger.forked(&parent.blocks[..kept]);
         stage.ledger.cut(parent.cut_batch(kept));
         let Some(handle) = handle else { return Ok(()) };
         eprintln!("{name} is forked from {kept} blocks of {} on host-{host}", parent.name);
