@@ -21,4 +21,4 @@ The tester's script, on a debug build: 5 of 199 drops amid handovers without the
 The node then does not wait for it until it answers again. A drop waits 2 s for a member that answers but cannot reach the shard of a chain that it holds.
 It is `Unconfirmed` if a member has more chains to ask about than half its time allows.
 
-**What stays.** A node that is cut off serves such blocks, as in `free-misses-put-blocks-under-faults`. One that was silent counts as back once it has answered a probe, which can take about a second.
+**What stays.** A free no longer tells any member, since [each hit on its blocks asks](attachments.md). A node that is cut off serves a dropped namespace's other put blocks. One that was silent counts as back once it has answered a probe, which can take about a second.

@@ -18,9 +18,11 @@ A put that loses to a chain on another host detaches it *before* it asks for the
 **Cost.** New fields in a put, a record and a reply, and three new requests. Such a put takes up to two more commits, and a free one more for each of them. Conversations of such puts are many short chains.
 A free is `Unconfirmed` while the shard of one of its chains is down, and a put that meets another's attached chain needs that chain's shard. A fork, or a session with the same prefix, loses a checkpoint or tokens that only the freed session had stored, and computes them again.
 
-**Still open**, as `free-misses-put-blocks-under-faults`:
+**What that left open:**
 
 - A host that is cut off and holds such a chain serves it from memory until it hears of the free. [Others are waited for](bug-dropped-blocks-are-served.md). Confirming each hit, as for sessions, would fail the very turns that have fallen back.
 - A link is missing if the putting node died before the shard was back, if the put was unconfirmed and not repeated, or if the session's shard was lost. It is late for a free on another host in the moment after the shard's return.
   The chain cannot ask whether its session exists instead, since a session that was lost with its shard is absent too, and its next turn wants those blocks.
 - A put that replaces the evicted blocks of somebody else's chain lands in that chain.
+
+The first two were fixed by [binding each chain to its session](attachments.md), which a sweep and each hit then ask about. The third is by the rule that blocks stay once another put has named their keys.

@@ -17,6 +17,9 @@ The chain could name the session's incarnation instead. But a turn that has fall
 
 **Cost.** A stamp in each record, and a changed request. A put that repeats keys for its session commits a write where it committed a read, so it is `Unconfirmed` while the chain's shard is down.
 
-**What is left.** If such a put made no link, and the name is opened again during the free, the chain stays until the next free. `known_issues/held-up-free-leaves-renewed-blocks.py` showed that in 3 of 3 runs.
+**What was left.** If such a put made no link, and the name is opened again during the free, the chain stayed until the next free. A script showed that in 3 of 3 runs.
 The free sees a renewed chain, no link for that renewal, and a session. A put for the new session whose link is still owed looks the same, and to remove its blocks is the bug above.
-Only the session's incarnation would tell them apart, which the put cannot learn while that shard is down. So no fix was made.
+Only the session's incarnation would tell them apart, which the put cannot learn while that shard is down.
+
+**Its fix.** The chain is now [bound to its session](attachments.md), and a put that cannot ask leaves that binding as it is. In doubt the blocks go, which costs a miss and no leak.
+The test is `a_free_that_is_held_up_takes_what_was_put_again_by_a_host_that_could_not_say_for_whom`.

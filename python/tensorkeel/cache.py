@@ -76,8 +76,8 @@ class Cache(CacheHandle):
         # whenever you do. The node otherwise guesses it, and `workday` by keys had about the same tail either
         # way (journal/one-store.md).
         after: bytes | None = None,
-        # This lets a free remove what was put for its session. Off because such a put takes up to two more
-        # commits (journal/bug-free-leaves-fallen-back-blocks.md). Use it for blocks that must not outlive the
+        # This lets a free remove what was put for its session. Off because such a put takes three more
+        # commits, and each hit one (journal/attachments.md). Use it for blocks that must not outlive the
         # session. The gain was not measured.
         freed_with: tuple[str, str] | None = None,
         timeout: float | None = None,

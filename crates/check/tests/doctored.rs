@@ -637,6 +637,15 @@ fn only_a_turn_that_fell_back_is_given_what_was_freed_and_it_says_so() {
 }
 
 #[test]
+fn a_search_by_keys_may_mark_only_what_a_turn_has_put() {
+    let put = |key| Op::Put { after: None, keys: vec![key], blocks: blocks(&[3]), versions: vec![7] };
+    for (key, broken) in [(S.key(2), &[][..]), (PUT_KEY, &[RightBytes])] {
+        let story = Story::begun().fall_back().call(0, put(key), Answer::Versions(vec![7]));
+        story.call(1, Op::Find { keys: vec![key] }, stale(&[3])).breaks(broken);
+    }
+}
+
+#[test]
 fn put_blocks_outlast_a_free_and_join_a_session_only_by_an_append() {
     let put = Op::Put { after: None, keys: vec![S.key(2)], blocks: blocks(&[3]), versions: vec![7] };
     let story = Story::begun().fall_back().call(0, put, Answer::Versions(vec![7]));

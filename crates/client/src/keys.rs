@@ -28,8 +28,8 @@ impl Cache {
         self.put_with(after, blocks, None).await
     }
 
-    // This lets a free remove what was put for its session. Off because such a put takes up to two more
-    // commits (journal/bug-free-leaves-fallen-back-blocks.md). Use it for blocks that must not outlive the
+    // This lets a free remove what was put for its session. Off because such a put takes three more
+    // commits, and each hit one (journal/attachments.md). Use it for blocks that must not outlive the
     // session. The gain was not measured.
     /// As [`Self::put`], for blocks that belong to the session `name` in `namespace`, which has been opened.
     ///

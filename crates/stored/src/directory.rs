@@ -220,7 +220,7 @@ pub struct Duration {
 }
 
 /// The session for which a chain was put.
-#[derive(Clone, Copy, PartialEq, Eq, Message)]
+#[derive(Clone, PartialEq, Eq, Message)]
 pub struct AttachedTo {
     /// The hash of its name.
     #[prost(fixed64, tag = "1")]
@@ -228,6 +228,15 @@ pub struct AttachedTo {
     /// When a put for that name last relied on the chain.
     #[prost(message, required, tag = "2")]
     pub renewed: Stamp,
+    /// The session's name, unless that is not known.
+    #[prost(string, tag = "3")]
+    pub name: String,
+    /// If it is, a place in [`Part::namespaces`].
+    #[prost(uint32, tag = "4")]
+    pub namespace: u32,
+    /// The chain belongs to the session that stood at this position in that session's shard.
+    #[prost(message, optional, tag = "5")]
+    pub bound_at: Option<Stamp>,
 }
 
 /// Chunks in columns, which need no tag for each chunk. A column that is added later is empty in earlier files.

@@ -1,8 +1,10 @@
-//! A turn falls back only with cause, and only its answers and a read's are ever stale.
+//! A turn falls back only with cause, and only its answers, a read's, and what it has put are ever stale.
+
+use std::collections::HashSet;
 
 use super::Verdict;
 use crate::Promise;
-use crate::record::{Answer, Call, Fault, FaultKind, Host, Micros, Op, Record};
+use crate::record::{Answer, BlockNo, Call, Fault, FaultKind, Host, Micros, Op, Record, SessionNo};
 
 /// The second for which a shard must have been silent, less what a heartbeat may have been overdue already.
 const SILENCE: Micros = 850_000;
@@ -13,6 +15,7 @@ const ETCD_GAP: Micros = 100_000;
 
 pub(super) fn check(verdict: &mut Verdict<'_>) {
     let record = verdict.record;
+    let put_by_turns = put_by_turns(record);
     for call in &record.calls {
         match (&call.op, &call.answer) {
             (_, Answer::FellBack) if !has_cause(record, call) => {
@@ -28,12 +31,26 @@ pub(super) fn check(verdict: &mut Verdict<'_>) {
                 );
             }
             (Op::Context { epoch: None, .. } | Op::Read { .. }, _) => {}
+            // No shard has confirmed the session for which a block was put.
+            (Op::Find { .. } | Op::StreamKeys { .. }, Answer::View { blocks, stale: true, .. })
+                if blocks.iter().any(|block| put_by_turns.contains(block)) => {}
             (_, Answer::View { stale: true, .. }) => {
                 verdict.blame(Promise::RightBytes, call, "this call may not give stale blocks");
             }
             _ => {}
         }
     }
+}
+
+/// The blocks that were put under the keys of a turn that had fallen back.
+fn put_by_turns(record: &Record) -> HashSet<BlockNo> {
+    let put = record.calls.iter().filter_map(|call| match &call.op {
+        Op::Put { keys, blocks, .. } if keys.iter().any(|key| SessionNo::of_key(*key).is_some()) => {
+            Some(blocks)
+        }
+        _ => None,
+    });
+    put.flatten().copied().collect()
 }
 
 /// Whether the caller may have lost the shard's owner and a backup, or have heard nothing of it for a second.

@@ -99,7 +99,10 @@ impl Batches {
         if earlier.iter().any(|batch| batch.arriving() == 0 || batch.is_empty() && !is_turn) {
             return Err("a batch that looked like the last was not".into());
         }
-        if earlier.iter().any(|batch| !batch.is_empty() && batch.stale() != stale) {
+        // A stream by keys is stale from its first block on that could not be confirmed.
+        let turns_stale =
+            matches!(op, Op::StreamKeys { .. }) && self.pinned.is_sorted_by_key(|it| it.stale());
+        if !turns_stale && earlier.iter().any(|batch| !batch.is_empty() && batch.stale() != stale) {
             return Err("only some batches were marked stale".into());
         }
         if self.pinned.iter().any(|batch| batch.arriving() > 0 && batch.missed() > 0) {

@@ -258,10 +258,18 @@ impl Turn {
     }
 
     async fn resolve_keys(&self, prompt: &(impl Prompt + ?Sized), from: u32) -> Result<Blocks> {
-        match stretch(prompt, from) {
-            (keys, Some(versions)) => self.cache.resolve_exact(&keys, versions).await,
-            (keys, None) => self.cache.resolve(&keys).await,
-        }
+        let found = match stretch(prompt, from) {
+            (keys, Some(versions)) => self.cache.resolve_exact(&keys, versions).await?,
+            (keys, None) => self.cache.resolve(&keys).await?,
+        };
+        Ok(self.refusal(&found, prompt.blocks() - from).unwrap_or(found))
+    }
+
+    /// A miss of all `wanted` blocks, if the turn must not use those that were `found` by their keys.
+    ///
+    /// Such blocks join the session. Stale ones may have been freed, and would so come back for good.
+    fn refusal(&self, found: &Blocks, wanted: u32) -> Option<Blocks> {
+        (found.stale() && !self.fell_back()).then(|| found.none(0).cut(0, wanted, 0, false))
     }
 
     /// `None` if the session's shard is down.

@@ -87,6 +87,9 @@ impl TurnStream {
                     (found, _) => found?,
                 };
                 let Some(found) = found else { return Ok(None) };
+                if let Some(miss) = self.turn.refusal(&found, self.keys.len() as u32 - self.given) {
+                    return Ok(Some(miss));
+                }
                 self.source = Source::Keys(stream, last);
                 let mut state = self.turn.state.lock();
                 let is_stale = state.session.is_none();

@@ -303,13 +303,13 @@ impl Engine {
     }
 
     async fn view_from(&self, backlog: Rc<Backlog>) -> Result<View> {
-        let Batch { parts, missed, arriving, guard } = backlog.take().await?;
+        let Batch { parts, missed, arriving, is_stale, guard } = backlog.take().await?;
         let view = self.view(parts, guard)?;
         if arriving > 0 {
             self.grants.borrow_mut().pins.get_mut(&view.pin).expect("it was just pinned").backlog =
                 Some(backlog);
         }
-        Ok(View { missed: missed.blocks, shed: missed.is_shed, arriving, ..view })
+        Ok(View { missed: missed.blocks, shed: missed.is_shed, arriving, stale: is_stale, ..view })
     }
 
     async fn draft_of(

@@ -23,6 +23,7 @@ pub(super) struct Backlog {
     parts: RefCell<Vec<(Chunk, Range<u32>, Charge)>>,
     /// How many of the wanted blocks have not been pushed.
     awaited: Cell<u32>,
+    is_stale: Cell<bool>,
     end: OnceCell<Result<Missed>>,
     changed: Notify,
     guard: Guard,
@@ -36,6 +37,7 @@ pub(super) struct Batch {
     pub(super) parts: Vec<(Chunk, Range<u32>)>,
     pub(super) missed: Missed,
     pub(super) arriving: u32,
+    pub(super) is_stale: bool,
     pub(super) guard: Guard,
 }
 
@@ -67,6 +69,11 @@ impl Feed {
         backlog.changed.notify_one();
     }
 
+    /// Every view from now on is marked stale.
+    pub(crate) fn mark_stale(&self) {
+        self.0.upgrade().inspect(|backlog| backlog.is_stale.set(true));
+    }
+
     /// Nothing follows. Success says how many blocks were missed, and what is to last as long as the views.
     pub(crate) fn end(self, outcome: Result<(Missed, impl Any)>) {
         let Some(backlog) = self.0.upgrade() else { return };
@@ -82,8 +89,8 @@ impl Feed {
 impl Backlog {
     /// Both ends, for about `wanted` blocks.
     pub(super) fn new(permit: Rc<Permit>, wanted: u32) -> (Rc<Self>, Feed) {
-        let (parts, end, changed, guard) = Default::default();
-        let this = Rc::new(Self { permit, parts, awaited: Cell::new(wanted), end, changed, guard });
+        let (parts, is_stale, end, changed, guard) = Default::default();
+        let this = Rc::new(Self { permit, parts, awaited: Cell::new(wanted), is_stale, end, changed, guard });
         let feed = Feed(Rc::downgrade(&this));
         (this, feed)
     }
@@ -99,6 +106,6 @@ impl Backlog {
             Some(Err(error)) if parts.is_empty() => return Err(error.clone()),
             _ => (Missed::default(), self.awaited.get().max(1)),
         };
-        Ok(Batch { parts, missed, arriving, guard: self.guard.clone() })
+        Ok(Batch { parts, missed, arriving, is_stale: self.is_stale.get(), guard: self.guard.clone() })
     }
 }

@@ -116,7 +116,7 @@ impl Prefixes {
             forwarding.clone(),
         );
         spawn_local(announcer.clone().announce_inherited(store.memory().clone()));
-        spawn_local(sweep::sweep(directory.clone(), key_index.clone()));
+        spawn_local(sweep::sweep(directory.clone(), key_index.clone(), sessions.standings.clone()));
         let manifests = Rc::new(Manifests::default());
         let index_entries = IndexEntries::new(directory.clone(), peers.clone(), manifests.clone());
         let (recent, first_keys, prefix_index, quiet_heads, long_matching, lookups) = Default::default();

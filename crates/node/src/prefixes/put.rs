@@ -5,6 +5,7 @@
 use std::convert::identity;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -14,7 +15,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
-use tensorkeel_protocol::state::{Command, Verdict};
+use tensorkeel_protocol::state::{Command, PutFor, Verdict};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Prefixes;
@@ -41,6 +42,7 @@ struct Piece<'a> {
     lost: &'a [KeyId],
     blocks: &'a [BlockInfo],
     attachment: Option<&'a Attachment>,
+    put_for: Option<&'a Arc<PutFor>>,
     deadline: Instant,
 }
 
@@ -52,6 +54,10 @@ impl Prefixes {
         }
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, deadline).await?;
+        let put_for = match &attachment {
+            Some(to) => Some(Box::pin(self.sessions.put_for(to, deadline)).await),
+            None => None,
+        };
         let repeats = earlier_places(&blocks);
         let (mut versions, mut has_stored) = (Vec::with_capacity(blocks.len()), false);
         let mut lost = Vec::new();
@@ -65,6 +71,7 @@ impl Prefixes {
                 lost: &lost,
                 blocks: &blocks[start..],
                 attachment: attachment.as_ref(),
+                put_for: put_for.as_ref(),
                 deadline,
             };
             let outcome = async {
@@ -139,7 +146,7 @@ impl Prefixes {
 
     /// `chain` has won keys of `piece`. Returns false if it turns out to have been freed.
     async fn rely_on(&self, chain: &SessionId, piece: &Piece<'_>) -> Result<bool> {
-        let exists = Box::pin(self.sessions.share(chain, piece.session(), piece.deadline)).await?;
+        let exists = Box::pin(self.sessions.share(chain, piece.put_for.cloned(), piece.deadline)).await?;
         // The put that made it may have been unconfirmed, and so have made no link.
         if let Some(to) = piece.attachment {
             Box::pin(self.sessions.attach(chain, to, piece.deadline)).await;
@@ -208,7 +215,15 @@ impl Prefixes {
                         _ => before.clear(),
                     }
                     let reply = sessions
-                        .create_chain(&heir, &before, branching, new, claimed_in, piece.session(), deadline)
+                        .create_chain(
+                            &heir,
+                            &before,
+                            branching,
+                            new,
+                            claimed_in,
+                            piece.put_for.cloned(),
+                            deadline,
+                        )
                         .await?;
                     if reply.verdict == Verdict::Superseded {
                         fences += 1;
@@ -229,7 +244,7 @@ impl Prefixes {
                     sessions.read_reply(&chain(head), true, deadline).await?
                 }
                 PutStep::Append(head, epoch) => {
-                    sessions.share(&chain(head), piece.session(), deadline).await?;
+                    sessions.share(&chain(head), piece.put_for.cloned(), deadline).await?;
                     let outcome = sessions
                         .extend_chain(&chain(head), epoch, &putting, new, claimed_in, deadline)
                         .await?;
@@ -356,13 +371,6 @@ impl Prefixes {
             }
         }
         Ok(slice)
-    }
-}
-
-impl Piece<'_> {
-    /// The hash of the session for which it is put.
-    fn session(&self) -> Option<KeyId> {
-        self.attachment.map(|it| it.session.hash_key())
     }
 }
 

@@ -24,7 +24,7 @@ use super::follow::Followed;
 use super::message::{Listing, Match};
 use super::recent::Found;
 use crate::engines::{Engine, Feed, Missed};
-use crate::sessions::{InUse, Part};
+use crate::sessions::{Confirmations, InUse, Part};
 use crate::store::{Purpose, Ticket};
 
 /// The most keys that are looked up at once.
@@ -70,6 +70,9 @@ pub(super) struct Search<'a> {
     pub(super) followed: Followed,
     /// Each match on disk that has been proposed, and by whom.
     pub(super) claims: Vec<(NodeId, Match)>,
+    confirmations: Confirmations,
+    /// Some of its blocks were put for a session that may have been freed.
+    is_stale: bool,
     /// The positions of each key that was not here at first, in order.
     positions: OnceCell<HashMap<KeyHash, SmallVec<[usize; 1]>>>,
 }
@@ -82,8 +85,8 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let (parts, missed, guard) = self.fetch(query, None, purpose, deadline).await?;
-        Ok(View { missed: missed.blocks, shed: missed.is_shed, ..engine.view(parts, guard)? })
+        let (parts, missed, stale, guard) = self.fetch(query, None, purpose, deadline).await?;
+        Ok(View { missed: missed.blocks, shed: missed.is_shed, stale, ..engine.view(parts, guard)? })
     }
 
     /// The first view of what [`Self::resolve`] would give in one.
@@ -97,7 +100,7 @@ impl Prefixes {
         let wanted = query.keys.len() as u32;
         let fetch = async move |feed| {
             let fetched = self.fetch(&query, Some(&feed), purpose, deadline).await;
-            feed.end(fetched.map(|(_, missed, guard)| (missed, guard)));
+            feed.end(fetched.map(|(_, missed, _, guard)| (missed, guard)));
         };
         engine.stream(wanted, fetch).await
     }
@@ -106,21 +109,21 @@ impl Prefixes {
         self.search(query, false, None, Purpose::Turn, deadline).await.len as u32
     }
 
-    /// The blocks, and how many were missed.
+    /// The blocks, how many were missed, and whether they are stale.
     async fn fetch(
         &self,
         query: &Query,
         feed: Option<&Feed>,
         purpose: Purpose,
         deadline: Instant,
-    ) -> Result<(Vec<Part>, Missed, Guard)> {
+    ) -> Result<(Vec<Part>, Missed, bool, Guard)> {
         let memory = self.store.memory();
         if memory.holds_views_back() {
             let now = Instant::now();
             let until = now + YIELD_WAIT.min(deadline.saturating_duration_since(now) / 4);
             Box::pin(memory.yield_to_reservations(until)).await;
         }
-        let Search { len, parts, sessions, followed, is_shed, is_full, .. } =
+        let Search { len, parts, sessions, followed, is_shed, is_full, is_stale, .. } =
             self.search(query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         memory.touch_read(chunks());
@@ -134,7 +137,7 @@ impl Prefixes {
         }
         let bytes = parts.iter().map(|(chunk, _)| u64::from(chunk.bytes())).sum();
         let record = (bytes > 0 && !followed.has_ticket()).then(|| memory.note_view(bytes));
-        Ok((parts, Missed::new((query.keys.len() - len) as u32, is_shed), (sessions, record)))
+        Ok((parts, Missed::new((query.keys.len() - len) as u32, is_shed), is_stale, (sessions, record)))
     }
 
     /// Whatever has been found by `deadline` is still a prefix.
@@ -163,6 +166,8 @@ impl Prefixes {
             listings,
             followed,
             claims: Vec::new(),
+            confirmations: Confirmations::default(),
+            is_stale: false,
             positions,
         };
         search.walk().await;
@@ -237,6 +242,16 @@ impl Search<'_> {
             }
             let score = |chunk: &_, first| accepted(query, self.len as u32, chunk, first..u32::MAX);
             if let Some((chunk, first, count)) = memory.find_key(&query.namespace, key.as_bytes(), score) {
+                let Some(is_stale) = self.prefixes.sessions.is_stale(chunk.id(), &self.confirmations) else {
+                    drop(chunk);
+                    Box::pin(self.confirm_ahead()).await;
+                    began = Instant::now();
+                    continue;
+                };
+                if is_stale {
+                    self.is_stale = true;
+                    self.feed.into_iter().for_each(Feed::mark_stale);
+                }
                 self.push(chunk, first..first + count);
             } else if self.followed.is_described(query, self.len) {
                 self.len += 1;
@@ -244,6 +259,20 @@ impl Search<'_> {
                 return;
             }
         }
+    }
+
+    /// Confirms the attached chains of the resident chunks that come next, all at once.
+    async fn confirm_ahead(&mut self) {
+        let (query, memory, mut position) = (self.query, self.prefixes.store.memory(), self.len);
+        let chunks = std::iter::from_fn(|| {
+            let score = |chunk: &_, first| accepted(query, position as u32, chunk, first..u32::MAX);
+            let (chunk, _, count) =
+                memory.find_key(&query.namespace, query.keys.get(position)?.as_bytes(), score)?;
+            position += count as usize;
+            Some(chunk.id())
+        });
+        let chunks = Vec::from_iter(chunks.take(MAX_LOOKUP_KEYS));
+        self.prefixes.sessions.confirm(&chunks, &mut self.confirmations, self.deadline).await;
     }
 
     /// Unpins and forgets all that it has found, if a walk can find that again and nobody has seen it. Says whether so.

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures::stream::{self, StreamExt};
-use tensorkeel_core::{KeyId, Namespace, SessionId, ShardId, Stamp};
-use tensorkeel_protocol::state::{Command, Link, LinkOp, SessionOp, ShardState};
-use tensorkeel_transport::Channel;
+use tensorkeel_core::{KeyId, Namespace, SessionId, ShardId};
+use tensorkeel_protocol::state::{Command, Link, LinkOp, SessionOp};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::key_index::{Chains, KeyIndex};
 use crate::directory::{Directory, Peek, walk};
+use crate::sessions::Standing;
 
 /// A node rests this long for each owner that it has asked, each chain and each hint, within bounds.
 const PAUSE_PER_OWNER: Duration = Duration::from_millis(100);
@@ -30,59 +30,49 @@ const MAX_REMOVALS: usize = 1024;
 const COMMITS_AT_ONCE: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A chain's incarnation, if it exists, and when that was so.
-type Standing = (Option<Stamp>, Stamp);
-
 /// Sweeps for the shards and hints that this node keeps.
-pub(super) fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>) -> impl Future<Output = ()> {
-    let standing = |state: &ShardState, chain: &SessionId, ()| {
-        (state.session(chain).map(|chain| chain.incarnation), state.stamp())
-    };
-    let peek = Peek::start(directory.clone(), Channel::Chains, standing);
-    async move {
-        let mut pause = MIN_PAUSE;
-        loop {
-            // Nodes that started together should not all ask together.
-            sleep(pause.mul_f64(0.5 + rand::random::<f64>())).await;
-            index.hand_over().await;
-            let (mut chains, links) = (index.chains().await, owned_links(&directory).await);
-            let mut linked = HashSet::<_>::default();
-            walk(&links, |(_, namespace, _, link)| {
-                linked.insert(link.chain);
-                chains.entry(namespace.clone()).or_default().insert(link.chain);
-            })
-            .await;
-            let count = chains.values().map(|chains| chains.len()).sum();
-            let owners = directory.machine().topology().members().len().min(count);
-            let work = [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, count), (PAUSE_PER_HINT, index.len())];
-            pause = work
-                .map(|(each, count)| each * count as u32)
-                .into_iter()
-                .sum::<Duration>()
-                .clamp(MIN_PAUSE, MAX_PAUSE);
-            let (mut standings, mut ended) = (HashMap::default(), Chains::new());
-            let mut chains = by_owner(&index, &chains).await;
-            while let batch = Vec::from_iter(chains.by_ref().take(MAX_QUESTIONS))
-                && !batch.is_empty()
-            {
-                let questions =
-                    batch.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
-                let answers = peek.ask(questions.collect()).await;
-                let mut absent = Vec::new();
-                for ((namespace, chain), standing) in batch.into_iter().zip(answers) {
-                    if let Some((None, _)) = standing {
-                        absent.push(SessionId::chain(namespace, chain));
-                    }
-                    let of_link = standing.filter(|_| linked.contains(&chain));
-                    standings.extend(of_link.map(|standing| ((namespace.clone(), chain), standing)));
+pub(super) async fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>, peek: Rc<Peek<(), Standing>>) {
+    let mut pause = MIN_PAUSE;
+    loop {
+        // Nodes that started together should not all ask together.
+        sleep(pause.mul_f64(0.5 + rand::random::<f64>())).await;
+        index.hand_over().await;
+        let (mut chains, links) = (index.chains().await, owned_links(&directory).await);
+        let mut linked = HashSet::<_>::default();
+        walk(&links, |(_, namespace, _, link)| {
+            linked.insert(link.chain);
+            chains.entry(namespace.clone()).or_default().insert(link.chain);
+        })
+        .await;
+        let count = chains.values().map(|chains| chains.len()).sum();
+        let owners = directory.machine().topology().members().len().min(count);
+        let work = [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, count), (PAUSE_PER_HINT, index.len())];
+        pause = work
+            .map(|(each, count)| each * count as u32)
+            .into_iter()
+            .sum::<Duration>()
+            .clamp(MIN_PAUSE, MAX_PAUSE);
+        let (mut standings, mut ended) = (HashMap::default(), Chains::new());
+        let mut chains = by_owner(&index, &chains).await;
+        while let batch = Vec::from_iter(chains.by_ref().take(MAX_QUESTIONS))
+            && !batch.is_empty()
+        {
+            let questions = batch.iter().map(|(namespace, chain)| (SessionId::chain(namespace, *chain), ()));
+            let answers = peek.ask(questions.collect()).await;
+            let mut absent = Vec::new();
+            for ((namespace, chain), standing) in batch.into_iter().zip(answers) {
+                if let Some((None, _)) = standing {
+                    absent.push(SessionId::chain(namespace, chain));
                 }
-                for chain in confirm_ends(&directory, &peek, absent).await {
-                    ended.entry(chain.namespace.clone()).or_default().extend(chain.as_chain());
-                }
+                let of_link = standing.filter(|_| linked.contains(&chain));
+                standings.extend(of_link.map(|standing| ((namespace.clone(), chain), standing)));
             }
-            remove_links(&directory, links, &standings).await;
-            index.forget(&ended).await;
+            for chain in confirm_ends(&directory, &peek, absent).await {
+                ended.entry(chain.namespace.clone()).or_default().extend(chain.as_chain());
+            }
         }
+        remove_links(&directory, links, &standings).await;
+        index.forget(&ended).await;
     }
 }
 

@@ -6,15 +6,16 @@
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use tensorkeel_core::{ChunkId, ChunkRef, Error, KeyId, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, NodeId, Result, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, Putting};
 use tensorkeel_protocol::copies::{Held, Role, SessionCopy};
 use tensorkeel_protocol::sessions::Appending;
-use tensorkeel_protocol::state::{Branching, Command, Origin, Reply, SessionOp, Verdict};
+use tensorkeel_protocol::state::{Branching, Command, Origin, PutFor, Reply, SessionOp, Verdict};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Sessions;
@@ -114,7 +115,7 @@ impl Sessions {
         branching: Option<Branching>,
         new: &[Chunk],
         claimed_in: Option<NonZeroU32>,
-        attached_to: Option<KeyId>,
+        attached_to: Option<Arc<PutFor>>,
         deadline: Instant,
     ) -> Result<Reply> {
         let lock = self.lock(chain, deadline).await?;

@@ -1,7 +1,7 @@
-//! Has every node let go of the chains that a drop or a free has removed, before that is acknowledged.
+//! Has every node let go of the chains that a namespace's drop has removed, before that is acknowledged.
 //!
-//! A hit by key asks nobody. A notice is not waited for, and is lost if its shard changes hands, together with the list of
-//! holders. So all members are asked. One that is silent is cut off or dead, and is not waited for until it answers again.
+//! A hit on a chain that is not attached asks nobody. A notice is not waited for, and is lost if its shard changes hands, together
+//! with the list of holders. So all members are asked. One that is silent is cut off or dead, and is not waited for until it answers again.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -10,22 +10,18 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
-use tensorkeel_core::{Error, Namespace, NodeId, Result, SessionId, Stamp};
+use tensorkeel_core::{Error, Namespace, NodeId, Result, SessionId};
 use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::Sessions;
+use super::attachments::halfway_to;
 use super::upkeep::walk;
 use crate::directory::Directory;
 use crate::peer_calls::Calls;
 
 const AT_ONCE: usize = 64;
-/// The most chains in one message.
-const BATCH: usize = 4096;
-/// Longer than a call takes to give up on a callee that is silent.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that gets no answer from a shard in this long is cut off from it. A takeover is over much sooner.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -37,27 +33,13 @@ pub(super) struct Farewells {
     silent: RefCell<HashSet<NodeId>>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-enum Farewell {
-    /// These chains are gone, up to these incarnations.
-    Chains(Vec<(SessionId, Stamp)>),
-    /// Ask the directory about every chain of this namespace that you still have.
-    Namespace(Namespace),
-}
+/// Ask the directory about every chain of this namespace that you still have. Without one, only answer.
+type Farewell = Option<Namespace>;
 
 impl Farewells {
     pub(super) fn new(links: Rc<Links>, directory: Rc<Directory>) -> Rc<Self> {
         let calls = Calls::new(links, Channel::Farewells);
         Rc::new(Self { calls, directory, silent: RefCell::default() })
-    }
-
-    /// Returns once no member that answers has these chains, in these incarnations or earlier ones.
-    pub(super) async fn bid(self: &Rc<Self>, gone: &[(SessionId, Stamp)], deadline: Instant) {
-        let (now, until) = (Instant::now(), halfway_to(deadline));
-        // A hasty caller does not cut these calls short, so they show who is silent.
-        let batches = gone.chunks(BATCH).map(|batch| Farewell::Chains(batch.to_vec()));
-        let calls = batches.map(|farewell| self.tell_all(farewell, now + CALL_TIMEOUT));
-        drop(timeout_at(until, join_all(calls)).await);
     }
 
     /// Fails only if a member says that it has run out of time.
@@ -87,7 +69,7 @@ impl Farewells {
     async fn await_return(self: Rc<Self>, node: NodeId) {
         let is_member =
             || self.directory.machine().topology().member(node.key).is_some_and(|member| member.id == node);
-        let ask = || self.calls.call(node, Farewell::Chains(Vec::new()), Instant::now() + RETRY_PAUSE * 4);
+        let ask = || self.calls.call(node, None, Instant::now() + RETRY_PAUSE * 4);
         while is_member() && ask().await.is_none() {
             sleep(RETRY_PAUSE).await;
         }
@@ -103,31 +85,12 @@ impl Sessions {
 
     /// Returns once no member that answers has a chain of `namespace` that the directory no longer lists.
     pub(crate) async fn recheck_everywhere(&self, namespace: &Namespace, deadline: Instant) -> Result<()> {
-        self.farewells.tell_all(Farewell::Namespace(namespace.clone()), halfway_to(deadline)).await
+        self.farewells.tell_all(Some(namespace.clone()), halfway_to(deadline)).await
     }
 
     async fn let_go(self: Rc<Self>, farewell: Farewell, deadline: Instant) -> Result<()> {
-        match farewell {
-            Farewell::Chains(gone) => {
-                gone.iter().for_each(|(chain, incarnation)| self.forget(chain, *incarnation));
-                // A reply from before the free may be on its way, and would make a copy.
-                let until = deadline.min(Instant::now() + SHARD_TIMEOUT);
-                for (chain, incarnation) in &gone {
-                    if self.holdings.locks.is_busy(chain) && !self.directory.is_down(chain.slot()) {
-                        drop(self.lock(chain, until).await);
-                    }
-                    self.forget(chain, *incarnation);
-                }
-                Ok(())
-            }
-            Farewell::Namespace(namespace) => self.recheck_chains(&namespace, deadline).await,
-        }
-    }
-
-    fn forget(&self, chain: &SessionId, incarnation: Stamp) {
-        if self.holdings.with_copy(chain, |copy| copy.handle().incarnation <= incarnation) == Some(true) {
-            self.holdings.remove(chain);
-        }
+        let Some(namespace) = farewell else { return Ok(()) };
+        self.recheck_chains(&namespace, deadline).await
     }
 
     /// Notices have usually left none to ask about.
@@ -153,10 +116,4 @@ impl Sessions {
         });
         checks.buffer_unordered(AT_ONCE).try_collect().await
     }
-}
-
-/// So that the caller hears of its success in time, however long a member is silent.
-fn halfway_to(deadline: Instant) -> Instant {
-    let now = Instant::now();
-    now + deadline.saturating_duration_since(now) / 2
 }

@@ -35,6 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use admission::Fetching;
+pub(crate) use attachments::Confirmations;
 use attachments::OwedLinks;
 pub(crate) use by_key::{LocalCopy, Part};
 pub(crate) use chains::{Lineage, Unlinked};
@@ -54,20 +55,23 @@ use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::copies::{Copies, Role, SessionCopy};
 use tensorkeel_protocol::sessions::free_again;
-use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, Verdict};
-use tensorkeel_transport::Links;
+use tensorkeel_protocol::state::{Command, Reply, Session, SessionOp, ShardState, Verdict};
+use tensorkeel_transport::{Channel, Links};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use upkeep::Doubts;
 
 use crate::clock::Clock;
-use crate::directory::Directory;
+use crate::directory::{Directory, Peek};
 use crate::engines::{Engine, FateReport, Places};
 use crate::session_lock::SessionLock;
 use crate::store::{Purpose, Store};
 
 /// How long a `read` that has a local copy waits for the directory, before it serves that copy as stale.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A session's incarnation, if it exists, and when that was so.
+pub(crate) type Standing = (Option<Stamp>, Stamp);
 
 /// This node's sessions.
 pub(crate) struct Sessions {
@@ -79,6 +83,7 @@ pub(crate) struct Sessions {
     owed_links: OwedLinks,
     farewells: Rc<Farewells>,
     records: Records,
+    pub(crate) standings: Rc<Peek<(), Standing>>,
     /// For sessions that are at home here, the last move that held an append off, and since when.
     freezes: RefCell<HashMap<SessionId, (Stamp, Time)>>,
 }
@@ -110,15 +115,30 @@ impl Sessions {
         });
         let (doubts, hints, owed_links, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());
+        let standing = |state: &ShardState, id: &SessionId, ()| {
+            (state.session(id).map(|session| session.incarnation), state.stamp())
+        };
+        let standings = Rc::new(Peek::start(directory.clone(), Channel::Chains, standing));
         let farewells = Farewells::new(links, directory.clone());
-        let this =
-            Rc::new(Self { me, directory, holdings, doubts, hints, owed_links, farewells, records, freezes });
+        let this = Rc::new(Self {
+            me,
+            directory,
+            holdings,
+            doubts,
+            hints,
+            owed_links,
+            farewells,
+            records,
+            standings,
+            freezes,
+        });
         this.hear_farewells();
         let sessions = this.clone();
         this.directory.listen(move |news| sessions.hear(news));
         spawn_local(this.clone().recheck());
         spawn_local(this.clone().review_copies());
         spawn_local(this.clone().link_later());
+        spawn_local(this.clone().sweep_attachments());
         spawn_local(this.clone().watch_former_homes());
         this
     }
@@ -318,8 +338,8 @@ impl Sessions {
         let owed = self.owed_links.of(session);
         let (reply, _) = self.commit(lock, SessionOp::Free(incarnation), Vec::new(), deadline).await?;
         let standing = free_again(&reply).and_then(|_| reply.handle_for(reply.session.as_ref()?.home));
-        if reply.session.is_none() {
-            self.free_attached(session, reply.attached, owed, deadline).await?;
+        if standing.is_none() {
+            self.free_attached(session, reply, owed, deadline).await?;
         }
         Ok(standing)
     }
@@ -334,11 +354,11 @@ impl Sessions {
         let (list, owed) =
             (Command::Session(session.clone(), SessionOp::Free(None)), self.owed_links.of(session));
         let reply = self.directory.commit(session.slot(), list, deadline, identity).await?;
-        if reply.session.is_some_and(|it| it.incarnation != incarnation) {
+        if reply.session.as_ref().is_some_and(|it| it.incarnation != incarnation) {
             return Ok(());
         }
         let left = |_| Error::Unavailable(format!("some blocks that were put for {session} may be left"));
-        self.free_attached(session, reply.attached, owed, deadline).await.map_err(left)
+        self.free_attached(session, Reply { session: None, ..reply }, owed, deadline).await.map_err(left)
     }
 
     /// The directory's record. It leaves the local copy alone, and so takes no lock, with which that would count as in use.

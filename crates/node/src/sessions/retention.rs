@@ -76,10 +76,11 @@ impl Sessions {
         let Ok((reply, _)) = self.commit(lock, SessionOp::Expire(seen), Vec::new(), deadline).await else {
             return false;
         };
+        let is_freed = reply.verdict == Verdict::Applied;
         if !reply.attached.is_empty() {
-            drop(self.free_attached(session, reply.attached, owed, deadline).await);
+            drop(self.free_attached(session, reply, owed, deadline).await);
         }
-        reply.verdict == Verdict::Applied
+        is_freed
     }
 
     /// The hints that have gathered. If there are none, it waits for some, for this long `at_most`.

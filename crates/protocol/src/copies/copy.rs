@@ -1,5 +1,6 @@
 //! One node's copy of one session.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::{Handle, Retention};
@@ -23,7 +24,7 @@ pub struct SessionCopy<B> {
     role: Role,
     has_been_home: bool,
     retention: Retention,
-    attached_to: Option<AttachedTo>,
+    attached_to: Option<Arc<AttachedTo>>,
     len: u32,
     inherited: u32,
     chunks: Vec<Held<B>>,
@@ -112,8 +113,8 @@ impl<B> SessionCopy<B> {
     }
 
     /// The session that it is attached to. It may have been detached or renewed since.
-    pub fn attached_to(&self) -> Option<AttachedTo> {
-        self.attached_to
+    pub fn attached_to(&self) -> Option<&Arc<AttachedTo>> {
+        self.attached_to.as_ref()
     }
 
     /// Its incarnation, the epoch in which it was listed, and its length. It gives a right to append only at home.
@@ -396,7 +397,7 @@ impl<B> SessionCopy<B> {
         self.has_been_home |= session.home.key == me.key;
         self.owe_hint_if_in_memory_only();
         self.retention = session.retention;
-        self.attached_to = session.attached_to;
+        self.attached_to = session.attached_to.clone();
         self.others_needed = session.holders.iter().any(|holder| holder.needed);
         self.as_of = as_of;
         (self.confirmed, self.last_reply) = (now, as_of);

@@ -73,7 +73,10 @@ impl<B> Copies<B> {
             (_, Verdict::Applied, _) if op.frees() => self.remove(id),
             (_, Verdict::Missing, _) => self.remove(id),
             (
-                SessionOp::Read { hold: false } | SessionOp::Free(_) | SessionOp::Share(_),
+                SessionOp::Read { hold: false }
+                | SessionOp::Free(_)
+                | SessionOp::Share(_)
+                | SessionOp::Bind(..),
                 _,
                 Some(session),
             ) => {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{Handle, Retention};
 use tensorkeel_core::{ChunkRef, KeyId, Namespace, NodeId, SessionId, Stamp};
 
-use super::{Link, LinkOp, Origin, Seen, Session, ShardTime, Uses};
+use super::{Ending, Link, LinkOp, Origin, PutFor, Seen, Session, ShardTime, Uses};
 
 /// One position in a shard's log.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub struct Branching {
 impl Command {
     /// Whether it can be repeated or abandoned at any time without harm.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Session(_, SessionOp::Read { .. }) | Self::Used(_))
+        matches!(self, Self::Session(_, SessionOp::Read { .. } | SessionOp::Stands(_)) | Self::Used(_))
     }
 
     /// What to send in its place once its caller has given up.
@@ -115,14 +115,17 @@ pub enum SessionOp {
     StandIn,
     /// Opens it if it has exactly these chunks. It never creates it.
     Reopen(Vec<ChunkRef>),
-    /// As `Create`, for a chain that is attached to the session with this hash.
-    CreateAttached(Vec<ChunkRef>, KeyId),
-    /// A put for the session with this hash, or for none, relies on the chain. That renews its attachment to that
+    /// As `Create`, for a chain that is attached to a session.
+    CreateAttached(Vec<ChunkRef>, Arc<PutFor>),
+    /// A put for a session, or for none, relies on the chain. That renews its attachment to that
     /// session, and ends one to any other.
-    Share(Option<KeyId>),
-    /// Frees the chain if it is attached to the session with this hash, and is no younger than this. It is a conflict
-    /// if the attachment has been renewed since.
-    FreeAttached(KeyId, Stamp),
+    Share(Option<Arc<PutFor>>),
+    /// Frees the chain if it is attached to the session with this hash, and this ending covers it.
+    FreeAttached(KeyId, Ending),
+    /// Binds the chain to this position in the shard of the session with this hash, if it is attached to that and unbound.
+    Bind(KeyId, Stamp),
+    /// Changes nothing, and lists nothing. It is applied if the session that stood at this position still does.
+    Stands(Stamp),
 }
 
 impl SessionOp {
@@ -154,7 +157,11 @@ impl SessionOp {
     pub(super) fn lists(&self, verdict: Verdict) -> bool {
         match self {
             Self::Append { .. } => verdict == Verdict::Frozen,
-            Self::Expire(_) | Self::Settle(_) | Self::AbortMove(_) | Self::FreeAttached(..) => false,
+            Self::Expire(_)
+            | Self::Settle(_)
+            | Self::AbortMove(_)
+            | Self::FreeAttached(..)
+            | Self::Stands(_) => false,
             _ => true,
         }
     }

@@ -3,6 +3,7 @@
 //! Applying an entry is deterministic and cannot fail: a command that is not allowed has a verdict that
 //! says so. Only committed entries are ever applied, so everything in here is visible.
 
+mod attachment;
 mod command;
 mod links;
 mod pieces;
@@ -19,12 +20,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId, ShardConfig, Stamp};
 
+pub use attachment::{AttachedTo, Ending, PutFor, ended_until};
 pub use command::{Branching, Change, Command, Entry, Notice, Reply, RequestId, SessionOp, Verdict};
 pub use links::{Link, LinkOp, Links};
 pub use pieces::Piece;
 pub(crate) use pieces::Pieces;
 use receipts::Receipts;
-pub use session::{AttachedTo, Holder, Move, Origin, Session, prefix};
+pub use session::{Holder, Move, Origin, Session, prefix};
 use sessions::Sessions;
 pub(crate) use usage::lifetime;
 pub use usage::{Seen, ShardTime, Usage, Uses};
@@ -146,8 +148,13 @@ impl ShardState {
         };
         // A session that was lost or never opened may have chains too, and a free is repeated until they have gone.
         let attached = match (&entry.command, verdict) {
+            // A repeat may find the name in use again. The reply shows that session, so its chains can be told apart.
             (Command::Session(id, SessionOp::Free(_)), Verdict::Applied | Verdict::Missing)
-            | (Command::Session(id, SessionOp::Expire(_)), Verdict::Applied)
+                if id.as_chain().is_none() =>
+            {
+                self.links.in_slot(id.slot())
+            }
+            (Command::Session(id, SessionOp::Expire(_)), Verdict::Applied)
                 if id.as_chain().is_none() && self.sessions.get(id).is_none() =>
             {
                 self.links.in_slot(id.slot())

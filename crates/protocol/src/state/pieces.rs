@@ -79,9 +79,15 @@ impl Pieces {
                 false => (Bound::Excluded(id.clone()), 0),
             };
             room = room.saturating_sub(chunks.len() + SESSION_SIZE);
-            piece
-                .sessions
-                .push((id.clone(), Session { chunks, holders: session.holders.clone(), ..**session }));
+            piece.sessions.push((
+                id.clone(),
+                Session {
+                    chunks,
+                    holders: session.holders.clone(),
+                    attached_to: session.attached_to.clone(),
+                    ..**session
+                },
+            ));
             if room == 0 {
                 return Some(piece);
             }

@@ -1,12 +1,14 @@
 //! One session's record in the directory.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::Retention;
 use tensorkeel_core::{ChunkRef, KeyId, NodeId, Stamp};
 
 use super::ShardTime;
+use super::{AttachedTo, PutFor};
 
 /// Which blocks a session has, who may append to it, and where copies may be.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,20 +38,11 @@ pub struct Session {
     /// For how long it is kept.
     pub retention: Retention,
     /// For a chain that has been put only for sessions of one name, that name.
-    pub attached_to: Option<AttachedTo>,
+    pub attached_to: Option<Arc<AttachedTo>>,
     /// The chain from which it inherited, if it is one itself.
     pub origin: Option<Origin>,
     /// When it was last opened, appended to or given a retention, or a later use that has been reported.
     pub used: ShardTime,
-}
-
-/// The session whose free removes a chain.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct AttachedTo {
-    /// The [hash](tensorkeel_core::SessionId::hash_key) of its name.
-    pub session: KeyId,
-    /// When a put for that name last relied on the chain. It may have been for a later session than the first.
-    pub renewed: Stamp,
 }
 
 /// A digest of a chain's name and incarnation.
@@ -119,9 +112,8 @@ impl Session {
     }
 
     /// A put for `session`, or for none, relies on this chain.
-    pub(super) fn share(&mut self, now: Stamp, session: Option<KeyId>) {
-        let kept = self.attached_to.filter(|to| Some(to.session) == session);
-        self.attached_to = kept.map(|to| AttachedTo { renewed: now, ..to });
+    pub(super) fn share(&mut self, now: Stamp, session: Option<&PutFor>) {
+        self.attached_to = self.attached_to.take().and_then(|to| to.shared(now, session)).map(Arc::new);
     }
 
     /// Whether exactly `chunks` stand at position `at`.

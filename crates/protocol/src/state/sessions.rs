@@ -100,7 +100,7 @@ impl Sessions {
                 SessionOp::Open if id.as_chain().is_none() => (Vec::new(), None),
                 SessionOp::Create(chunks) => (chunks.clone(), None),
                 SessionOp::CreateAttached(chunks, to) => {
-                    (chunks.clone(), Some(AttachedTo { session: *to, renewed: now }))
+                    (chunks.clone(), Some(Arc::new(AttachedTo::new(now, to))))
                 }
                 _ => return Verdict::Missing,
             };
@@ -139,20 +139,28 @@ impl Edit<'_> {
                 self.open()
             }
             SessionOp::CreateAttached(chunks, to) if session.chunks == *chunks => {
-                session.share(self.now, Some(*to));
+                session.share(self.now, Some(to));
                 self.open()
             }
             SessionOp::Create(_) | SessionOp::CreateAttached(..) | SessionOp::Reopen(_) => {
                 return Verdict::Conflict;
             }
-            SessionOp::Share(with) => session.share(self.now, *with),
-            SessionOp::FreeAttached(to, epoch) if session.incarnation <= *epoch => {
-                match session.attached_to.filter(|it| it.session == *to) {
-                    Some(it) if it.renewed <= *epoch => self.announce_free(),
-                    Some(_) => return Verdict::Conflict,
+            SessionOp::Share(with) => session.share(self.now, with.as_deref()),
+            SessionOp::FreeAttached(to, ending) => {
+                let attached = session.attached_to.as_ref().filter(|it| it.session == *to);
+                match attached.map_or(Verdict::Superseded, |it| it.judge(*ending)) {
+                    Verdict::Applied => self.announce_free(),
+                    refusal => return refusal,
+                }
+            }
+            SessionOp::Bind(to, at) => {
+                match session.attached_to.as_mut().filter(|it| it.session == *to && it.binding(*at).is_none())
+                {
+                    Some(attached) => Arc::make_mut(attached).bound_at = Some(*at),
                     None => return Verdict::Superseded,
                 }
             }
+            SessionOp::Stands(at) if session.incarnation <= *at => {}
             SessionOp::Append { epoch, only_cuts: true, .. } if !is_home_in(epoch) => {
                 return Verdict::Superseded;
             }
@@ -176,7 +184,7 @@ impl Edit<'_> {
             SessionOp::AbortMove(id) if moving(id).is_some() => session.moving = None,
             SessionOp::Free(_)
             | SessionOp::Expire(_)
-            | SessionOp::FreeAttached(..)
+            | SessionOp::Stands(_)
             | SessionOp::Retain(..)
             | SessionOp::Settle(_)
             | SessionOp::Freeze(_)

@@ -4,6 +4,7 @@
 //! been given a stored form here, or is left out on purpose.
 
 use std::num::{NonZeroU32, NonZeroU64};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tensorkeel_core::engine::Retention;
@@ -174,7 +175,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         ref holders,
         moving,
         retention,
-        attached_to,
+        ref attached_to,
         origin,
         used,
     } = *session;
@@ -217,10 +218,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         is_pinned,
         lifetime: lifetime
             .map(|it| stored::Duration { seconds: it.as_secs(), nanoseconds: it.subsec_nanos() }),
-        attached_to: attached_to.map(|AttachedTo { session, renewed }| stored::AttachedTo {
-            session: session.0,
-            renewed: renewed.into(),
-        }),
+        attached_to: attached_to.as_deref().map(|to| store_attachment(writer, to)),
         origin: origin.map_or(0, Origin::get),
         used: used.0,
     };
@@ -260,14 +258,36 @@ fn load_session(
             ),
             None => Retention::Evictable,
         },
-        attached_to: stored
-            .attached_to
-            .map(|it| AttachedTo { session: KeyId(it.session), renewed: it.renewed.into() }),
+        attached_to: stored.attached_to.map(|to| load_attachment(to, namespaces)).transpose()?,
         origin: NonZeroU64::new(stored.origin).map(Origin),
         used: ShardTime(stored.used),
     };
     let name = Name::new(&stored.name).map_err(Unreadable::malformed)?;
     Ok((SessionId { name, namespace: entry(namespaces, stored.namespace)? }, session))
+}
+
+fn store_attachment(writer: &mut PartWriter, to: &AttachedTo) -> stored::AttachedTo {
+    let AttachedTo { session, name, bound_at, renewed } = to;
+    stored::AttachedTo {
+        session: session.0,
+        renewed: (*renewed).into(),
+        name: name.as_ref().map(|id| id.name.to_string()).unwrap_or_default(),
+        namespace: name.as_ref().map_or(0, |id| writer.namespace(id.namespace.0.as_str())),
+        bound_at: bound_at.map(Into::into),
+    }
+}
+
+fn load_attachment(to: stored::AttachedTo, namespaces: &[Namespace]) -> Result<Arc<AttachedTo>> {
+    let name = |name| {
+        let name = Name::new(name).map_err(Unreadable::malformed)?;
+        Ok(SessionId { name, namespace: entry(namespaces, to.namespace)? })
+    };
+    Ok(Arc::new(AttachedTo {
+        session: KeyId(to.session),
+        name: (!to.name.is_empty()).then(|| name(&to.name)).transpose()?,
+        bound_at: to.bound_at.map(Into::into),
+        renewed: to.renewed.into(),
+    }))
 }
 
 fn load_chunks(columns: &stored::Chunks) -> Result<impl ExactSizeIterator<Item = ChunkRef>> {

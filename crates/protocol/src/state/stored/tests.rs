@@ -42,7 +42,8 @@ fn sample() -> Checkpoint {
         let (namespace, key) = (&namespaces[number as usize % 2], KeyId(number.into()));
         let name = Name::new(&format!("agent-{number}")).unwrap();
         state.sessions.extend(SessionId { name, namespace: namespace.clone() }, session);
-        let attached_to = Some(AttachedTo { session: KeyId(21), renewed: stamp(22) });
+        let attached_to =
+            Some(Arc::new(AttachedTo { session: KeyId(21), name: None, bound_at: None, renewed: stamp(22) }));
         state.sessions.extend(SessionId::chain(namespace, key), Session { attached_to, ..plain });
         state.links.insert(namespace, key, Link { chain: KeyId(23), epoch: stamp(24) });
     }
@@ -94,7 +95,11 @@ fn shards_of_many_parts_come_back_and_take_less_space_than_on_the_wire() {
     let (mut large, namespace) = (sample(), Namespace::new("large").unwrap());
     for number in 0..3 * PART_ENTRIES as u32 {
         let chunks = if number == 7 { 2 * PART_ENTRIES as u32 } else { number % 4 };
-        let session = Session::new(stamp(number.into()), node(1), (0..chunks).map(chunk).collect());
+        let mut session = Session::new(stamp(number.into()), node(1), (0..chunks).map(chunk).collect());
+        let name =
+            Some(SessionId { name: Name::new("agent").unwrap(), namespace: Namespace::new("of").unwrap() });
+        let to = AttachedTo { session: KeyId(1), name, bound_at: Some(stamp(2)), renewed: stamp(3) };
+        session.attached_to = (number % 5 == 0).then(|| Arc::new(to));
         large.state.sessions.extend(SessionId::chain(&namespace, KeyId(number.into())), session);
         large.state.links.insert(&namespace, KeyId(number.into()), Link { chain: KeyId(1), epoch: stamp(1) });
     }

@@ -1,0 +1,97 @@
+//! The rules by which a chain that was put for a session ends with that session.
+//!
+//! The chain is *bound* to a position in the log of the session's shard, and belongs to the session that stood there.
+//! So whoever has one answer from each of the two shards can tell whether the chain must go, whatever was lost in between.
+//!
+//! A put that cannot reach the session's shard leaves the chain unbound, or bound as it was. An unbound chain is bound to the
+//! first session of that name that is seen. So is one whose session was lost with its shard, since the next turn may want it.
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{KeyId, SessionId, Stamp};
+
+use super::{SessionOp, Verdict};
+
+/// The session whose end removes a chain.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttachedTo {
+    /// The [hash](SessionId::hash_key) of its name.
+    pub session: KeyId,
+    /// The name. Format 9 did not store it, so such a chain stays unbound until it is put again.
+    pub name: Option<SessionId>,
+    /// Where in the session's shard it is bound.
+    pub bound_at: Option<Stamp>,
+    /// When a put for that name last relied on the chain, in the chain's own shard.
+    pub renewed: Stamp,
+}
+
+/// What a put knows of the session for which it is made.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PutFor {
+    /// Its name.
+    pub session: SessionId,
+    /// A position in its shard's log at which it stood.
+    pub stood_at: Option<Stamp>,
+}
+
+/// Which of the chains that are attached to one name must go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ending {
+    /// Those that are bound here or earlier. Every session of that name that began so early has ended.
+    pub bound_until: Stamp,
+    /// The unbound ones that have not been renewed since this position in their own shard.
+    pub unbound_until: Option<Stamp>,
+}
+
+impl AttachedTo {
+    /// Stands for any position in [`SessionOp::Stands`].
+    pub const EVER: Stamp = Stamp { generation: u32::MAX, index: u64::MAX };
+
+    pub(super) fn new(now: Stamp, PutFor { session, stood_at }: &PutFor) -> Self {
+        Self { session: session.hash_key(), name: Some(session.clone()), bound_at: *stood_at, renewed: now }
+    }
+
+    /// What is left of it once another put relies on the chain.
+    pub(super) fn shared(&self, now: Stamp, with: Option<&PutFor>) -> Option<Self> {
+        let renewed = Self::new(now, with?);
+        let bound_at = renewed.bound_at.max(self.bound_at);
+        (renewed.session == self.session).then_some(Self { bound_at, ..renewed })
+    }
+
+    /// Where it is bound, unless the session's shard, which has come to `now`, has been lost since.
+    pub fn binding(&self, now: Stamp) -> Option<Stamp> {
+        self.bound_at.filter(|at| at.generation >= now.generation)
+    }
+
+    /// Whether `ending` removes the chain. It is a conflict if only a renewal has kept it from that.
+    pub(super) fn judge(&self, ending: Ending) -> Verdict {
+        match (self.binding(ending.bound_until), ending.unbound_until) {
+            (Some(at), _) if at <= ending.bound_until => Verdict::Applied,
+            (None, Some(until)) if self.renewed <= until => Verdict::Applied,
+            (None, Some(_)) => Verdict::Conflict,
+            _ => Verdict::Superseded,
+        }
+    }
+
+    /// What to ask the session's shard.
+    pub fn question(&self) -> SessionOp {
+        SessionOp::Stands(self.bound_at.unwrap_or(Self::EVER))
+    }
+
+    /// What to tell the chain's shard after that answer. An unbound chain goes only if its session `must_exist`.
+    pub fn consequence(&self, verdict: Verdict, as_of: Stamp, must_exist: bool) -> Option<SessionOp> {
+        let free = |bound_until, unbound_until| {
+            SessionOp::FreeAttached(self.session, Ending { bound_until, unbound_until })
+        };
+        match (self.binding(as_of), verdict) {
+            (Some(_), Verdict::Applied) => None,
+            (Some(at), _) => Some(free(at, None)),
+            (None, Verdict::Missing) => must_exist.then(|| free(as_of, Some(self.renewed))),
+            (None, _) => Some(SessionOp::Bind(self.session, as_of)),
+        }
+    }
+}
+
+/// Up to which position all incarnations of a name have ended, by an answer that shows the one `standing`, or none.
+pub fn ended_until(standing: Option<Stamp>, as_of: Stamp) -> Stamp {
+    standing.map_or(as_of, |it| Stamp { index: it.index.saturating_sub(1), ..it })
+}
