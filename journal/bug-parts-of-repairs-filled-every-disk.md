@@ -16,5 +16,8 @@ The fix deletes no file. Taking back a part was rejected, because it may have be
 **Cost.** One `statvfs` for an order that writes, and a new refusal on the wire. On a nearly full disk orders run one at a time, and a version may lie on more hosts.
 Blocks that are reserved for root, and what a file system would save by compression, no longer count as room.
 
-**What is left.** A part still stays if something else fills the disk during the order, or under a limit that `statvfs` does not show. It goes once two other hosts have the group. `known_issues/part-of-a-repair-stays.py` shows it.
+**A part still stayed** if something else filled the disk during the order, or under a limit that `statvfs` does not show. Its node now gives it up when its own repair finds no room,
+provided that a listed holder has verified the whole group in that same repair and still [keeps it](bug-last-holder-exits-cleanly.md) once the part is locked. So it is never the last copy of its blobs.
+It was a second copy of some, but a version needs all. The test is `the_part_of_a_repair_that_ran_out_of_room_is_given_up`. Under a hidden limit, each later try writes the part again.
+
 A repairer judges by a group's whole size, so until that group's turn it also passes over a node that has most of its blobs from another version. [The claims had bugs of their own](bug-claims-of-space-held-up-other-orders.md).

@@ -12,5 +12,7 @@
 
 **Cost.** Orders that share a shard which the disk lacks go one after the other until it is there, even if it is small.
 
-**What is left.** Nobody waits for an order that has not advanced for 5 s, so that a stuck one holds up no repair. If it then goes on, its shards are stored twice. Files that are there twice are not merged: `known_issues/stalled-order-doubles-a-shard.py`.
-Merging was not tried. It would replace intact files, and would be a third way to delete one.
+**An order that stalled still stored a second file.** Nobody waits for an order that has not advanced for 5 s, so that a stuck one holds up no repair. If it went on, its shards were there twice.
+Now an order that finds, as it indexes a file, that another has brought the same blob since it looked, renames a link to that file over its own. The name has the right bytes at every moment, so nothing is deleted.
+The other file is not read again: it was verified and synced during this very order. To look before the sync would save that sync, but two orders that end together would both miss each other.
+The test is `two_orders_that_write_one_blob_at_once_end_with_one_file`. The second file still takes room while it is written, and files that an earlier release doubled stay so.

@@ -127,7 +127,8 @@ async fn serve(
     let members = move || known.machine().topology().members().cloned().collect();
     let saves = Saves::start(&config, me, disk, catalog.clone(), transport.streams.clone(), members);
     let saves = saves.map_err(NodeError::doing("listen for publishers"))?;
-    let weights = Weights::start(&config, clock, &transport, memory.clone(), saves.clone());
+    let weights =
+        Weights::start(&config, clock, &transport, memory.clone(), saves.clone(), directory.clone());
     let store = Store::start(&config, joined.cluster, clock, &transport, directory.clone(), memory);
     let store = store.map_err(NodeError::doing("open the cache's drives"))?;
     let opening = store.clone();

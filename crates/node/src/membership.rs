@@ -81,9 +81,9 @@ pub(crate) async fn follow(
         update.members.iter().for_each(|member| links.set_member(member));
         if !update.members.is_empty() || !update.forgotten.is_empty() {
             saves.members_changed();
-            weights.update_members(&update.members, &update.forgotten);
         }
         directory.update(update);
+        weights.follow_topology();
         if directory.machine().topology().is_proved_dead(links.id()) {
             break;
         }

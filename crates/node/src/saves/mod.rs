@@ -3,7 +3,8 @@
 //! A placement group's holders change in one way only, whether for a publish, a repair or a drain: each new holder gives a
 //! fresh receipt, and then one transaction checks the upload, the placement group's stamp and the holders' incarnations.
 //! Intact files are deleted in two ways only: on their upload's tombstone, or by a node that has just had two other hosts
-//! take them and, if they have a record, named those in such a transaction. Loading weights into memory is not done here.
+//! take them and, if they have a record, named those in such a transaction. A part that cannot be finished
+//! takes one such host. Loading weights into memory is not done here.
 
 mod disk;
 mod feed;

@@ -45,7 +45,18 @@ pub(super) async fn settle(
             Err((blamed, refusal @ Refusal::Lacking(_))) if blamed == me => {
                 lacking = Err(Setback::Refused(me, refusal));
             }
-            Err((blamed, refusal)) => return Err(Setback::Refused(blamed, refusal)),
+            Err((blamed, refusal)) => {
+                let is_listed = |id: NodeId| placement_group.holders.iter().any(|it| it.key == id.key);
+                if blamed == me
+                    && matches!(refusal, Refusal::Full(_) | Refusal::NoRoom { .. })
+                    && !is_listed(me)
+                    && let Some(other) =
+                        holders.iter().find(|it| is_listed(it.id) && receipts.contains(&it.id))
+                {
+                    give_up_part(saves, &order, other).await;
+                }
+                return Err(Setback::Refused(blamed, refusal));
+            }
         }
     }
     lacking?;
@@ -88,6 +99,18 @@ pub(super) async fn pass_on(
     info!(upload = %placement_group.upload, holders = ?names, "passed on weights of which etcd has no record");
     remove(lock).await;
     Ok(())
+}
+
+/// Deletes what is here of `order`, which has no room for the rest, since `holder` has just verified all of it.
+///
+/// A part has never earned a receipt, so nothing counts on it. It would keep the disk full for as long as no other host has room.
+async fn give_up_part(saves: &Saves, order: &Keep, holder: &Member) {
+    let Ok(lock) = lock_to_give_up(saves, order, std::slice::from_ref(holder)).await else { return };
+    let here = saves.disk().blobs_of(order.placement_group);
+    if !order.blobs.iter().all(|blob| here.contains(blob)) {
+        info!(placement_group = ?order.placement_group, "giving up a part whose rest does not fit");
+        remove(lock).await;
+    }
 }
 
 /// The lock under which this node may delete its copy, if all of `holders` keep theirs.

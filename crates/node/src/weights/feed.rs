@@ -5,14 +5,14 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tensorkeel_core::NodeId;
-use tensorkeel_core::weights::ChunkHashes;
+use tensorkeel_core::weights::{Blob, ChunkHashes};
 use tensorkeel_memory::ChunkDraft;
 use tensorkeel_protocol::fanout::{Fault, Stripe, Topic};
 use tensorkeel_protocol::saving::Safeguard;
@@ -57,6 +57,8 @@ pub(super) struct Received {
     /// As they were on the wire, since the tracker compares them with the rate of links.
     pub(super) bytes: AtomicU64,
     pub(super) starved: AtomicBool,
+    /// The shard at which it has ended, because the sender has no sound copy of that.
+    pub(super) lacked: OnceLock<Blob>,
 }
 
 /// Every `lanes`th chunk of a feed.
@@ -140,7 +142,8 @@ impl Lane {
         })?;
         for (shard, indexes) in shards.into_iter().zip(indexes) {
             for index in indexes {
-                let (file, bytes) = chunks.recv_timeout(timeout).map_err(|_| ErrorKind::TimedOut)??;
+                let read = chunks.recv_timeout(timeout).map_err(|_| ErrorKind::TimedOut)?;
+                let (file, bytes) = read.inspect_err(|_| self.note_lack(shard))?;
                 shard.hashes.get_or_init(|| file.hashes().clone());
                 if let Some(mut chunk) = self.draft(shard, index)? {
                     chunk.bytes_mut().copy_from_slice(&bytes);
@@ -165,7 +168,7 @@ impl Lane {
         stream.send(&wish, URGENCY)?;
         for (shard, part) in shards.into_iter().zip(wish.parts) {
             for (position, index) in part.chunks.into_iter().enumerate() {
-                let is_packed = self.await_chunk(&mut stream)?;
+                let is_packed = self.await_chunk(&mut stream, shard)?;
                 if position == 0 {
                     read_hashes(&mut stream, shard)?;
                 }
@@ -176,7 +179,7 @@ impl Lane {
     }
 
     /// Returns whether it comes packed.
-    fn await_chunk(&self, stream: &mut Stream) -> io::Result<bool> {
+    fn await_chunk(&self, stream: &mut Stream, shard: &Resident) -> io::Result<bool> {
         loop {
             let mut byte = [0];
             stream.read_exact(&mut byte, URGENCY)?;
@@ -187,9 +190,16 @@ impl Lane {
             match tag {
                 Tag::Ready | Tag::Awaited => return Ok(byte[0] & PACKED != 0),
                 Tag::Waiting => {}
-                Tag::Lacking => return Err(io::Error::new(ErrorKind::NotFound, "the sender lacks a shard")),
+                Tag::Lacking => {
+                    self.note_lack(shard);
+                    return Err(io::Error::new(ErrorKind::NotFound, "the sender lacks a shard"));
+                }
             }
         }
+    }
+
+    fn note_lack(&self, shard: &Resident) {
+        self.feed.received.lacked.get_or_init(|| shard.blob);
     }
 
     fn read_chunk(

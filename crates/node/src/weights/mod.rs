@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::engine::{LoadProgress, Opened, Piece, Selection, WeightsRequest, WeightsResponse};
 use tensorkeel_core::inspect::ReplicaView;
 use tensorkeel_core::weights::{Blob, Located, Manifest, Moment, Shard, ShardName, VersionName};
-use tensorkeel_core::{Digest, Error, Member, NodeId, NodeKey, Result};
+use tensorkeel_core::{Digest, Error, NodeId, NodeKey, Result};
 use tensorkeel_protocol::fanout::{Place, Report, ShardSet, Topic, Tracker};
 use tensorkeel_transport::{Channel, Down, Links, Service, Streams, Transport};
 use tokio::sync::Notify;
@@ -38,6 +38,7 @@ use self::rollout::Order;
 use self::spread::{Load, Spread};
 use crate::Config;
 use crate::clock::Clock;
+use crate::directory::Directory;
 use crate::engines::Engine;
 use crate::peer_calls::Calls;
 use crate::saves::Saves;
@@ -49,10 +50,10 @@ pub(crate) struct Weights {
     streams: Streams,
     holds: Rc<Holds>,
     saves: Rc<Saves>,
+    directory: Rc<Directory>,
     clock: Clock,
     /// The most lanes that a feed takes.
     processors: usize,
-    members: RefCell<HashMap<NodeKey, NodeId>>,
     cache: Arc<WeightCache>,
     tracker: RefCell<Tracker>,
     spreads: RefCell<HashMap<Topic, Weak<Spread>>>,
@@ -88,6 +89,7 @@ impl Weights {
         Transport { links, streams, .. }: &Transport,
         memory: Rc<Memory>,
         saves: Rc<Saves>,
+        directory: Rc<Directory>,
     ) -> Rc<Self> {
         let cache = Arc::<WeightCache>::default();
         let relay = Relay { cache: cache.clone(), disk: saves.disk().clone() };
@@ -99,9 +101,9 @@ impl Weights {
             streams: streams.clone(),
             holds: Holds::new(cache.clone(), memory),
             saves,
+            directory,
             clock,
             processors: config.processors,
-            members: RefCell::default(),
             cache,
             spreads: RefCell::default(),
             stalled_for_good: Notify::new(),
@@ -129,12 +131,8 @@ impl Weights {
         declared::restore(self).await;
     }
 
-    /// Follows members that have joined, restarted or been forgotten.
-    pub(crate) fn update_members(&self, changed: &[Member], forgotten: &[NodeKey]) {
-        let mut members = self.members.borrow_mut();
-        forgotten.iter().for_each(|key| _ = members.remove(key));
-        members.extend(changed.iter().map(|member| (member.id.key, member.id)));
-        drop(members);
+    /// To be called once the directory has learnt of a change of members or of shards.
+    pub(crate) fn follow_topology(&self) {
         self.spreads().iter().for_each(Spread::refresh_peers);
     }
 
@@ -236,6 +234,11 @@ impl Weights {
             self.spreads.borrow_mut().insert(topic, Rc::downgrade(&spread));
             spread
         })
+    }
+
+    /// The present process of the member `key`.
+    fn process(&self, key: NodeKey) -> Option<NodeId> {
+        self.directory.machine().topology().member(key).map(|member| member.id)
     }
 
     fn find_spread(&self, topic: Topic) -> Option<Rc<Spread>> {

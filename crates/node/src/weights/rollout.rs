@@ -42,7 +42,7 @@ pub(super) async fn give(
         Err(error) => return Err(error),
     }
     let find = |name: &Name| {
-        let node = weights.members.borrow().get(&NodeKey::of(name)).copied();
+        let node = weights.process(NodeKey::of(name));
         // It may have been forgotten a moment ago, or be about to join.
         node.ok_or_else(|| Error::Unavailable(format!("there is no node called {name}")))
     };

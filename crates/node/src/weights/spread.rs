@@ -18,6 +18,7 @@ use tensorkeel_protocol::Time;
 use tensorkeel_protocol::fanout::{
     Action, Feed, FeedId, Holders, Place, Replica, Setup, Shape, ShardSet, Topic, rank_trackers,
 };
+use tensorkeel_protocol::saving::COPIES;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -57,6 +58,8 @@ pub(super) struct Spread {
     wants: RefCell<Vec<Rc<Want>>>,
     /// The listed holders have once brought nothing for a while.
     has_stalled: Cell<bool>,
+    /// How often the holders have lacked each of some blobs.
+    lacked: RefCell<HashMap<Blob, usize>>,
     /// `None` while nothing is lacking.
     running: RefCell<Option<Running>>,
 }
@@ -97,8 +100,8 @@ impl Spread {
         let located = RefCell::new(located);
         let before = |sum: &mut u64, blob: &Blob| Some(std::mem::replace(sum, *sum + blob.chunks() as u64));
         let first_chunks = blobs.iter().scan(0, before).collect();
-        let (wants, has_stalled, running) = Default::default();
-        Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, has_stalled, running })
+        let (wants, has_stalled, lacked, running) = Default::default();
+        Rc::new(Self { weights, topic, blobs, first_chunks, located, wants, has_stalled, lacked, running })
     }
 
     /// Reserves memory for `shards` of the version `located`, and starts to load those that are lacking.
@@ -159,7 +162,7 @@ impl Spread {
         self.drive(|replica, now| replica.handle_death(now, node));
     }
 
-    /// Follows a change of members or of holders.
+    /// Follows a change of trackers or of holders.
     pub(super) fn refresh_peers(self: &Rc<Self>) {
         self.drive(|replica, now| replica.set_peers(now, self.trackers(), self.holders()));
     }
@@ -212,7 +215,7 @@ impl Spread {
         let setup = Setup {
             me: self.weights.links.id(),
             topic: self.topic,
-            shape: Shape::best_for(chunks, trackers.len()),
+            shape: Shape::best_for(chunks, self.weights.directory.machine().topology().members().len()),
             link_bytes_per_s: self.weights.links.bytes_per_s(),
             trackers,
             holders: self.holders(),
@@ -263,15 +266,26 @@ impl Spread {
             true => Source::Disk { disk: saves.disk().clone(), timeout },
             false => Source::Peer { streams: streams.clone(), node: from, timeout, express },
         };
-        let shards =
-            shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))).collect();
+        let mut shards = Vec::from_iter(
+            shards.iter().map(|shard| (self.first_chunks[shard as usize], self.resident(shard))),
+        );
+        // A feed ends at the first shard that its sender lacks, so what every holder has lacked goes last. Any other
+        // change of the order would hold up the row behind.
+        shards.sort_by_key(|(_, shard)| {
+            self.lacked.borrow().get(&shard.blob).map_or(0, |times| times / COPIES)
+        });
         let received = Arc::<Received>::default();
         let transfer = Transfer { topic: self.topic, source, shards, stripe, received: received.clone() };
         let transfer = transfer.run(links.bytes_per_s(), self.weights.processors);
-        let this = Rc::downgrade(self);
+        let (this, news) = (Rc::downgrade(self), received.clone());
         let task = spawn_local(async move {
             let outcome = transfer.await;
             let Some(this) = this.upgrade() else { return };
+            if let Some(&blob) = news.lacked.get()
+                && this.holders().iter().any(|(_, holders)| holders.contains(&from))
+            {
+                *this.lacked.borrow_mut().entry(blob).or_default() += 1;
+            }
             this.running.borrow_mut().as_mut().map(|running| running.feeds.remove(&id));
             this.drive(|replica, now| replica.handle_feed_end(now, id, outcome));
         });
@@ -332,10 +346,20 @@ impl Spread {
         self.weights.cache.get(&self.blobs[shard as usize]).expect("a wanted shard is held")
     }
 
+    /// Each that is silent costs a load half a second. So they are the shards' owners, from whom takeovers remove the dead.
     fn trackers(&self) -> Vec<NodeId> {
         let me = self.weights.links.id();
-        let members = self.weights.members.borrow();
-        rank_trackers(self.topic, members.values().copied().filter(|node| node.key != me.key).chain([me]))
+        let directory = self.weights.directory.machine();
+        let topology = directory.topology();
+        let stays = |id: &NodeId| {
+            topology.member(id.key).is_some_and(|it| it.id == *id && !it.draining && !it.stopping)
+        };
+        let owners = BTreeSet::from_iter(topology.shards().map(|config| config.owner));
+        let mut trackers = rank_trackers(self.topic, owners.into_iter().filter(stays));
+        if !trackers.contains(&me) {
+            trackers.push(me);
+        }
+        trackers
     }
 
     /// After a restore of the catalog, this node may have the only copy although it is not listed.
@@ -359,9 +383,9 @@ impl Spread {
 
     /// A holder that has restarted is tried too: what it sends is verified, and it says what it lacks.
     fn listed_holders(&self) -> Holders {
-        let (located, members) = (self.located.borrow(), self.weights.members.borrow());
+        let (located, process) = (self.located.borrow(), |key| self.weights.process(key));
         if self.is_manifest() {
-            let nodes = located.holders().into_iter().filter_map(|key| members.get(&key).copied());
+            let nodes = located.holders().into_iter().filter_map(process);
             return vec![((0..1).into(), nodes.collect())];
         }
         let placement_groups = located.placement_groups.iter().enumerate();
@@ -373,7 +397,7 @@ impl Spread {
             placement_group_of.get(blob).inspect(|&&at| shards[at].push(shard));
         }
         let groups = shards.into_iter().zip(&located.placement_groups).map(|(shards, placement_group)| {
-            let nodes = placement_group.holders.iter().filter_map(|holder| members.get(&holder.key).copied());
+            let nodes = placement_group.holders.iter().filter_map(|holder| process(holder.key));
             (shards.into_iter().collect(), nodes.collect())
         });
         groups.collect()

@@ -59,7 +59,7 @@ pub struct Setup {
     pub shape: Shape,
     /// The rate of this node's link, if it is known.
     pub link_bytes_per_s: Option<u64>,
-    /// All members, this one included, from [`super::rank_trackers`].
+    /// The nodes that may track, from [`super::rank_trackers`]. This one is among them, if only as the last.
     pub trackers: Vec<NodeId>,
     /// Where the shards are saved.
     pub holders: Holders,

@@ -6,3 +6,4 @@ mod attachments;
 mod drives;
 mod idle;
 mod simulator;
+mod weights;

@@ -3,6 +3,7 @@
 //! A file is verified, fsynced and only then renamed, so a crash at any point leaves it whole or nameless. Files
 //! are fsynced in batches, because one commit of the file system's journal then covers them all.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -30,6 +31,8 @@ pub(in crate::saves) struct PlacementGroupLock {
     claim: Option<Arc<Claim>>,
     /// Others' files that have been found damaged. They are reported at the end, when there may be one to link to.
     damaged: Vec<(PlacementGroupId, Blob)>,
+    /// The blobs of which the disk had no file when this order looked.
+    absent: BTreeSet<Blob>,
     removed: bool,
 }
 
@@ -51,6 +54,7 @@ impl Disk {
             batch: Vec::new(),
             claim: None,
             damaged: Vec::new(),
+            absent: BTreeSet::new(),
             removed: false,
         })
     }
@@ -96,6 +100,7 @@ impl PlacementGroupLock {
         blob: Blob,
         mut read: impl FnMut(usize) -> io::Result<()>,
     ) -> io::Result<bool> {
+        self.absent.extend((!self.disk.has(&blob)).then_some(blob));
         let calls = &self.disk.calls;
         let mut read = |bytes| {
             self.claim.iter().for_each(|claim| claim.note_progress());
@@ -210,12 +215,30 @@ impl PlacementGroupLock {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        for writer in self.batch.drain(..) {
+        for writer in std::mem::take(&mut self.batch) {
             let blob = writer.blob;
             writer.persist(&self.disk.path(self.placement_group, &blob))?;
-            self.disk.index.lock().add(self.placement_group, blob);
+            let mut index = self.disk.index.lock();
+            index.add(self.placement_group, blob);
+            let first = index.blobs[&blob][0];
+            drop(index);
+            if self.absent.remove(&blob) && first != self.placement_group {
+                self.share(first, blob);
+            }
         }
         Ok(())
+    }
+
+    /// Exchanges this order's file of `blob` for a link to that of `other`, which has overtaken it.
+    ///
+    /// That file was verified and synced during this order too. The name has the blob's bytes at every moment.
+    fn share(&self, other: PlacementGroupId, blob: Blob) {
+        let (link, path) = (self.vacant_name(&blob), self.disk.path(self.placement_group, &blob));
+        // If the other has gone meanwhile, this one stays.
+        let _ = self.disk.calls.make(|| {
+            fs::hard_link(self.disk.path(other, &blob), &link)?;
+            fs::rename(&link, path).or_else(|_| fs::remove_file(&link))
+        });
     }
 
     /// A leftover of this name may be a link to another placement group's file, so it is unlinked and never truncated.

@@ -1,6 +1,6 @@
 //! Free space, which an order claims for all its new files before it writes the first.
 //!
-//! A part of a placement group is never deleted, since it may be the last copy of its blobs. So orders that began
+//! A part of a placement group may be the last copy of its blobs, and is not simply taken back. So orders that began
 //! without room for all of it would fill a disk with parts, and none of them could ever end.
 
 use std::collections::BTreeMap;
@@ -94,7 +94,7 @@ impl Claims {
         };
         let needed_bytes = sum(left.values());
         let mut ledger = self.0.lock();
-        // A file can be linked only once it is whole, and two files of one blob are never merged. To wait for the
+        // A file can be linked only once it is whole, and a second file of one blob takes room until it is. To wait for the
         // manifest too would have the placement groups of an upload go one by one.
         let is_worth_it = |order: &Order| {
             let shared =

@@ -42,6 +42,24 @@ fn read(disk: &Arc<Disk>, blob: Blob) -> io::Result<Vec<u8>> {
 }
 
 #[test]
+fn two_orders_that_write_one_blob_at_once_end_with_one_file() {
+    let (dir, (bytes, blob)) = (tempfile::tempdir().unwrap(), contents());
+    let disk = Disk::load(dir.path()).unwrap();
+    let mut locks = [1, 2].map(|upload| lock(&disk, upload));
+    for lock in &mut locks {
+        assert!(!lock.adopt(blob, |_| Ok(())).unwrap() && put(lock, blob, &bytes));
+    }
+
+    locks.iter_mut().for_each(|lock| lock.sync().unwrap());
+
+    let [one, other] = [1, 2].map(|upload| fs::metadata(disk.path(placement_group(upload), &blob)).unwrap());
+    assert_eq!((one.ino(), one.nlink()), (other.ino(), 2));
+    let [first, _second] = locks;
+    first.remove().unwrap();
+    assert_eq!(read(&disk, blob).unwrap(), bytes);
+}
+
+#[test]
 fn a_crash_leaves_a_file_whole_or_nameless() {
     let ((dir, disk), (bytes, blob)) = (saved(), contents());
     let mut lock = lock(&disk, 1);

@@ -188,3 +188,38 @@ async fn a_copy_that_cannot_be_deleted_is_scrubbed_at_the_pace_of_its_size() -> 
     assert!(since <= 3 + began.elapsed().as_secs() / 5, "it has tried {since} times");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_part_of_a_repair_that_ran_out_of_room_is_given_up() -> Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let (cluster, files, _) = saved_on(2, &["--repair-after=2s"]).await?;
+    let small = cluster.add_host().await?;
+    // Only the smaller shards fit, and nothing shows that beforehand.
+    let limit = Rlimit { current: Some(300_000), maximum: None };
+    prlimit(Pid::from_raw(cluster.pid(small)? as i32), Resource::Fsize, limit)?;
+
+    cluster.kill(1).await?;
+
+    until("the repair is refused", async || Ok(cluster.log(0)?.contains("its disk is full"))).await?;
+    until("the part is gone", async || Ok(files_on(&cluster, small).is_empty())).await?;
+    assert!(files.on_disks(&cluster).contains(&0));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loads_that_wait_for_a_shard_that_is_damaged_everywhere_hold_up_no_other() -> Result<()> {
+    let (cluster, files, holders) = saved_on(4, &[]).await?;
+    let ((damaged, bytes), (sound, expected)) = (&files.0[0], &files.0[5]);
+    holders.iter().try_for_each(|&host| flip(&cluster, host, bytes, 0))?;
+
+    let load = async |host| {
+        let client = cluster.connect(host).await?.with_timeout(TIMEOUT);
+        let waiting = client.open_weights(MODEL, "1", Some(&[damaged])).await?;
+        let loaded = client.open_weights(MODEL, "1", Some(&[sound])).await?;
+        assert!(*loaded.shard(sound).await? == *expected);
+        anyhow::Ok(waiting)
+    };
+
+    futures::future::try_join_all((0..4).map(load)).await.map(drop)
+}
