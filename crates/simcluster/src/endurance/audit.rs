@@ -21,7 +21,15 @@ const QUIET_S: u64 = 10;
 
 pub(super) async fn audit(stage: &Stage, agents: &[Agent]) -> Result<()> {
     let sim = &stage.sim;
+    for agent in agents {
+        agent.free_late_forks(stage).await?;
+    }
     lists_are_exact(stage, agents).await?;
+    if stage.broken.get().is_some() {
+        // Nobody notices that a drive is broken until it is used.
+        sim.flush_memory().await?;
+        sim.rest(super::REPAIR_S).await;
+    }
     sim.eventually(async || drives_are_at_rest(stage).await).await?;
     if stage.broken.get().is_none() && random_bool(0.5) {
         sim.within(ERASURE, async || {

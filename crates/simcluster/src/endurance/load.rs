@@ -25,6 +25,8 @@ pub(super) struct Conversation {
 pub(super) struct Agent {
     number: usize,
     names: usize,
+    /// The children of forks that were once `Unconfirmed`. Such a call may land after the child has been freed.
+    in_doubt: Vec<String>,
     pub(super) sessions: Vec<Conversation>,
     /// Each is the keys of one conversation that was put, from its first.
     pub(super) chains: Vec<Vec<Block>>,
@@ -32,7 +34,7 @@ pub(super) struct Agent {
 
 impl Agent {
     pub(super) fn new(number: usize) -> Self {
-        Self { number, names: 0, sessions: Vec::new(), chains: Vec::new() }
+        Self { number, names: 0, in_doubt: Vec::new(), sessions: Vec::new(), chains: Vec::new() }
     }
 
     pub(super) async fn work(&mut self, stage: &Stage) -> Result<()> {
@@ -83,13 +85,23 @@ impl Agent {
         Ok(())
     }
 
+    pub(super) async fn free_late_forks(&self, stage: &Stage) -> Result<()> {
+        for name in self.in_doubt.iter().filter(|&name| self.sessions.iter().all(|it| it.name != *name)) {
+            insist(stage, stage.any_host(), None, async |cache| cache.free(name).await).await?;
+        }
+        Ok(())
+    }
+
     async fn fork(&mut self, stage: &Stage, index: usize) -> Result<()> {
         let (name, parent) = (self.new_name(), &self.sessions[index]);
         let kept = if random_bool(0.6) { parent.blocks.len() } else { random_range(1..=parent.blocks.len()) };
         let fork = async |cache: Cache| match cache.fork(&parent.name, &name, Some(kept as u32)).await {
             // The chunk that it cuts cannot be had now. An earlier attempt may have landed.
             Err(Error::Miss(_)) => cache.free(&name).await.map(|()| None),
-            outcome => outcome.map(Some),
+            outcome => {
+                self.in_doubt.extend(matches!(outcome, Err(Error::Unconfirmed(_))).then(|| name.clone()));
+                outcome.map(Some)
+            }
         };
         let (host, handle) = insist(stage, stage.any_host(), parent.cut_batch(kept), fork).await?;
         stage.ledger.forked(&parent.blocks[..kept]);
@@ -199,6 +211,9 @@ async fn insist<T>(
             } else if outcome.is_ok() {
                 stage.ledger.stored(asked, batch, began);
             }
+        }
+        if let Err(Error::Unconfirmed(why)) = &outcome {
+            eprintln!("a call on host-{asked} is unconfirmed: {why}");
         }
         stage.calls.send(asked).ok();
         host = stage.any_host();
