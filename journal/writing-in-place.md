@@ -122,4 +122,15 @@ So a connection now keeps one read-only mapping between copies, and populates no
 
 `workday` shows no difference, but its runs vary by more than a few percent. Few of its appends have a whole huge page.
 
+**What was kept**, on the first 14 s of `turns` with seeds 21 to 23. One binary ran both alternately: a throwaway switch left the kept mapping writable throughout, as `765fa00e` does.
+
+| | standing | kept |
+|---|---|---|
+| `tail_ms` | 46.7, 55.8, 55.4 | 46.8, 53.0, 54.3 |
+| `p50_ms` | 2.63, 3.05, 2.95 | 2.88, 3.20, 3.20 |
+| engines' cores | 0.80, 0.92, 0.95 | 0.84, 0.90, 0.96 |
+
+The tail and the processor time are as before. **The median turn is 0.15 to 0.26 ms slower, or 5 to 10%**, which misses the aim of a few percent. That is about what one interruption of the process's busy threads costs in the first table.
+Closing could overlap the commit, but a stored block would then be writable for a moment. A protection key closes without interrupting anybody, so it is the next thing to try on a machine that has them.
+
 **A failed measurement.** The first version of the example did not pin its threads. The scheduler put two that spin on one core, so every row with several threads gave its tick of 8 ms, in every column.
