@@ -14,5 +14,22 @@ The same commit lists that instead, and the sweep erases the old one. The direct
 **Cost.** Such a call copies less than 4 MiB, which may evict and is written again. The call [waits for that](bug-kept-blocks-die-with-their-home.md), and the write budget may leave them out.
 Other hosts' copies fetch them again.
 
-**Still open.** A truncate is never `Full`, and needs no bytes. So if the chunk or the room does not come within half of the call's time, the part is listed as before.
-Mending that later needs a command that replaces a chunk in the middle of a list. Every other copy would take that for a truncate, and drop all that follows. It was not tried.
+**The case that was left.** A truncate is never `Full`, and needs no bytes. So if the chunk or the room does not come within half of the call's time, the part is listed as before.
+With all of memory pinned, the 14 private blocks were still on the drives after 130 s.
+
+**Its fix.** The home notes the part, and tries again every few seconds. It writes the copy to the drives first, and then commits a truncate at the part that lists the copy and all that followed.
+A new home finds parts as it fetches the session. Other copies take that commit for a truncate, and fetch the tail again if they need it. So it waits while a former home may have the only bytes of a later chunk.
+
+| option | why not |
+|---|---|
+| A command that replaces one chunk in the middle of a list | Every copy, handle and key index would need a new kind of change, for a case that needs a full memory |
+| Holders erase a chunk that no record lists whole | The blocks that stay would be lost, and with them the rest of the session |
+| Write the copy to the drives without room in memory | The session could then not be resolved until there is room, although the part is resident |
+
+**Test.** `blocks_that_are_cut_off_while_memory_is_full_leave_the_drives_once_it_has_room`, which also appends behind the part.
+
+**Left.** If the home ends before it has room, and nobody opens the session again, the part stays until the session is freed. The later commit also counts as a use, and so lengthens a lifetime once.
+
+**For rewinds.** A rewind inside a chunk waits up to 1 s for its copy to be written. It could always list the part and leave the copy to this loop, and the original would stay marked meanwhile.
+That was not done. Every rewind would then end in a second truncate behind its next append, which drops other hosts' spares of the tail, and the case that is left above would need no full memory.
+It needs the command of the first row, and an owner that has an orphan's parts replaced.

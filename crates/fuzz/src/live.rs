@@ -13,7 +13,7 @@ use tensorkeel_core::{
 };
 use tensorkeel_node::Settings;
 use tensorkeel_protocol::directory::{Message, ReplicaId};
-use tensorkeel_protocol::disk::{FragmentId, Layout, Reference, Stored, stripe_of};
+use tensorkeel_protocol::disk::{Claim, FragmentId, Layout, RecordKey, Stored, stripe_of};
 use tensorkeel_protocol::state::{Command, Link, LinkOp, RequestId, SessionOp};
 use tensorkeel_transport::Channel;
 use tokio::runtime::Runtime;
@@ -124,8 +124,14 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
     let link = Link { chain: head, epoch };
     let fragment = Layout::default().on_hosts(2).fragments().next().unwrap();
     let fragment = FragmentId { chunk: ChunkId::of([block.version]), fragment };
-    let stored = Stored { id: fragment, stripe: stripe_of(member("a").id.key), bytes: CONTENTS.len() as u32 };
-    let reference = Reference { session: id.clone(), stamp: epoch, position: 0 };
+    let stored = Stored {
+        id: fragment,
+        stripe: stripe_of(member("a").id.key),
+        bytes: CONTENTS.len() as u32,
+        namespace: namespace.clone(),
+        position: 0,
+    };
+    let claim = Claim::of(RecordKey::of(&id));
     let words = Words::new()
         .with((Channel::Directory, create))
         .with(prefetch)
@@ -140,15 +146,14 @@ async fn furnish(socket: &PathBuf) -> Result<(Client, Member, Words, Lure)> {
         .with(ask(Channel::Manifests))
         .with(ask(Channel::Possession))
         .with(ask(Channel::Chains))
-        .with(ask(Channel::Sweeps))
-        .with(ask(Channel::Referrers))
+        .with(ask(Channel::Marks))
         .with(ask(Channel::Orders))
         .with(ask(Channel::Moves))
         .with((Channel::Fragments, [0u8, 0, 1], fragment.chunk))
         .with(ChunkRef { stripe: Some(stored.stripe), ..chunk })
         .with(fragment)
-        .with(&reference)
-        .with((stored, &reference))
+        .with(claim)
+        .with((&stored, claim))
         .with(hint)
         .with((Channel::Fetch, [1u8, 1], chunk.id))
         .with(chunk)

@@ -89,12 +89,16 @@ pub enum Safeguard {
     ClaimsRenewLinks,
     /// A fragment that a restarted holder finds counts only once the directory has listed its chunk.
     ConfirmFoundFragments,
-    /// A holder ends the references that the directory no longer lists.
+    /// A holder erases the fragments that the directory no longer lists.
     SweepsEraseUnlisted,
-    /// But not on the word of a state that is older than the reference.
-    SweepsHeedStamps,
-    /// A fragment stays for as long as any session refers to it.
-    CountFragmentUses,
+    /// But only after a second census, since a chunk may change shards during one.
+    SecondCensus,
+    /// A state that no backup has confirmed does not count for a census.
+    CensusIsConfirmed,
+    /// Nor does a census count for a chunk that has been claimed since it began, or for a record in a silent shard.
+    ClaimsAwaitTheirShard,
+    /// A chunk stays marked for as long as any record lists it.
+    CountListers,
 }
 
 #[cfg(not(feature = "safeguard-switches"))]

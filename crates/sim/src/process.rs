@@ -52,7 +52,7 @@ impl Sim {
         self.piece_size.into_iter().for_each(|size| host.directory.set_piece_size(size));
         self.survival.started(self.now, me);
         self.nodes[node].is_dark = false;
-        let tier = self.disks.map(|disks| Tier::start(me, disks, &mut self.nodes[node].drive));
+        let tier = self.disks.map(|disks| Tier::start(me, disks, &self.nodes[node].drive));
         self.nodes[node].process = Some(Process {
             host,
             tier,
@@ -125,6 +125,7 @@ impl Sim {
         if !input.is_routine() {
             self.note(format_args!("{node} <- {input:?}"));
         }
+        let confirmations = self.confirmations(node, &input);
         let Node { process: Some(process), drive, .. } = &mut self.nodes[node] else {
             unreachable!("it is running")
         };
@@ -133,7 +134,10 @@ impl Sim {
         let for_tier = process.tier.as_mut().map(|tier| (tier, input.clone()));
         let mut output = process.host.handle(now, input);
         if let Some((tier, input)) = for_tier {
-            tier.handle(input, &mut Context { now, host: &process.host, drive, out: &mut output });
+            tier.handle(
+                input,
+                &mut Context { now, host: &process.host, drive, out: &mut output, confirmations },
+            );
         }
         self.checks.keep(self.backups.check(&process.host));
         let id = process.host.id;

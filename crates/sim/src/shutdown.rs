@@ -10,7 +10,6 @@ use tensorkeel_core::{NodeId, NodeKey, Swap};
 
 use crate::event::Event;
 use crate::host::Input;
-use crate::sim::Node;
 use crate::store::index_of;
 use crate::{Crash, Interleaving, Sim};
 
@@ -90,11 +89,7 @@ impl Sim {
                 self.nodes[node].files.push(file);
                 Stage::Exit
             }
-            Stage::Exit => {
-                let Node { process, drive, .. } = &mut self.nodes[node];
-                process.iter_mut().flat_map(|process| &mut process.tier).for_each(|tier| tier.close(drive));
-                return self.crash(node, Crash::Kill);
-            }
+            Stage::Exit => return self.crash(node, Crash::Kill),
         };
         let delay = STEP.mul_f64(self.rng.random::<f64>().powi(2));
         self.schedule(delay, Event::Shutdown(id, next));

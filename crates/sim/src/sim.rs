@@ -213,7 +213,8 @@ impl Sim {
 
     /// A chunk that has never been seen.
     pub fn new_chunk(&mut self, blocks: u32) -> ChunkRef {
-        ChunkRef::bare(ChunkId(Digest::of(&self.next_number().to_le_bytes())), blocks, blocks)
+        let id = ChunkId(Digest::of(&self.next_number().to_le_bytes()));
+        ChunkRef { stripe: self.disks.map(|_| crate::disks::stripe()), ..ChunkRef::bare(id, blocks, blocks) }
     }
 
     /// The record in the store of the shard that `session` falls in.

@@ -30,15 +30,18 @@ pub struct Fragment {
     /// The chunk's namespace.
     #[prost(string, tag = "2")]
     pub namespace: String,
-    /// The name of a session that listed the chunk.
+    /// The name of a session that listed the chunk, unless it has a `record`.
     #[prost(string, tag = "3")]
     pub session: String,
-    /// When it did.
+    /// When it did. It is no longer written.
     #[prost(message, required, tag = "4")]
     pub stamp: Stamp,
     /// How many of its blocks come before the chunk.
     #[prost(uint32, tag = "5")]
     pub position: u32,
+    /// The key of a record that listed the chunk.
+    #[prost(fixed64, tag = "6")]
+    pub record: u64,
 }
 
 /// A session's uses of fragments whose labels name another.

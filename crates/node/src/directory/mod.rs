@@ -7,6 +7,7 @@ mod checkpoint_file;
 mod checkpoints;
 mod handovers;
 mod peek;
+mod silence;
 mod timeouts;
 mod walk;
 
@@ -47,7 +48,7 @@ pub(crate) struct Directory {
     refusals: Refusals,
     /// Members without shards that answer no pings. No takeover tells of their deaths.
     silent: RefCell<BTreeSet<NodeId>>,
-    /// Somebody here needs to know of them, also without drives.
+    /// Somebody here needs to know of them.
     pub(crate) is_silence_wanted: Cell<bool>,
     history: History,
     noted_takeovers: Cell<u64>,
@@ -99,6 +100,7 @@ impl Directory {
         });
         spawn_local(this.clone().keep_time());
         spawn_local(this.clone().hedge());
+        spawn_local(this.clone().watch_silence());
         this
     }
 
@@ -127,14 +129,6 @@ impl Directory {
     /// The members that [seem dead](Self::seems_dead).
     pub(crate) fn silent_members(&self) -> BTreeSet<NodeId> {
         self.machine().topology().members().map(|it| it.id).filter(|it| self.seems_dead(*it)).collect()
-    }
-
-    /// These are all the members without shards that answer no pings.
-    pub(crate) fn set_silent(&self, silent: BTreeSet<NodeId>) {
-        if *self.silent.borrow() != silent {
-            self.silent.replace(silent);
-            self.announce(&News::Silence);
-        }
     }
 
     pub(crate) fn update(self: &Rc<Self>, update: Update) {

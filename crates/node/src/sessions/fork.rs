@@ -51,6 +51,7 @@ impl Sessions {
         let child = SessionId { name: child, namespace: parent.namespace };
         let (reply, lock) = self.create_or_open(&child, &prefix.chunks, deadline).await?;
         let handle = self.opened(&child, &reply, Purpose::Turn, deadline)?;
+        prefix.chunks.iter().for_each(|(part, chunk)| self.parts.check(&child, *part, chunk));
         drop((lock, prefix));
         if let Some(copy) = copy {
             let reference = Reference { session: child, stamp: reply.as_of, position: blocks - copy.blocks };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use tensorkeel_core::engine::Retention;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
+use tensorkeel_core::{ChunkId, ChunkRef, SessionId, Stamp};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::copies::{Copies, Held, Role, SessionCopy};
@@ -52,8 +52,8 @@ pub(crate) struct Holdings {
     pub(super) linked: RefCell<HashMap<SessionId, HashMap<Listed, u32>>>,
     pub(super) attached: RefCell<AttachedChunks>,
     pub(super) repeats: Repeats,
-    /// The sessions with stripes that have become at home here and are being fetched, each with its former homes.
-    pub(super) gained: RefCell<HashMap<SessionId, Vec<NodeId>>>,
+    /// The sessions with stripes that have become at home here and are being fetched.
+    pub(super) gained: RefCell<HashSet<SessionId>>,
     pub(super) unreported: Unreported,
 }
 
@@ -145,11 +145,10 @@ impl Holdings {
             && !op.creates()
             && self.with_copy(session, SessionCopy::role) != Some(Role::Home);
         self.copies.borrow_mut().replied(self.clock.now(), session, op, reply, references);
-        if let Some(record) = reply.session.as_ref().filter(|_| may_gain)
+        if may_gain
             && self.with_copy(session, |copy| copy.role() == Role::Home && has_stripes(copy)) == Some(true)
         {
-            let former_homes = record.holders.iter().filter(|it| it.needed).map(|it| it.node);
-            self.gained.borrow_mut().insert(session.clone(), former_homes.collect());
+            self.gained.borrow_mut().insert(session.clone());
         }
         chunks.iter().for_each(|chunk| memory.admit(chunk));
         match (reply.verdict, op) {
@@ -166,6 +165,11 @@ impl Holdings {
     fn tell_disks(&self, session: &SessionId, op: &SessionOp, stamp: Stamp, brought: usize) {
         let disks = self.store.disks();
         match op {
+            // A part has been replaced, and the blocks are the same.
+            SessionOp::Append { at, chunks: listed, .. } if brought == 0 && !listed.is_empty() => {
+                disks.cut(session, stamp, *at);
+                disks.inherited(session, stamp, *at, listed);
+            }
             SessionOp::Append { at, chunks: listed, .. } => {
                 disks.appended(session, stamp, *at, listed);
                 self.extended(session);

@@ -81,6 +81,7 @@ pub(crate) struct Sessions {
     doubts: Doubts,
     hints: Hints,
     owed_links: OwedLinks,
+    parts: cuts::Parts,
     farewells: Rc<Farewells>,
     records: Records,
     pub(crate) standings: Rc<Peek<(), Standing>>,
@@ -113,7 +114,7 @@ impl Sessions {
             listed
                 .with_copy(session, |copy| copy.chunks().iter().flat_map(|held| &held.bytes).for_each(show));
         });
-        let (doubts, hints, owed_links, freezes) = Default::default();
+        let (doubts, hints, owed_links, parts, freezes) = Default::default();
         let records = Records::start(links.clone(), directory.clone());
         let standing = |state: &ShardState, id: &SessionId, ()| {
             (state.session(id).map(|session| session.incarnation), state.stamp())
@@ -127,6 +128,7 @@ impl Sessions {
             doubts,
             hints,
             owed_links,
+            parts,
             farewells,
             records,
             standings,
@@ -139,7 +141,7 @@ impl Sessions {
         spawn_local(this.clone().review_copies());
         spawn_local(this.clone().link_later());
         spawn_local(this.clone().sweep_attachments());
-        spawn_local(this.clone().watch_former_homes());
+        spawn_local(this.clone().replace_parts());
         this
     }
 

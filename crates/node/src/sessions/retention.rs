@@ -64,7 +64,7 @@ impl Sessions {
             self.hints.push(session.clone(), Hint::Lifetime);
         }
         if let Some(record) = reply.session.filter(|record| record.retention == Retention::Pinned) {
-            self.holdings.store.disks().pinned(session, reply.as_of, &record.chunks, deadline).await;
+            self.holdings.store.disks().pinned(session, &record.chunks, deadline).await;
         }
         Ok(())
     }

@@ -198,7 +198,7 @@ impl Sessions {
 
     /// The home may hold everything now: its fetch has ended, or what was missing has been cut off.
     pub(super) fn settle_if_whole(self: &Rc<Self>, session: &SessionId) {
-        self.make_up_if_orphaned(session);
+        self.backfill_if_gained(session);
         let is_due = |copy: &SessionCopy<Cached>| copy.owes_settlement() && self.is_whole(session, copy);
         if self.holdings.with_copy(session, is_due) == Some(true) {
             self.holdings.changed(session);

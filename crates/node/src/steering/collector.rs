@@ -236,7 +236,7 @@ impl Collector {
                 }
                 Step::AskDrivesForInherited(within) => {
                     let may_have_any =
-                        disks.may_have_any_unless_used(&look.id, look.inherited(), within, &look.excused);
+                        disks.may_have_any_unless_used(look.inherited(), within, &look.excused);
                     look.inherited_answered(may_have_any.await)
                 }
                 Step::Free(seen) => {

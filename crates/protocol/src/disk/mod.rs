@@ -8,8 +8,9 @@
 //! |---|---|---|
 //! | anybody | which members a stripe means, and how a chunk is cut | [`members`], [`Layout`] |
 //! | a writer | which chunks are worth the wear, and when they leave | [`WriteBudget`], [`WriteQueue`] |
-//! | a holder | what it keeps, and what goes when it is full | [`References`] |
-//! | a holder | how often it asks what is still listed | [`SweepPace`] |
+//! | a holder | what it keeps, and what goes when it is full | [`Inventory`] |
+//! | a holder | whom it asks what is still listed, and how often | [`Round`], [`RoundPace`] |
+//! | a shard's owner | what it answers | [`Listings`] |
 //! | a holder | who takes its fragments when it leaves | [`adds_a_holder`] |
 //! | a holder | when it looks after a stripe | [`Siblings`] |
 //! | a holder | which fragments it moves, drops or makes again | [`Placement`], [`to_rebuild`] |
@@ -19,12 +20,11 @@
 
 mod budget;
 mod latecomers;
+mod marks;
 mod narrowing;
-mod pace;
 mod placement;
 mod queue;
 mod reads;
-mod references;
 mod repair;
 mod search;
 mod stripe;
@@ -35,12 +35,13 @@ use std::time::Duration;
 
 pub use budget::WriteBudget;
 pub use latecomers::Latecomers;
+pub use marks::{
+    Age, Ask, Claim, Inventory, Listings, Question, RecordKey, Reply, Round, RoundPace, Stored, Witness,
+};
 pub use narrowing::{Fill, Narrowing, Outages};
-pub use pace::SweepPace;
 pub use placement::{Placement, Step};
-pub use queue::{Queued, WriteQueue};
+pub use queue::{Queued, Reference, WriteQueue};
 pub use reads::{PullId, ReadAction, ReadLimits, ReadPlan};
-pub use references::{Age, Idle, Listing, Reference, References, Released, Stored};
 pub use repair::{Review, Siblings, adds_a_holder, to_rebuild};
 pub use search::{Goal, Holdings, Locations, Search};
 pub use stripe::{Fragment, FragmentId, Layout, members, members_beyond, stripe_of, writable};

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use tensorkeel_core::{ChunkRef, SessionId, Stamp};
 
-use super::Reference;
 use crate::Time;
 
 /// Less than this waits for more, but no longer than [`LINGER`].
@@ -64,6 +63,33 @@ pub struct Queued<B> {
     pub reference: Reference,
     /// Its bytes.
     pub bytes: B,
+}
+
+/// The session for which a chunk is written.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Reference {
+    /// Whose it is.
+    pub session: SessionId,
+    /// A moment at which the directory listed it.
+    pub stamp: Stamp,
+    /// How many of the session's blocks come before it.
+    pub position: u32,
+}
+
+impl Reference {
+    /// Each of `chunks` with its reference. The first is at position `at`.
+    pub fn to_each(
+        session: &SessionId,
+        stamp: Stamp,
+        mut at: u32,
+        chunks: &[ChunkRef],
+    ) -> impl Iterator<Item = (ChunkRef, Self)> {
+        chunks.iter().map(move |chunk| {
+            let position = at;
+            at += chunk.blocks;
+            (*chunk, Self { session: session.clone(), stamp, position })
+        })
+    }
 }
 
 impl<B> WriteQueue<B> {

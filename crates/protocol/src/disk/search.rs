@@ -58,8 +58,6 @@ pub struct Holdings {
     pub has_unread_drive: bool,
     /// It has no drives, so no chunk was cut with it in mind.
     pub is_driveless: bool,
-    /// It has erased a fragment before it heard of the references in the question.
-    pub has_swept: bool,
 }
 
 /// Who holds which fragments of one chunk.
@@ -72,7 +70,6 @@ struct Asked {
     state: State,
     silent_ticks: u32,
     pulse: u32,
-    is_late: bool,
     is_drained: bool,
     is_excused: bool,
     has_unread_drive: bool,
@@ -146,7 +143,6 @@ impl Search {
         member.silent_ticks = 0;
         member.has_unread_drive = holdings.has_unread_drive;
         member.is_driveless = holdings.is_driveless;
-        member.is_late |= holdings.has_swept;
         if !holdings.may_grow {
             member.state = State::Answered;
         }
@@ -171,7 +167,6 @@ impl Search {
         for member in self.members.iter_mut().filter(|member| member.state == State::Awaited) {
             let before = std::mem::replace(&mut member.pulse, pulse(member.node));
             member.silent_ticks = if before == member.pulse { member.silent_ticks + 1 } else { 0 };
-            member.is_late |= self.ticks >= REPEAT_TICKS;
             if self.ticks >= MAX_TICKS
                 || member.silent_ticks >= SILENT_TICKS
                 || (member.silent_ticks > DEPOSED_TICKS && is_deposed(member.node))
@@ -219,12 +214,6 @@ impl Search {
         members.iter().filter(|member| member.state != State::Answered).map(|member| member.node)
     }
 
-    /// The members that had to be asked again, were given up for their silence or were asked too late, unless the others had enough.
-    pub fn late_members(&self) -> impl Iterator<Item = NodeId> {
-        let members = if self.has_reached_goal() { &[] } else { &self.members[..] };
-        members.iter().filter(|member| member.is_late).map(|member| member.node)
-    }
-
     /// What has been found of each chunk.
     pub fn into_found(self) -> Vec<Locations> {
         self.found
@@ -252,7 +241,6 @@ impl Asked {
             state: State::Due,
             silent_ticks: 0,
             pulse: 0,
-            is_late: false,
             is_drained: false,
             is_excused: false,
             has_unread_drive: false,

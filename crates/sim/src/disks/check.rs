@@ -8,14 +8,14 @@ use tensorkeel_protocol::disk::{Fragment, members};
 use tensorkeel_protocol::state::ShardState;
 
 use super::tasks::stripe;
-use super::{Disks, Tier};
-use crate::host::{Input, Report};
+use super::{Disks, Message, Tier};
+use crate::host::{Input, Packet, Report};
 use crate::store::index_of;
 use crate::{Promise, Sim, Violation};
 
 /// Without faults, the tier comes to rest within this time.
 const SETTLING_TIME: Duration = Duration::from_secs(120);
-/// Two rounds of sweeps, and the wait before a repair.
+/// A round that sees a free and two censuses, and the wait before a repair.
 const QUIET: Duration = Duration::from_secs(3);
 
 impl Sim {
@@ -24,7 +24,7 @@ impl Sim {
         self.disks = Some(disks);
         for node in &mut self.nodes {
             if let Some(process) = &mut node.process {
-                process.tier = Some(Tier::start(process.host.id, disks, &mut node.drive));
+                process.tier = Some(Tier::start(process.host.id, disks, &node.drive));
             }
         }
     }
@@ -82,6 +82,16 @@ impl Sim {
         self.checks.keep(result);
     }
 
+    /// Stands in for the logged reads of an owner that gets a question for marks.
+    pub(crate) fn confirmations(&self, node: usize, input: &Input) -> Vec<bool> {
+        let Input::Packet(_, Packet::Disk(Message::Ask(_, question))) = input else { return Vec::new() };
+        let is_confirmed = |slot| {
+            let own = self.nodes[node].process.as_ref()?.host.directory.state_at(slot)?;
+            Some(own.stamp() >= self.committed(self.store.shard_at(slot)?)?.stamp())
+        };
+        question.asks.iter().map(|ask| is_confirmed(ask.slot()) == Some(true)).collect()
+    }
+
     /// The longest state in the group of `config`, while the owner runs.
     ///
     /// An entry commits when a backup accepts it. The owner applies it only once it hears of that.
@@ -95,7 +105,7 @@ impl Sim {
     pub(crate) fn require_confirmation(&self) -> Result<(), Violation> {
         self.tiers().try_for_each(|tier| {
             let found = Vec::from_iter(tier.holder.unvouched.iter().copied());
-            let offered = tier.holder.references.holdings(&found).fragments;
+            let offered = tier.holder.inventory.holdings(&found).fragments;
             Promise::Freed
                 .require(offered.is_empty(), || format!("{offered:?} of {found:?} count without a word"))
         })
@@ -134,7 +144,7 @@ impl Sim {
             }
         }
         let mut drives = self.nodes.iter().filter(|node| node.process.is_some()).map(|node| &node.drive);
-        let left = drives.find(|drive| drive.records.len() + drive.notes.len() > 0);
+        let left = drives.find(|drive| !drive.records.is_empty());
         Promise::NoLeak.require(left.is_none(), || format!("{left:?} is not empty"))
     }
 

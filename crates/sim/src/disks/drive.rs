@@ -4,17 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tensorkeel_protocol::disk::{FragmentId, Reference};
+use tensorkeel_core::SessionId;
+use tensorkeel_protocol::disk::FragmentId;
 
 use super::Put;
 use crate::{Disk, Sim};
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Drive {
-    /// Each with the reference in its label.
-    pub(super) records: BTreeMap<FragmentId, Put>,
-    /// The references that came later.
-    pub(super) notes: Vec<(FragmentId, Reference)>,
+    /// Each with its label, and for the checkers with every session that has claimed it.
+    pub(super) records: BTreeMap<FragmentId, (Put, BTreeSet<SessionId>)>,
     /// Nobody has noticed yet.
     pub(super) rotten: BTreeSet<FragmentId>,
 }
@@ -33,8 +32,6 @@ impl Sim {
         let Some(earlier) = node.earlier_drives.iter().rev().take(8).choose(&mut self.rng) else { return };
         node.drive.records.retain(|id, _| earlier.records.contains_key(id) || self.rng.random());
         node.drive.records.extend(earlier.records.clone().into_iter().filter(|_| self.rng.random()));
-        node.drive.notes.retain(|note| earlier.notes.contains(note) || self.rng.random());
-        node.drive.notes.extend(earlier.notes.iter().filter(|_| self.rng.random()).cloned());
     }
 
     /// A real node would not even read another's files.

@@ -1,33 +1,34 @@
-//! The fragments that one process keeps. [`References`] decides, and this notes beside it what it was told.
+//! The fragments that one process keeps. [`Inventory`] and [`Round`] decide.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use tensorkeel_core::{ChunkId, SessionId, Stamp};
-use tensorkeel_protocol::disk::{FragmentId, Holdings, Listing, Reference, References, Stored};
+use tensorkeel_core::{ChunkId, NodeId, SessionId};
+use tensorkeel_protocol::Time;
+use tensorkeel_protocol::disk::{
+    Age, Claim, FragmentId, Holdings, Inventory, Question, RecordKey, Reply, Round,
+};
 
 use super::{Context, Drive, Message, Put};
 use crate::Interleaving;
 use crate::host::Report;
 
 pub(super) struct Holder {
-    pub(super) references: References,
+    pub(super) inventory: Inventory,
     capacity: usize,
-    unnoted: Vec<(FragmentId, Reference)>,
-    /// For the checkers: every session that has referred to each fragment.
-    referrers: BTreeMap<FragmentId, BTreeSet<SessionId>>,
+    round: Option<Round>,
+    questions: BTreeMap<u64, (NodeId, Question)>,
+    counter: u64,
     /// For the checkers: what was found on the drive, and has not been named by anybody since.
     pub(super) unvouched: BTreeSet<ChunkId>,
 }
 
 impl Holder {
-    pub(super) fn recover(capacity: usize, drive: &mut Drive) -> Self {
-        let (references, unnoted, referrers, unvouched) = Default::default();
-        let mut this = Self { references, capacity, unnoted, referrers, unvouched };
-        drive.notes.retain(|(id, _)| drive.records.contains_key(id));
-        let noted = drive.notes.iter().map(|(id, reference)| (drive.records[id].0, reference));
-        for (stored, reference) in drive.records.values().map(|(stored, it)| (*stored, it)).chain(noted) {
-            this.references.found(stored, reference);
-            this.referrers.entry(stored.id).or_default().insert(reference.session.clone());
+    pub(super) fn recover(capacity: usize, drive: &Drive) -> Self {
+        let (inventory, round, questions, counter, unvouched) = Default::default();
+        let mut this = Self { inventory, capacity, round, questions, counter, unvouched };
+        for ((stored, witness), _) in drive.records.values() {
+            this.inventory.found(Time::default(), stored, RecordKey::of(witness), Age::default());
             this.unvouched.insert(stored.id.chunk);
         }
         this
@@ -36,95 +37,91 @@ impl Holder {
     pub(super) fn locate(
         &mut self,
         chunks: &[ChunkId],
-        references: &[Reference],
+        claimant: Option<SessionId>,
         context: &mut Context,
     ) -> Holdings {
-        for (chunk, reference) in chunks.iter().zip(references) {
-            for stored in Vec::from_iter(self.references.stored(*chunk)) {
-                self.refer(stored, reference, false, context);
+        if let Some(session) = claimant {
+            self.inventory.claim(context.now, chunks, Claim::of(RecordKey::of(&session)));
+            for (id, (_, claimants)) in
+                context.drive.records.iter_mut().filter(|(id, _)| chunks.contains(&id.chunk))
+            {
+                claimants.insert(session.clone());
+                self.unvouched.remove(&id.chunk);
             }
         }
-        self.references.holdings(chunks)
+        self.inventory.holdings(chunks)
     }
 
     pub(super) fn write(&mut self, puts: Vec<Put>, context: &mut Context) {
-        let excess = (self.references.fragment_count() + puts.len()).saturating_sub(self.capacity);
+        let excess = (self.inventory.fragment_count() + puts.len()).saturating_sub(self.capacity);
         if excess > 0 {
-            self.references.evict(excess as u64, None);
-            // A fragment that stays for another session's sake is no longer owed to the one that was evicted.
-            for (id, sessions) in &mut self.referrers {
-                sessions.retain(|session| self.references.of_session(session).any(|(it, _)| it.id == *id));
-            }
+            self.inventory.evict(excess as u64, None);
             self.erase(context);
             context.reach(true, Interleaving::DriveIsFull);
         }
-        for (stored, reference) in puts {
-            let is_fresh = !context.drive.records.contains_key(&stored.id);
-            context.drive.records.entry(stored.id).or_insert((stored, reference.clone()));
-            self.refer(stored, &reference, is_fresh, context);
+        for put @ (stored, session) in &puts {
+            self.inventory.add(context.now, stored, Claim::of(RecordKey::of(session)));
+            self.unvouched.remove(&stored.id.chunk);
+            context
+                .drive
+                .records
+                .entry(stored.id)
+                .or_insert((put.clone(), BTreeSet::new()))
+                .1
+                .insert(session.clone());
         }
     }
 
     pub(super) fn read(&mut self, id: FragmentId, context: &mut Context) -> bool {
         if context.drive.rotten.contains(&id) {
-            self.referrers.remove(&id);
-            self.references.remove(&BTreeSet::from([id]));
+            self.inventory.remove(id);
             self.erase(context);
         }
         context.drive.records.contains_key(&id)
     }
 
-    pub(super) fn write_notes(&mut self, drive: &mut Drive) {
-        drive.notes.append(&mut self.unnoted);
+    /// Ends the round, whatever it has yet to hear, and begins the next.
+    pub(super) fn next_round(&mut self, context: &mut Context) {
+        Vec::from_iter(self.questions.keys().copied())
+            .into_iter()
+            .for_each(|it| self.answered(it, Vec::new(), context));
+        if let Some(mut round) = self.round.take() {
+            while round.sweep(context.now, &mut self.inventory) {}
+        }
+        for (chunk, claimants) in self.erase(context) {
+            context.reach(self.unvouched.contains(&chunk), Interleaving::FreedWhileHolderAway);
+            context.out.reports.extend(claimants.into_iter().map(|session| Report::Erased(session, chunk)));
+        }
+        let round =
+            self.round.insert(Round::begin(context.now, Duration::ZERO, &self.inventory, context.topology()));
+        round.owners().into_iter().for_each(|owner| self.ask(owner, context));
     }
 
-    pub(super) fn sweep(&self, context: &mut Context) {
-        for session in self.references.sessions(None) {
-            if let Some(config) = context.topology().shard_at(session.slot()) {
-                context.send(config.owner, Message::Peek(session.clone(), self.chunks_of(session).collect()));
-            }
+    pub(super) fn answered(&mut self, number: u64, replies: Vec<Option<Reply>>, context: &mut Context) {
+        let (Some((owner, question)), Some(round)) = (self.questions.remove(&number), &mut self.round) else {
+            return;
+        };
+        round.answered(context.now, owner, &question, replies, &mut self.inventory);
+        self.unvouched.retain(|chunk| !self.inventory.is_marked(*chunk));
+        self.ask(owner, context);
+    }
+
+    fn ask(&mut self, owner: NodeId, context: &mut Context) {
+        if let Some(question) =
+            self.round.as_mut().and_then(|it| it.question(context.now, owner, &self.inventory))
+        {
+            self.counter += 1;
+            context.send(owner, Message::Ask(self.counter, question.clone()));
+            self.questions.insert(self.counter, (owner, question));
         }
     }
 
-    pub(super) fn judge(
-        &mut self,
-        session: &SessionId,
-        as_of: Stamp,
-        unlisted: Option<Vec<ChunkId>>,
-        context: &mut Context,
-    ) {
-        let chunks = unlisted
-            .map(|unlisted| BTreeSet::from_iter(self.chunks_of(session).filter(|id| !unlisted.contains(id))));
-        let was_away = chunks.is_none() && self.references.unconfirmed().any(|found| found == session);
-        context.reach(was_away, Interleaving::FreedWhileHolderAway);
-        chunks.iter().flatten().for_each(|chunk| _ = self.unvouched.remove(chunk));
-        let listing = chunks.as_ref().map(|chunks| Listing { chunks, activity: 0, is_pinned: false });
-        self.references.judge(context.now, session, as_of, listing);
-        self.erase(context);
-    }
-
-    fn chunks_of(&self, session: &SessionId) -> impl Iterator<Item = ChunkId> {
-        self.references.of_session(session).map(|(stored, _)| stored.id.chunk)
-    }
-
-    fn refer(&mut self, stored: Stored, reference: &Reference, is_in_label: bool, context: &mut Context) {
-        if self.references.add(context.now, stored, reference) && !is_in_label {
-            self.unnoted.push((stored.id, reference.clone()));
-        }
-        self.referrers.entry(stored.id).or_default().insert(reference.session.clone());
-        self.unvouched.remove(&stored.id.chunk);
-    }
-
-    fn erase(&mut self, context: &mut Context) {
-        let released = self.references.take_released();
-        for id in released.fragments {
-            context.drive.records.remove(&id);
+    /// Returns the chunk of each fragment that has gone, with the sessions that had claimed it.
+    fn erase(&mut self, context: &mut Context) -> Vec<(ChunkId, BTreeSet<SessionId>)> {
+        let erase = |id: FragmentId| {
             context.drive.rotten.remove(&id);
-            let referrers = self.referrers.remove(&id).into_iter().flatten();
-            context.out.reports.extend(referrers.map(|session| Report::Erased(session, id.chunk)));
-        }
-        for notes in [&mut self.unnoted, &mut context.drive.notes] {
-            notes.retain(|(_, reference)| !released.sessions.contains(&reference.session));
-        }
+            Some((id.chunk, context.drive.records.remove(&id)?.1))
+        };
+        self.inventory.take_released().into_iter().filter_map(erase).collect()
     }
 }

@@ -14,16 +14,19 @@ use std::time::Duration;
 pub(crate) use drive::Drive;
 use holder::Holder;
 use tasks::Tasks;
-use tensorkeel_core::{ChunkId, NodeId, SessionId, Stamp};
+pub(crate) use tasks::stripe;
+use tensorkeel_core::{ChunkId, NodeId, SessionId};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self, Topology};
-use tensorkeel_protocol::disk::{Fragment, FragmentId, Holdings, Layout, PullId, Reference, Stored};
+use tensorkeel_protocol::disk::{
+    Fragment, FragmentId, Holdings, Layout, Listings, PullId, Question, Reply, Stored,
+};
 use tensorkeel_protocol::state::{Change, RequestId, SessionOp, Verdict};
 
 use crate::Interleaving;
 use crate::host::{Effect, Host, Input, Output, Packet, Report};
 
-/// How often a holder sweeps, writes its notes and looks for lost siblings.
+/// How often a holder asks for marks and looks for lost siblings.
 const UPKEEP: Duration = Duration::from_secs(1);
 
 /// What the disk tiers of a cluster are like.
@@ -46,8 +49,8 @@ pub(crate) struct Tier {
 /// What tiers say to each other.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Message {
-    /// With no references, or one for each chunk.
-    Locate(u64, Vec<ChunkId>, Vec<Reference>),
+    /// With the session that claims them, if any.
+    Locate(u64, Vec<ChunkId>, Option<SessionId>),
     /// The parts of [`Holdings`].
     Located(u64, Vec<(u32, Fragment)>, bool),
     Write(u64, Vec<Put>),
@@ -55,9 +58,8 @@ pub(crate) enum Message {
     Read(Reader, Vec<FragmentId>),
     /// Whether it had each.
     Fragments(Reader, Vec<bool>),
-    Peek(SessionId, Vec<ChunkId>),
-    /// Those that it does not list, if it exists.
-    Standing(SessionId, Stamp, Option<Vec<ChunkId>>),
+    Ask(u64, Question),
+    Marks(u64, Vec<Option<Reply>>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -66,7 +68,8 @@ pub(crate) enum Reader {
     Rebuild(u64),
 }
 
-type Put = (Stored, Reference);
+/// With the session for which it is written.
+type Put = (Stored, SessionId);
 
 /// What a tier sees, and where its effects go.
 pub(crate) struct Context<'a> {
@@ -74,10 +77,12 @@ pub(crate) struct Context<'a> {
     pub(crate) host: &'a Host,
     pub(crate) drive: &'a mut Drive,
     pub(crate) out: &'a mut Output,
+    /// For each ask of a question that has come, whether a logged read would confirm this host's state.
+    pub(crate) confirmations: Vec<bool>,
 }
 
 impl Tier {
-    pub(crate) fn start(me: NodeId, disks: Disks, drive: &mut Drive) -> Self {
+    pub(crate) fn start(me: NodeId, disks: Disks, drive: &Drive) -> Self {
         let (holder, tasks) = (Holder::recover(disks.capacity, drive), Tasks::new(me, disks.layout));
         Self { holder, tasks, open: BTreeMap::new(), next_upkeep: Time::default() }
     }
@@ -104,35 +109,26 @@ impl Tier {
             }
             Input::Gone(node) => self.tasks.gone(node),
             Input::ReadBack(chunks) => self.tasks.read(chunks, context),
-            Input::Stop => {
-                self.tasks.is_hurried = true;
-                self.holder.write_notes(context.drive);
-            }
+            Input::Stop => self.tasks.is_hurried = true,
             Input::Tick => self.tick(context),
             _ => {}
         }
         self.tasks.advance(context);
     }
 
-    /// The process is about to exit in good order.
-    pub(crate) fn close(&mut self, drive: &mut Drive) {
-        self.holder.write_notes(drive);
-    }
-
     fn tick(&mut self, context: &mut Context) {
         self.tasks.tick(context);
         if context.now >= self.next_upkeep {
             self.next_upkeep = context.now + UPKEEP;
-            self.holder.write_notes(context.drive);
-            self.holder.sweep(context);
-            self.tasks.repair(&self.holder.references, context);
+            self.holder.next_round(context);
+            self.tasks.repair(&self.holder.inventory, context);
         }
     }
 
     fn receive(&mut self, from: NodeId, message: Message, context: &mut Context) {
         let answer = match message {
-            Message::Locate(search, chunks, references) => {
-                let Holdings { fragments, may_grow, .. } = self.holder.locate(&chunks, &references, context);
+            Message::Locate(search, chunks, claimant) => {
+                let Holdings { fragments, may_grow, .. } = self.holder.locate(&chunks, claimant, context);
                 Message::Located(search, fragments, may_grow)
             }
             Message::Write(number, puts) => {
@@ -143,17 +139,16 @@ impl Tier {
                 reader,
                 fragments.into_iter().map(|id| self.holder.read(id, context)).collect(),
             ),
-            Message::Peek(session, mut chunks) => {
-                let Some(state) = context.host.directory.state_at(session.slot()) else { return };
-                let unlisted = state.session(&session).map(|listed| {
-                    chunks.retain(|id| listed.chunks.iter().all(|chunk| chunk.id != *id));
-                    chunks
+            Message::Ask(number, question) => {
+                let replies = question.asks.iter().zip(&context.confirmations).map(|(ask, is_confirmed)| {
+                    let state = context.host.directory.state_at(ask.slot())?;
+                    let mut listings = Listings::new(context.topology().shard_at(ask.slot())?, *is_confirmed);
+                    state.sessions().for_each(|(id, record)| listings.add(id, record));
+                    listings.reply(state.time(), &question.stripes, ask)
                 });
-                Message::Standing(session, state.stamp(), unlisted)
+                Message::Marks(number, replies.collect())
             }
-            Message::Standing(session, as_of, unlisted) => {
-                return self.holder.judge(&session, as_of, unlisted, context);
-            }
+            Message::Marks(number, replies) => return self.holder.answered(number, replies, context),
             Message::Located(search, fragments, may_grow) => {
                 return self.tasks.located(
                     search,

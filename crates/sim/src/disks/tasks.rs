@@ -7,8 +7,8 @@ use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, SessionId, Stamp, Stri
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::chains::first_own;
 use tensorkeel_protocol::disk::{
-    Fragment, FragmentId, Goal, Holdings, Layout, Locations, ReadAction, ReadLimits, ReadPlan, Reference,
-    References, Search, Siblings, Stored, WriteQueue, members, stripe_of, to_rebuild, writable,
+    Fragment, FragmentId, Goal, Holdings, Inventory, Layout, Locations, ReadAction, ReadLimits, ReadPlan,
+    RecordKey, Reference, Search, Siblings, Stored, WriteQueue, members, stripe_of, to_rebuild, writable,
 };
 use tensorkeel_protocol::state::SessionOp;
 
@@ -117,7 +117,7 @@ impl Tasks {
     }
 
     pub(super) fn cut(&mut self, session: &SessionId, as_of: Stamp, blocks: u32, context: &mut Context) {
-        let is_cut = |(_, it): &Put| it.session == *session && it.position >= blocks;
+        let is_cut = |(stored, of): &Put| of == session && stored.position >= blocks;
         context.reach(
             self.writes.values().any(|(_, puts, _)| puts.iter().any(is_cut)),
             Interleaving::CutDuringWrite,
@@ -134,7 +134,7 @@ impl Tasks {
         );
     }
 
-    pub(super) fn repair(&mut self, held: &References, context: &mut Context) {
+    pub(super) fn repair(&mut self, held: &Inventory, context: &mut Context) {
         if !self
             .siblings
             .review(context.now, context.topology(), held.stripes(), self.layout, REPAIR_AFTER, |node| {
@@ -143,11 +143,15 @@ impl Tasks {
             .hit
             .is_empty()
         {
-            for session in held.sessions(None) {
-                let uses = held
-                    .of_session(session)
-                    .map(|(it, reference)| (ChunkRef::bare(it.id.chunk, 1, 1), reference));
-                let (chunks, references) = uses.unzip();
+            for kept in held.witnesses().iter().map(|witness| held.kept_for(witness)) {
+                // Only the traps and the checkers need a session's name.
+                let named = kept.into_iter().filter_map(|(Stored { id, position, .. }, record)| {
+                    let session =
+                        context.drive.records[&id].1.iter().find(|it| RecordKey::of(it) == record)?;
+                    let reference = Reference { session: session.clone(), stamp: Stamp::default(), position };
+                    Some((ChunkRef::bare(id.chunk, 1, 1), reference))
+                });
+                let (chunks, references) = named.unzip();
                 self.planned.push((
                     context.now + 2 * TIMEOUT,
                     Asking { chunks, references, purpose: Purpose::Repair },
@@ -213,10 +217,11 @@ impl Tasks {
 
     pub(super) fn advance(&mut self, context: &mut Context) {
         self.write_behind(context);
-        for (number, (search, Asking { chunks, references, .. })) in &mut self.searches {
+        for (number, (search, Asking { chunks, references, purpose })) in &mut self.searches {
             while let Some(member) = search.poll_question() {
                 let chunks = chunks.iter().map(|chunk| chunk.id).collect();
-                context.send(member, Message::Locate(*number, chunks, references.clone()));
+                let claimant = references.first().filter(|_| *purpose != Purpose::Repair);
+                context.send(member, Message::Locate(*number, chunks, claimant.map(|it| it.session.clone())));
             }
         }
         for (_, (search, asking)) in Vec::from_iter(self.searches.extract_if(.., |_, (it, _)| it.is_over())) {
@@ -255,7 +260,7 @@ impl Tasks {
             let layout = self.layout.among(context.topology(), &holders);
             let stand_ins = holders.split_off(layout.fragments().len().min(holders.len()));
             for (fragment, holder) in layout.fragments().zip(holders).filter(|_| !batch.is_empty()) {
-                let puts = batch.iter().map(|it| (stored(it.chunk.id, fragment), it.reference.clone()));
+                let puts = batch.iter().map(|it| put(it.chunk.id, fragment, &it.reference));
                 self.write(
                     puts.collect(),
                     [holder].into_iter().chain(stand_ins.iter().copied()).collect(),
@@ -320,7 +325,7 @@ impl Tasks {
         self.counter += 1;
         context.out.reports.push(Report::Rebuilding(reference.session.clone()));
         let (put, have) =
-            ((stored(chunk, lost), reference), locations.0.iter().map(|(holder, _)| *holder).collect());
+            (put(chunk, lost, &reference), locations.0.iter().map(|(holder, _)| *holder).collect());
         self.rebuilds.insert(
             self.counter,
             Rebuild { until: context.now + TIMEOUT, put, awaited: left.len(), unasked: left, have },
@@ -328,10 +333,11 @@ impl Tasks {
     }
 }
 
-pub(super) fn stripe() -> Stripe {
+pub(crate) fn stripe() -> Stripe {
     stripe_of(NodeKey(0))
 }
 
-fn stored(chunk: ChunkId, fragment: Fragment) -> Stored {
-    Stored { id: FragmentId { chunk, fragment }, stripe: stripe(), bytes: 1 }
+fn put(chunk: ChunkId, fragment: Fragment, Reference { session, position, .. }: &Reference) -> Put {
+    let (id, namespace) = (FragmentId { chunk, fragment }, session.namespace.clone());
+    (Stored { id, stripe: stripe(), bytes: 1, namespace, position: *position }, session.clone())
 }

@@ -119,7 +119,7 @@ pub(crate) enum Report {
     Putting(Ticket, Vec<ChunkRef>),
     /// A host that answered for these chunks of chains has evicted them, or has been silent when asked for them.
     Shaken(Vec<ChunkId>),
-    /// A sweep has erased a fragment of this chunk, to which this session had referred.
+    /// A census has erased a fragment of this chunk, which this session had claimed.
     Erased(SessionId, ChunkId),
     /// A holder has begun to make a fragment of this session again.
     Rebuilding(SessionId),

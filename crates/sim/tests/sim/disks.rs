@@ -8,6 +8,9 @@ use tensorkeel_sim::{Barrier, Call, Crash, Disk, Disks, LEASE, Outcome, Sim, run
 
 use crate::story::{LONG, MOMENT, Story};
 
+/// By then a holder goes by states that no backup has confirmed.
+const PAST_PATIENCE: Duration = Duration::from_secs(40);
+
 /// A story whose chunk has its fragments on nodes 0 to 3.
 fn written() -> Story {
     let mut sim = Sim::with_nodes(5, 0);
@@ -70,12 +73,12 @@ fn a_free_that_only_a_sealed_owner_has_erases_nothing() {
         let (sim, owner) = (&mut story.sim, story.owner);
         sim.call(owner, &story.session, Call::Open);
         sim.settle_disks().unwrap();
-        sim.partition(Barrier { hides_store: false, ..Barrier::around(&[owner]) }, LONG);
+        sim.partition(Barrier { hides_store: false, ..Barrier::around(&[owner]) }, 3 * LONG);
         sim.begin(owner, &story.session, Call::Free);
         sim.adopt(owner, &story.session);
         sim.run_for(MOMENT * 3);
-        sim.partition(Barrier::around(&[owner]), LONG);
-        sim.run_for(LONG / 2);
+        sim.partition(Barrier::around(&[owner]), 3 * LONG);
+        sim.run_for(PAST_PATIENCE);
 
         assert!(sim.group_of(&story.session)[0] != owner && sim.listed(&story.session).is_some());
         sim.fragments(owner)
@@ -91,16 +94,16 @@ fn a_free_that_a_backup_has_accepted_erases_before_the_owner_hears_of_it() {
     let holder = [story.home, story.backups[1]].into_iter().find(|node| sim.fragments(*node) == 1).unwrap();
     // The holder misses a handover, and goes on asking the former owner, which is now a backup.
     sim.partition(Barrier::around(&[holder]), MOMENT * 2);
-    sim.partition(Barrier { inbound: false, outbound: false, ..Barrier::around(&[holder]) }, LONG);
+    sim.partition(Barrier { inbound: false, outbound: false, ..Barrier::around(&[holder]) }, 3 * LONG);
     sim.adopt(heir, session);
     assert!(sim.run_until(LONG, |sim| sim.group_of(session)[0] == heir));
     assert!(sim.group_of(session).contains(&story.owner));
     assert!(matches!(sim.call(heir, session, Call::Open), Outcome::Done(_)));
-    sim.stop_store(LONG);
-    sim.partition(Barrier { outbound: false, ..Barrier::around(&[heir]) }, LONG);
+    sim.stop_store(3 * LONG);
+    sim.partition(Barrier { outbound: false, ..Barrier::around(&[heir]) }, 3 * LONG);
     sim.begin(heir, session, Call::Free);
 
-    assert!(sim.run_until(LONG / 2, |sim| sim.fragments(holder) == 0));
+    assert!(sim.run_until(PAST_PATIENCE, |sim| sim.fragments(holder) == 0));
     assert!(sim.listed(session).is_some());
     sim.verdict().unwrap();
 

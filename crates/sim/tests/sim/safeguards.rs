@@ -84,8 +84,8 @@ without! {
     where has_disks:
     trusting_an_old_disk: ConfirmFoundFragments breaks Freed,
     sweeping_without_erasing: SweepsEraseUnlisted breaks NoLeak,
-    erasing_on_the_word_of_an_old_state: SweepsHeedStamps breaks OnDisk,
-    erasing_what_a_fork_still_lists: CountFragmentUses breaks OnDisk,
+    erasing_on_the_word_of_an_old_state: ClaimsAwaitTheirShard breaks OnDisk,
+    erasing_what_a_fork_still_lists: CountListers breaks OnDisk,
 }
 
 /// About one random seed in 100,000 gets there, so this races the two puts on purpose.

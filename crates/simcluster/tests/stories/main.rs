@@ -5,5 +5,6 @@
 mod attachments;
 mod drives;
 mod idle;
+mod marks;
 mod simulator;
 mod weights;

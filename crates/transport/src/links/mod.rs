@@ -92,7 +92,7 @@ pub enum Channel {
     /// Who has which fragments on disk.
     Fragments,
     /// What the directory still lists of those.
-    Sweeps,
+    Marks,
     /// Offers of spare copies.
     Spares,
     /// Requests to take over a shard or a session.
@@ -119,8 +119,8 @@ pub enum Channel {
     Idle,
     /// Which of some chunks a node has.
     Possession,
-    /// For which sessions a holder keeps some chunks on disk.
-    Referrers,
+    /// Whether a member without shards still runs.
+    Pings,
     /// Chains that a drop or a free has removed.
     Farewells,
     /// What a replica has applied of a session whose shard does not answer.

@@ -1,52 +1,48 @@
 //! What a holder writes beside each record, in the stored format.
 
 use std::num::NonZeroU32;
-use std::time::Duration;
 
-use tensorkeel_core::{ChunkId, Digest, KeyId, Name, Namespace, SessionId, Stamp, Stripe};
-use tensorkeel_protocol::disk::{Age, FragmentId, Reference};
+use tensorkeel_core::{Name, Namespace, SessionId, Stripe};
+use tensorkeel_protocol::disk::{Age, RecordKey};
 use tensorkeel_stored::{Unreadable, label as stored};
 
 pub(crate) enum Label {
-    Fragment(Stripe, Reference),
-    /// Each with the stamp and the position of a [`Reference`].
-    Note(SessionId, Vec<(FragmentId, Stamp, u32)>),
-    /// When sessions were last used, by their [hashes](SessionId::hash_key). It is removed once it has been read.
-    Ages(Vec<(KeyId, Age)>),
+    /// On a record that is no fragment, it says only that marks are wanted of its stripe.
+    Fragment(FragmentLabel),
+    /// When records were last used. It is removed once it has been read.
+    Ages(Vec<(RecordKey, Age)>),
+    /// Format 9 wrote down which further sessions used a fragment. The marks say that.
+    Note,
+}
+
+pub(crate) struct FragmentLabel {
+    pub(crate) stripe: Stripe,
+    pub(crate) namespace: Namespace,
+    pub(crate) position: u32,
+    /// A record that listed the chunk.
+    pub(crate) witness: RecordKey,
+    /// The key of the witness in the [`Label::Ages`] of format 9, if that was another.
+    pub(crate) former_key: Option<RecordKey>,
 }
 
 impl Label {
     pub(crate) fn encode(&self, age: Age) -> Vec<u8> {
-        let nanoseconds = |age: Age| age.0.as_nanos().try_into().unwrap_or(u64::MAX);
-        let mut label = stored::Label { age_ns: nanoseconds(age), ..Default::default() };
+        let mut label = stored::Label { age_ns: age.0, ..Default::default() };
         match self {
-            Self::Fragment(stripe, Reference { session, stamp, position }) => {
+            Self::Fragment(FragmentLabel { stripe, namespace, position, witness, former_key: _ }) => {
                 label.fragment = Some(stored::Fragment {
                     stripe: stripe.0.get(),
-                    namespace: session.namespace.to_string(),
-                    session: session.name.to_string(),
-                    stamp: (*stamp).into(),
+                    namespace: namespace.to_string(),
                     position: *position,
-                });
-            }
-            Self::Note(session, uses) => {
-                let uses =
-                    uses.iter().map(|&(FragmentId { chunk, fragment }, stamp, position)| stored::Use {
-                        chunk: chunk.0.0.into(),
-                        fragment: u8::from(fragment).into(),
-                        stamp: stamp.into(),
-                        position,
-                    });
-                label.note = Some(stored::Note {
-                    namespace: session.namespace.to_string(),
-                    session: session.name.to_string(),
-                    uses: uses.collect(),
+                    record: witness.0,
+                    ..Default::default()
                 });
             }
             Self::Ages(ages) => {
-                let (sessions, ages_ns) = ages.iter().map(|&(key, age)| (key.0, nanoseconds(age))).unzip();
+                let (sessions, ages_ns) = ages.iter().map(|(key, age)| (key.0, age.0)).unzip();
                 label.ages = Some(stored::Ages { sessions, ages_ns });
             }
+            Self::Note => label.note = Some(stored::Note::default()),
         }
         label.write()
     }
@@ -56,25 +52,19 @@ impl Label {
     }
 
     fn of(label: stored::Label) -> Option<(Self, Age)> {
-        let age = |nanoseconds| Age(Duration::from_nanos(nanoseconds));
-        let id = |namespace: &str, name: &str| {
-            Some(SessionId { name: Name::new(name).ok()?, namespace: Namespace::new(namespace).ok()? })
-        };
         let this = if let Some(it) = label.fragment {
-            let session = id(&it.namespace, &it.session)?;
-            let reference = Reference { session, stamp: it.stamp.into(), position: it.position };
-            Self::Fragment(Stripe(NonZeroU32::new(it.stripe)?), reference)
-        } else if let Some(note) = label.note {
-            let uses = note.uses.into_iter().map(|it| {
-                let chunk = ChunkId(Digest(it.chunk.try_into().ok()?));
-                let fragment = u8::try_from(it.fragment).ok()?.try_into().ok()?;
-                Some((FragmentId { chunk, fragment }, it.stamp.into(), it.position))
-            });
-            Self::Note(id(&note.namespace, &note.session)?, uses.collect::<Option<_>>()?)
+            let (stripe, namespace) =
+                (Stripe(NonZeroU32::new(it.stripe)?), Namespace::new(&it.namespace).ok()?);
+            let session =
+                Name::new(&it.session).ok().map(|name| SessionId { name, namespace: namespace.clone() });
+            let witness = session.as_ref().map_or(RecordKey(it.record), RecordKey::of);
+            let former_key = session.map(|it| RecordKey(it.hash_key().0)).filter(|key| *key != witness);
+            Self::Fragment(FragmentLabel { stripe, namespace, position: it.position, witness, former_key })
+        } else if let Some(stored::Ages { sessions, ages_ns }) = label.ages {
+            Self::Ages(sessions.into_iter().map(RecordKey).zip(ages_ns.into_iter().map(Age)).collect())
         } else {
-            let stored::Ages { sessions, ages_ns } = label.ages?;
-            Self::Ages(sessions.into_iter().map(KeyId).zip(ages_ns.into_iter().map(age)).collect())
+            label.note.map(|_| Self::Note)?
         };
-        Some((this, age(label.age_ns)))
+        Some((this, Age(label.age_ns)))
     }
 }

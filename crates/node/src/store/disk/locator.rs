@@ -1,25 +1,24 @@
 //! Asks a stripe's members which fragments they have, and answers when they ask. [`Search`] decides.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use tensorkeel_core::{ChunkId, ChunkRef, NodeId, NodeKey, SessionId, Stripe};
+use tensorkeel_core::{ChunkId, ChunkRef, NodeId, Stripe};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::disk::{
-    Fill, Goal, Holdings, Idle, Latecomers, Layout, Locations, Reference, Search, TICK, members,
-    members_beyond,
+    Claim, Fill, Goal, Holdings, Latecomers, Layout, Locations, Search, TICK, members, members_beyond,
 };
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::holder::Holder;
-use super::wire::{MAX_ITEMS, Message};
+use super::wire::{Count, MAX_ITEMS, Message, Touch};
 use crate::clock::Clock;
 use crate::directory::{Directory, News};
 
@@ -43,8 +42,6 @@ pub(super) struct Locator {
     latecomers: RefCell<Option<Latecomers>>,
     /// Those that have answered a ping, with their drives open.
     heard: RefCell<BTreeMap<NodeId, Pong>>,
-    /// See [`Message::Uninformed`].
-    uninformed: RefCell<BTreeSet<NodeKey>>,
 }
 
 /// Whom a search asks, and why.
@@ -54,14 +51,14 @@ pub(super) enum Scope<'a> {
     Everywhere,
     /// The same, to read the chunks. Every holder that is asked counts that as a use, also that of the parity.
     Reading,
-    /// Every member, before a record is freed: see [`Search::excusing`]. With a session, about what it keeps for that alone.
-    Remains { excused: &'a [NodeId], only_of: Option<&'a SessionId> },
+    /// Every member, before a record is freed: see [`Search::excusing`].
+    Remains { excused: &'a [NodeId], count: Count },
     /// The stripe's members.
     Near,
-    /// The same, to say that the session of the references has been pinned.
-    Pinning,
-    /// Those of them that are not `away`. The others are as in [`Message::Locate`].
-    Siblings { away: &'a [NodeId], is_leaving: bool, idle: Idle, is_pinned: bool },
+    /// The same, and they keep what they have for this claim.
+    Claiming(Claim),
+    /// Those of them that are not `away`. `is_leaving` is for [`Count::Staying`].
+    Siblings { away: &'a [NodeId], is_leaving: bool },
 }
 
 /// The answer to a ping. See [`Message::Located`].
@@ -94,18 +91,8 @@ impl Locator {
         // A node that left a running cluster has handed its shards over, and saved none.
         let has_saved_shards = directory.machine().checkpoints().next().is_some();
         let latecomers = RefCell::new(has_saved_shards.then(|| Latecomers::new(clock.now())));
-        let (last_id, searches, heard, uninformed) = Default::default();
-        let this = Rc::new(Self {
-            clock,
-            layout,
-            links,
-            directory,
-            last_id,
-            searches,
-            latecomers,
-            heard,
-            uninformed,
-        });
+        let (last_id, searches, heard) = Default::default();
+        let this = Rc::new(Self { clock, layout, links, directory, last_id, searches, latecomers, heard });
         let locator = this.clone();
         this.directory.listen(move |news| {
             if let (News::Members, Some(latecomers)) = (news, &mut *locator.latecomers.borrow_mut()) {
@@ -114,28 +101,14 @@ impl Locator {
         });
         let locator = this.clone();
         this.links.subscribe(Channel::Fragments, move |from, message| match message {
-            Message::Locate {
-                search,
-                chunks,
-                references,
-                idle,
-                is_leaving,
-                is_pinned,
-                is_read,
-                is_early,
-                only_of,
-            } => {
+            Message::Locate { search, chunks, count, touch } => {
                 let chunks = &chunks[..chunks.len().min(MAX_ITEMS)];
-                let has_swept = is_early && holder.expect(chunks, &references);
-                let holdings = holder.locate(chunks, &references, idle, is_pinned, is_leaving);
-                let mut holdings = Holdings { has_swept, ..holdings };
-                if let Some(session) = only_of {
-                    let sole = holder.look(|it| it.only_of(&session));
-                    holdings.fragments.retain(|&(index, _)| sole.contains(&chunks[index as usize]));
+                match touch {
+                    Some(Touch::Read) => holder.change(|it| it.renew(clock.now(), chunks)),
+                    Some(Touch::Claim(claim)) => holder.change(|it| it.claim(clock.now(), chunks, claim)),
+                    None => {}
                 }
-                if is_read {
-                    holder.change(|it| it.renew(clock.now(), chunks));
-                }
+                let holdings = holder.locate(chunks, count);
                 let fill = (search == PING).then(|| holder.fill()).flatten();
                 let stripes = fill
                     .map(|_| holder.look(|it| it.stripes().take(MAX_ITEMS).collect()))
@@ -157,15 +130,12 @@ impl Locator {
                 }
                 locator.searches.borrow().get(&search).inspect(|it| _ = it.send((from, Some(holdings))));
             }
-            Message::Renew(reads) => holder.change(|references| {
+            Message::Renew(reads) => holder.change(|inventory| {
                 let now = clock.now();
                 for (chunk, ago) in reads.into_iter().take(MAX_ITEMS) {
-                    references.renew(Time(now.0.saturating_sub(ago)), &[chunk]);
+                    inventory.renew(Time(now.0.saturating_sub(ago)), &[chunk]);
                 }
             }),
-            Message::Uninformed(members) => {
-                locator.uninformed.borrow_mut().extend(members.iter().take(MAX_ITEMS).map(|it| it.key));
-            }
         });
         let locator = this.clone();
         this.links.on_down(move |peer, down| {
@@ -176,14 +146,8 @@ impl Locator {
         this
     }
 
-    /// Who holds what of `chunks`. Each holder also gains `references`, of which there are none or one for each.
-    pub(super) async fn find(
-        &self,
-        chunks: &[ChunkRef],
-        references: &[Reference],
-        goal: Goal,
-        scope: Scope<'_>,
-    ) -> Found {
+    /// Who holds what of `chunks`.
+    pub(super) async fn find(&self, chunks: &[ChunkRef], goal: Goal, scope: Scope<'_>) -> Found {
         let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
         for (index, chunk) in chunks.iter().enumerate() {
             chunk.stripe.inspect(|stripe| by_stripe.entry(*stripe).or_default().push(index));
@@ -192,10 +156,9 @@ impl Locator {
             by_stripe.iter().flat_map(|(stripe, all)| all.chunks(MAX_ITEMS).map(|part| (*stripe, part)));
         let searches = parts.map(async |(stripe, indices): (_, &[usize])| {
             loop {
-                let references = indices.iter().filter_map(|&index| references.get(index).cloned()).collect();
                 let chunks = indices.iter().map(|&index| chunks[index].id).collect();
                 let begun = self.clock.now();
-                let search = self.search(stripe, chunks, references, goal, scope).await;
+                let search = self.search(stripe, chunks, goal, scope).await;
                 let is_patient =
                     goal == Goal::Readable && matches!(scope, Scope::Everywhere | Scope::Reading);
                 if !is_patient || !search.missing_members().any(|node| self.was_late(begun, node)) {
@@ -214,27 +177,10 @@ impl Locator {
             found.is_all_lost &= search.is_all_lost();
             found.is_surely_lost &= search.is_surely_lost();
             found.unheard.extend(search.missing_members());
-            let (late, locations) = (Vec::from_iter(search.late_members()), search.into_found());
-            if matches!(scope, Scope::Near) && !references.is_empty() && !late.is_empty() {
-                self.report_uninformed(late, &locations);
-            }
+            let locations = search.into_found();
             indices.into_iter().zip(locations).for_each(|(index, it)| found.locations[index] = it);
         }
         found
-    }
-
-    /// The holders of chunks that lack a fragment pass their references on to `members`, and make again what those have erased.
-    fn report_uninformed(&self, members: Vec<NodeId>, found: &[Locations]) {
-        let lacking = found.iter().filter(|it| it.is_readable() && !self.is_whole(it));
-        let message = Message::Uninformed(members);
-        for holder in BTreeSet::from_iter(lacking.flat_map(|it| &it.0).map(|(holder, _)| *holder)) {
-            self.links.send(holder, Channel::Fragments, &message);
-        }
-    }
-
-    /// The members that have been [reported](Message::Uninformed) since the last call.
-    pub(super) fn take_uninformed(&self) -> BTreeSet<NodeKey> {
-        self.uninformed.take()
     }
 
     /// Tells the members of each stripe how long ago chunks of it were read. Any of them may be standing in for another.
@@ -252,35 +198,10 @@ impl Locator {
         }
     }
 
-    /// Whether a chunk has all the fragments that it can be expected to have.
-    pub(super) fn is_whole(&self, locations: &Locations) -> bool {
-        let layout = self.layout.on_hosts(self.directory.machine().topology().members().len());
-        locations.surplus() >= Some(layout.has_parity().into())
-    }
-
     /// Has `node` send something, so that [`Links::pulse`] shows whether it is running.
     pub(super) fn ping(&self, node: NodeId) {
-        let (chunks, references, idle, is_leaving, is_pinned, is_read, is_early) = Default::default();
-        self.links.send(
-            node,
-            Channel::Fragments,
-            &Message::Locate {
-                search: PING,
-                chunks,
-                references,
-                idle,
-                is_leaving,
-                is_pinned,
-                is_read,
-                is_early,
-                only_of: None,
-            },
-        );
-    }
-
-    /// Whether this node has ever looked for a chunk that has a stripe.
-    pub(super) fn has_searched(&self) -> bool {
-        self.last_id.get() > 0
+        let ping = Message::Locate { search: PING, chunks: Vec::new(), count: Count::All, touch: None };
+        self.links.send(node, Channel::Fragments, &ping);
     }
 
     /// See [`Links::pulse`].
@@ -321,40 +242,22 @@ impl Locator {
         self.latecomers.borrow().as_ref().is_some_and(|latecomers| latecomers.expects(begun, node.key))
     }
 
-    async fn search(
-        &self,
-        stripe: Stripe,
-        chunks: Vec<ChunkId>,
-        references: Vec<Reference>,
-        goal: Goal,
-        scope: Scope<'_>,
-    ) -> Search {
+    async fn search(&self, stripe: Stripe, chunks: Vec<ChunkId>, goal: Goal, scope: Scope<'_>) -> Search {
         self.last_id.update(|id| id + 1);
         let (id, (inbox, mut news)) = (self.last_id.get(), mpsc::unbounded_channel());
         self.searches.borrow_mut().insert(id, inbox);
         let _close = Close(self, id);
         let mut search = self.begin(stripe, chunks.len(), goal, scope);
-        let is_leaving = matches!(scope, Scope::Siblings { is_leaving: true, .. });
-        let idle = if let Scope::Siblings { idle, .. } = scope { idle } else { Idle::default() };
-        let (is_pinned, is_read) = (
-            matches!(scope, Scope::Pinning | Scope::Siblings { is_pinned: true, .. }),
-            matches!(scope, Scope::Reading),
-        );
-        let is_early = matches!(scope, Scope::Near) && !references.is_empty();
-        let (question, mut next_tick) = (
-            Message::Locate {
-                search: id,
-                chunks,
-                references,
-                idle,
-                is_leaving,
-                is_pinned,
-                is_read,
-                is_early,
-                only_of: if let Scope::Remains { only_of, .. } = scope { only_of.cloned() } else { None },
-            },
-            Instant::now() + TICK,
-        );
+        let (count, touch) = match scope {
+            Scope::Everywhere | Scope::Near => (Count::All, None),
+            Scope::Reading => (Count::All, Some(Touch::Read)),
+            Scope::Remains { count, .. } => (count, None),
+            Scope::Claiming(claim) => (Count::Working, Some(Touch::Claim(claim))),
+            Scope::Siblings { is_leaving: false, .. } => (Count::Working, None),
+            Scope::Siblings { is_leaving: true, .. } => (Count::Staying, None),
+        };
+        let (question, mut next_tick) =
+            (Message::Locate { search: id, chunks, count, touch }, Instant::now() + TICK);
         loop {
             while let Some(member) = search.poll_question() {
                 self.links.send(member, Channel::Fragments, &question);

@@ -3,33 +3,29 @@
 //!
 //! | as | a node has | which |
 //! |---|---|---|
-//! | a writer | `writer`, `forks`, `orphans`, `shardless`, `audit` | write what is appended here, have it kept for forks, and see that it is there before memory evicts it |
-//! | a holder | `holder`, `expected`, `quotas`, `sweep`, `referrers`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
+//! | a writer | `writer`, `backfill`, `audit` | write what is appended here or what others have left unwritten, and see that it is there before memory evicts it |
+//! | a holder | `holder`, `marks`, `rounds`, `repair` | keep fragments while they are listed, bring them to where they belong, and make up for lost ones |
+//! | a shard's owner | `listings` | tells holders what is listed |
 //! | a reader | `reader`, `manifests`, `renewals` | bring chunks back, say what they hold, or that memory has served them. None needs drives of its own |
 //!
 //! They share `encoding`, the `locator` that finds fragments, the `placer` that chooses their holders, and the `exchange`
 //! that moves them. Drives and streams are used only on blocking threads.
 
 mod audit;
+mod backfill;
 mod encoding;
 mod exchange;
-mod expected;
-mod forks;
 mod holder;
 pub(crate) mod label;
+mod listings;
 mod locator;
 mod manifests;
-mod orphans;
+mod marks;
 mod placer;
-mod quotas;
 mod reader;
-mod referrers;
 mod renewals;
 mod repair;
 mod rounds;
-mod shardless;
-mod sweep;
-mod swept;
 mod wire;
 mod writer;
 
@@ -43,26 +39,24 @@ use std::time::Duration;
 use tensorkeel_core::engine::DiskStatus;
 use tensorkeel_core::{BlockInfo, ChunkRef, ClusterId, Namespace, NodeId, SessionId, Slot, Stamp, Stripe};
 use tensorkeel_disk::{Drives, Options};
-use tensorkeel_protocol::disk::{Goal, Locations, Reference, References, stripe_of};
+use tensorkeel_protocol::disk::{Claim, Goal, Inventory, Locations, RecordKey, Reference, stripe_of};
 use tensorkeel_transport::Transport;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::audit::Audit;
+use self::backfill::Backfill;
 use self::exchange::Exchange;
-use self::forks::Forks;
 use self::holder::Holder;
 use self::locator::{Locator, Scope};
-use self::orphans::Orphans;
+use self::marks::Marks;
 use self::placer::Placer;
 use self::reader::Reader;
-use self::referrers::Referrers;
 use self::renewals::Renewals;
 use self::repair::{Handover, Repair};
 use self::rounds::Rounds;
-use self::shardless::Shardless;
-use self::sweep::Sweep;
+use self::wire::Count;
 use self::writer::Writer;
 use super::Memory;
 use super::blocking::spawn_blocking;
@@ -71,7 +65,7 @@ use crate::Config;
 use crate::clock::Clock;
 use crate::directory::Directory;
 
-/// How often notes are written and idle buffers freed.
+/// How often idle buffers are freed and drives looked after.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 /// A stop waits no longer for what is yet to be written.
@@ -93,7 +87,7 @@ pub(crate) struct Disks {
     exchange: Exchange,
     locator: Rc<Locator>,
     writer: Rc<Writer>,
-    forks: Rc<Forks>,
+    backfill: Rc<Backfill>,
     reader: Rc<Reader>,
     renewals: Rc<Renewals>,
     handover: Rc<Handover>,
@@ -124,19 +118,13 @@ impl Disks {
         let exchange = Exchange::start(me, holder.clone(), streams);
         let locator = Locator::start(clock, layout, links.clone(), directory.clone(), holder.clone());
         let reader = Reader::start(&links, promises, locator.clone(), exchange.clone());
-        let referrers = Referrers::start(links.clone(), directory.clone(), holder.clone());
-        let sweep = Sweep::start(clock, directory.clone(), holder.clone(), referrers);
+        let mark_calls = listings::serve(clock, links.clone(), directory.clone());
         let placer = Placer::new(exchange.clone(), links, directory.clone(), locator.clone());
         let budget = own.and_then(|own| own.write_budget_bytes_per_s);
         let writer = Writer::start(clock, layout, budget, memory.clone(), placer.clone());
         Audit::start(memory.clone(), locator.clone());
         let renewals = Renewals::start(memory.clone(), locator.clone(), holder.clone());
-        let forks = Forks::new(memory, locator.clone(), writer.clone());
-        spawn_local(Orphans { me, directory: directory.clone(), locator: locator.clone() }.run());
-        let has_drives = own.is_some();
-        spawn_local(
-            Shardless { me, has_drives, directory: directory.clone(), locator: locator.clone() }.run(),
-        );
+        let backfill = Backfill::start(memory, locator.clone(), writer.clone());
         let this = Rc::new(Self {
             stripe: own.map(|_| stripe_of(me.key)),
             has_parity: layout.has_parity(),
@@ -146,16 +134,14 @@ impl Disks {
             exchange: exchange.clone(),
             locator: locator.clone(),
             writer,
-            forks,
+            backfill,
             reader,
             renewals,
             handover: Rc::default(),
             rounds: OnceCell::new(),
         });
         if own.is_some() {
-            spawn_local(sweep.clone().confirm());
-            spawn_local(sweep.clone().run());
-            spawn_local(sweep.clone().enforce_quotas());
+            let marks = Marks::start(me, clock, directory.clone(), holder.clone(), mark_calls);
             let grace = config.upkeep.repair_after;
             let rounds = Rounds::start(
                 clock,
@@ -169,11 +155,10 @@ impl Disks {
             this.rounds.get_or_init(|| rounds.clone());
             let handover = this.handover.clone();
             let repair =
-                Repair { me, layout, directory, holder, exchange, locator, placer, sweep, rounds, handover };
+                Repair { me, layout, directory, holder, exchange, locator, placer, marks, rounds, handover };
             spawn_local(repair.run());
-            spawn_local(this.clone().run_upkeep());
             spawn_local(this.clone().shrink());
-            spawn_local(this.clone().probe());
+            spawn_local(this.clone().run_upkeep());
         }
         Ok(this)
     }
@@ -202,30 +187,12 @@ impl Disks {
 
     /// As of `stamp`, `session` lists `chunks` from position `at` on. They were appended earlier, perhaps to another session.
     pub(crate) fn inherited(&self, session: &SessionId, stamp: Stamp, at: u32, chunks: &[ChunkRef]) {
-        let striped = striped(session, stamp, at, chunks);
-        if !striped.is_empty() {
-            spawn_local(self.forks.refer(session, striped));
-        }
+        self.backfill(session, striped(session, stamp, at, chunks));
     }
 
-    /// As of `stamp`, `session` lists `chunks`. Tells their holders so, and returns those that could not be restored.
-    pub(crate) async fn refer_again(
-        &self,
-        session: &SessionId,
-        stamp: Stamp,
-        chunks: &[ChunkRef],
-    ) -> Vec<(ChunkRef, Reference)> {
-        let (chunks, references): (Vec<_>, Vec<_>) = striped(session, stamp, 0, chunks).into_iter().unzip();
-        let found = self.locator.find(&chunks, &references, Goal::Whole, Scope::Near).await.locations;
-        let all = chunks.into_iter().zip(references).zip(found);
-        all.filter(|(_, found)| !found.is_readable()).map(|(it, _)| it).collect()
-    }
-
-    /// Writes `chunks` of `session`, which are in memory, unless somebody else does so soon.
-    pub(crate) fn make_up_for(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
-        if !chunks.is_empty() {
-            spawn_local(self.forks.refer(session, chunks));
-        }
+    /// Writes `chunks` of `session`, which are in memory, unless the drives have them or somebody else writes them soon.
+    pub(crate) fn backfill(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
+        self.backfill.push(session, chunks);
     }
 
     /// Whether `copy` is to be written. It takes the place of blocks that are on the drives, so it counts as continuing those.
@@ -252,27 +219,22 @@ impl Disks {
         drop(timeout(COPY_TIME.min(deadline.saturating_duration_since(Instant::now()) / 2), written).await);
     }
 
-    /// As of `stamp`, `session` is pinned and lists `chunks`. Their holders would otherwise hear of that only in their next sweep.
+    /// `session` has been pinned, and lists `chunks`. Their holders would otherwise hear of that only with their next marks.
     ///
     /// It waits for those that are not silent, for up to half of the time that is left.
-    pub(crate) async fn pinned(
-        &self,
-        session: &SessionId,
-        stamp: Stamp,
-        chunks: &[ChunkRef],
-        deadline: Instant,
-    ) {
-        let (chunks, references): (Vec<_>, Vec<_>) = striped(session, stamp, 0, chunks).into_iter().unzip();
+    pub(crate) async fn pinned(&self, session: &SessionId, chunks: &[ChunkRef], deadline: Instant) {
+        let (chunks, claim) =
+            (chunks.to_vec(), Claim { is_pinned: true, ..Claim::of(RecordKey::of(session)) });
         let (locator, writer) = (self.locator.clone(), self.writer.clone());
         let queued = Vec::from_iter(chunks.iter().map(|chunk| chunk.id).filter(|id| writer.is_queued(*id)));
         let (tell, told) = oneshot::channel();
         spawn_local(async move {
-            locator.find(&chunks, &references, Goal::Census, Scope::Pinning).await;
+            locator.find(&chunks, Goal::Census, Scope::Claiming(claim)).await;
             _ = tell.send(());
-            // A write that has begun does not carry the pin, and its holder may not have known the session yet.
+            // A write that has begun does not carry the pin, and its holder may not have had the chunk yet.
             if !queued.is_empty() {
                 writer.until(|| !queued.iter().any(|id| writer.is_queued(*id))).await;
-                locator.find(&chunks, &references, Goal::Census, Scope::Pinning).await;
+                locator.find(&chunks, Goal::Census, Scope::Claiming(claim)).await;
             }
         });
         drop(timeout(deadline.saturating_duration_since(Instant::now()) / 2, told).await);
@@ -281,58 +243,60 @@ impl Disks {
     /// As of a commit, `session` has kept only its first `blocks` blocks. The others are not written any more.
     pub(crate) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
         self.writer.cut(session, as_of, blocks);
-        self.forks.cut(session, as_of, blocks);
+        self.backfill.cut(session, as_of, blocks);
     }
 
     /// The blocks of each of `chunks` that could be read now.
     pub(crate) async fn describe(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await;
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Everywhere).await;
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
     /// The same for a hint, which is not worth asking more than their stripes' members.
     pub(super) async fn describe_near(&self, chunks: &[ChunkRef]) -> Vec<Option<Arc<[BlockInfo]>>> {
-        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Near).await;
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Near).await;
         manifests::read(&self.exchange, chunks, &found.locations).await
     }
 
     /// Whether any of `chunks` could be read, now or once a member is back.
     pub(crate) async fn may_have_any(&self, chunks: &[ChunkRef]) -> bool {
-        !self.locator.find(chunks, &[], Goal::Readable, Scope::Everywhere).await.is_all_lost
+        !self.locator.find(chunks, Goal::Readable, Scope::Everywhere).await.is_all_lost
     }
 
     /// The same, before a record is freed for having none. A member that is away may have some, unless it is `excused`.
     pub(crate) async fn may_have_any_of(&self, chunks: &[ChunkRef], excused: &[NodeId]) -> bool {
-        let scope = Scope::Remains { excused, only_of: None };
-        !self.locator.find(chunks, &[], Goal::Readable, scope).await.is_surely_lost
+        let scope = Scope::Remains { excused, count: Count::All };
+        !self.locator.find(chunks, Goal::Readable, scope).await.is_surely_lost
     }
 
-    /// The same, leaving out those that another record than `session` has used `within` this time.
+    /// The same, leaving out those that several records list, of which one has been used `within` this time.
     pub(crate) async fn may_have_any_unless_used(
         &self,
-        session: &SessionId,
         chunks: &[ChunkRef],
         within: Duration,
         excused: &[NodeId],
     ) -> bool {
-        let scope = Scope::Remains { excused, only_of: Some(session).filter(|_| !within.is_zero()) };
-        !self.locator.find(chunks, &[], Goal::Readable, scope).await.is_surely_lost
+        let scope = Scope::Remains {
+            excused,
+            count: if within.is_zero() { Count::All } else { Count::UnlessUsed(within) },
+        };
+        !self.locator.find(chunks, Goal::Readable, scope).await.is_surely_lost
     }
 
     /// The slots of the records of which this node's drives have evicted something since the last call.
     pub(crate) fn take_evicted(&self) -> BTreeSet<Slot> {
-        self.holder.take_evicted()
+        self.holder.change(Inventory::take_evicted)
     }
 
     /// Those of `chunks` that their stripes' members could not restore now, or that have no stripe.
     pub(crate) async fn lacking(&self, chunks: &[ChunkRef]) -> Vec<ChunkRef> {
-        let found = self.locator.find(chunks, &[], Goal::Readable, Scope::Near).await.locations;
+        let found = self.locator.find(chunks, Goal::Readable, Scope::Near).await.locations;
         chunks.iter().zip(found).filter(|(_, it)| !it.is_readable()).map(|(chunk, _)| *chunk).collect()
     }
 
     /// Who holds what of each of `chunks`.
     pub(crate) async fn locate(&self, chunks: &[ChunkRef]) -> Vec<Locations> {
-        self.locator.find(chunks, &[], Goal::Whole, Scope::Everywhere).await.locations
+        self.locator.find(chunks, Goal::Whole, Scope::Everywhere).await.locations
     }
 
     /// Each is a share of memory, and allows the same share of the drives.
@@ -353,7 +317,7 @@ impl Disks {
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
             erasing_bytes: usage.erasing_bytes,
-            fragments: self.holder.look(References::fragment_count) as u64,
+            fragments: self.holder.look(Inventory::fragment_count) as u64,
             queued_bytes: self.writer.queued_bytes(),
             unwritten_bytes: self.writer.unwritten_bytes(),
             restored_bytes: self.reader.restored_bytes(),
@@ -378,9 +342,9 @@ impl Disks {
         self.writer.on_exposed(Box::new(hear));
     }
 
-    /// How many chunks this node has yet to write, or to have kept for a fork.
+    /// How many chunks this node has yet to write, or to see on the drives.
     pub(crate) fn unwritten_chunks(&self) -> u64 {
-        (self.writer.queued_chunks() + self.forks.chunks()) as u64
+        (self.writer.queued_chunks() + self.backfill.chunks()) as u64
     }
 
     /// Until it is undone, this node's drain makes the others evict, and gives up what none of them could ever take.
@@ -410,13 +374,7 @@ impl Disks {
         leave.await;
         self.is_closing.set(true);
         drop(timeout_at(deadline.max(Instant::now() + CLOSE_TIME), self.flushed()).await);
-        // The drives may be busy with what other hosts flush. Without its note, a fork would go with its parent.
-        let (closing, deadline) = (holder.clone(), deadline.max(Instant::now() + CLOSE_TIME));
-        drop(timeout_at(deadline, spawn_blocking(move || closing.close())).await);
-        drop(
-            timeout_at(deadline.min(Instant::now() + CLOSE_TIME), spawn_blocking(move || holder.tidy()))
-                .await,
-        );
+        drop(timeout(CLOSE_TIME, spawn_blocking(move || holder.close())).await);
     }
 
     /// Before a stop, this node makes the copies that it left out while it was the only holder, as far as time allows.
@@ -442,7 +400,7 @@ impl Disks {
         // A round sees only what has been written.
         drop(timeout_at(deadline, self.writer.settled()).await);
         // Earlier rounds may have ended while the other holder could take nothing.
-        rounds.demand(self.holder.look(|references| references.stripes().collect()));
+        rounds.demand(self.holder.look(|inventory| inventory.stripes().collect()));
         while rounds.is_behind() && may_wait() {
             sleep(FLUSH_POLL).await;
         }
@@ -455,7 +413,7 @@ impl Disks {
 
     async fn flushed(&self) {
         self.writer.flush();
-        while self.writer.queued_bytes() > 0 || !self.forks.is_idle() {
+        while self.writer.queued_bytes() > 0 || self.backfill.chunks() > 0 {
             sleep(FLUSH_POLL).await;
         }
     }
@@ -466,21 +424,10 @@ impl Disks {
         let has_duplicates = || self.holder.drives().is_some_and(Drives::has_duplicates);
         while !self.holder.has_found_all() || has_duplicates() || is_shrinking() {
             // Otherwise it would evict what is listed, and move what was freed.
-            let is_due = is_shrinking() && self.holder.look(|it| it.unconfirmed().next().is_none());
+            let is_due = is_shrinking() && self.holder.look(|it| !it.awaits_pins() && !it.awaits_shards());
             let (is_due, holder) = (is_due || has_duplicates(), self.holder.clone());
             if !is_due || !spawn_blocking(move || holder.shrink()).await.unwrap_or(false) {
                 sleep(UPKEEP_INTERVAL).await;
-            }
-        }
-    }
-
-    /// Finds out whether a drive that has had an error gives nothing else, and when it works again.
-    async fn probe(self: Rc<Self>) {
-        loop {
-            sleep(UPKEEP_INTERVAL).await;
-            if self.holder.drives().is_some_and(Drives::needs_probe) {
-                let holder = self.holder.clone();
-                drop(spawn_blocking(move || holder.drives().map(Drives::probe)).await);
             }
         }
     }
@@ -489,10 +436,10 @@ impl Disks {
         loop {
             sleep(UPKEEP_INTERVAL).await;
             self.holder.drives().inspect(|drives| drives.trim());
-            self.holder.expire_expected();
-            if self.holder.has_unnoted() {
+            // That shows whether a drive that has had an error gives nothing else, and when it works again.
+            if self.holder.drives().is_some_and(Drives::needs_probe) {
                 let holder = self.holder.clone();
-                drop(spawn_blocking(move || holder.write_notes()).await);
+                drop(spawn_blocking(move || holder.drives().map(Drives::probe)).await);
             }
         }
     }

@@ -70,7 +70,7 @@ impl Reader {
 
     /// The second time, the goal is to find every fragment.
     async fn read(self: Rc<Self>, chunks: Vec<ChunkRef>, goal: Goal) {
-        let found = self.locator.find(&chunks, &[], goal, Scope::Reading).await;
+        let found = self.locator.find(&chunks, goal, Scope::Reading).await;
         let (mut urgent, mut background) = (Vec::new(), Vec::new());
         for (chunk, locations) in chunks.into_iter().zip(found.locations) {
             match self.promises.urgency(chunk.id) {

@@ -1,8 +1,8 @@
 //! Brings this node's fragments to where they belong, makes lost ones again, and hands all over while it is being drained.
 //! [`Placement`] decides, and [`Rounds`] says when. All of it runs in the background.
 //!
-//! It goes through the sessions a few at a time. It tells the other holders of each reference as it asks what they
-//! have, so a fragment that several sessions share is kept for all of them.
+//! It goes through the marks a few at a time, pinned and recent records first. Marks are refreshed before, so that
+//! nothing that was freed is written again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tensorkeel_core::{ChunkRef, Namespace, NodeId, SessionId, Stripe};
+use tensorkeel_core::{ChunkRef, Namespace, NodeId, Stripe};
 use tensorkeel_protocol::disk::{
-    Fragment, FragmentId, Goal, Idle, Layout, Locations, Narrowing, Placement, Step, Stored, adds_a_holder,
-    writable,
+    Claim, Fragment, FragmentId, Goal, Inventory, Layout, Locations, Narrowing, Placement, Step, Stored,
+    adds_a_holder, writable,
 };
 use tensorkeel_transport::Urgency;
 use tokio::sync::Notify;
@@ -28,16 +28,16 @@ use super::encoding::{Bytes, rebuild, recut, slice};
 use super::exchange::{Exchange, Payload};
 use super::holder::Holder;
 use super::locator::{Locator, Scope};
+use super::marks::Marks;
 use super::placer::Placer;
 use super::rounds::{Due, Rounds};
-use super::sweep::Sweep;
 use super::wire::{Put, Reason, Receipt, Refusal};
 use crate::directory::{Directory, News};
 use crate::store::blocking::spawn_blocking;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// A session has only a few fragments in the stripes that are due, so alone it would mostly wait for answers.
-const SESSIONS_AT_ONCE: usize = 4;
+/// A record has only a few fragments in the stripes that are due, so alone it would mostly wait for answers.
+const RECORDS_AT_ONCE: usize = 4;
 const FRAGMENTS_AT_ONCE: usize = 4;
 /// A fragment may take a rebuild, a copy and a drop, and some members may refuse.
 const MAX_STEPS: usize = 6;
@@ -56,7 +56,7 @@ pub(super) struct Repair {
     pub(super) exchange: Exchange,
     pub(super) locator: Rc<Locator>,
     pub(super) placer: Rc<Placer>,
-    pub(super) sweep: Rc<Sweep>,
+    pub(super) marks: Rc<Marks>,
     pub(super) rounds: Rc<Rounds>,
     pub(super) handover: Rc<Handover>,
 }
@@ -119,7 +119,7 @@ impl Repair {
         loop {
             self.handover.is_under_way.set(self.is_leaving());
             if self.is_leaving() {
-                self.each_session(async |session| self.hand_over(session).await).await;
+                self.each_record(|_| true, async |puts| self.hand_over(puts).await).await;
             } else {
                 self.look_after(Round { due: self.rounds.take(), ..Round::default() }).await;
                 self.rounds.end();
@@ -136,24 +136,34 @@ impl Repair {
         is_leaving(&self.directory, self.me)
     }
 
+    /// Visits each fragment of the `wanted` stripes once, with those of its record.
+    ///
     /// It ends early if a drain begins or ends, and returns whether it has seen all.
-    async fn each_session(&self, visit: impl AsyncFn(&SessionId)) -> bool {
-        let after = |last: Option<&SessionId>| self.holder.look(|it| it.sessions(last).next().cloned());
-        let (sessions, was_leaving, goes_on) = (
-            std::iter::successors(after(None), |last| after(Some(last))),
-            self.is_leaving(),
-            Cell::new(true),
-        );
-        let sessions = stream::iter(sessions).take_while(|_| {
+    async fn each_record(&self, wanted: impl Fn(Stripe) -> bool, visit: impl AsyncFn(Vec<Put>)) -> bool {
+        if !self.holder.look(|inventory| inventory.stripes().any(&wanted)) {
+            return true;
+        }
+        let (was_leaving, goes_on, seen) =
+            (self.is_leaving(), Cell::new(true), RefCell::new(BTreeSet::new()));
+        self.marks.refresh().await;
+        let witnesses = stream::iter(self.holder.look(Inventory::witnesses)).take_while(|_| {
             goes_on.set(self.is_leaving() == was_leaving);
             ready(goes_on.get())
         });
-        sessions
-            .for_each_concurrent(SESSIONS_AT_ONCE, async |session| {
-                visit(&session).await;
-                yield_now().await;
-            })
-            .await;
+        let visit = async |witness| {
+            let mut kept = self.holder.look(|inventory| inventory.kept_for(&witness));
+            kept.retain(|(stored, _)| wanted(stored.stripe) && seen.borrow_mut().insert(stored.id));
+            if !kept.is_empty() {
+                visit(
+                    kept.into_iter()
+                        .map(|(stored, record)| Put { stored, claim: Claim::of(record) })
+                        .collect(),
+                )
+                .await;
+            }
+            yield_now().await;
+        };
+        witnesses.for_each_concurrent(RECORDS_AT_ONCE, visit).await;
         goes_on.get()
     }
 
@@ -162,7 +172,8 @@ impl Repair {
             return;
         }
         let began = Instant::now();
-        let has_seen_all = self.each_session(async |session| self.mend(session, &round).await).await;
+        let is_due = |stripe| round.due.contains_key(&stripe);
+        let has_seen_all = self.each_record(is_due, async |puts| self.mend(puts, &round).await).await;
         let unfinished = round.unfinished.take();
         for (stripe, due) in round.due.iter().filter(|(it, _)| !has_seen_all || unfinished.contains(it)) {
             self.rounds.again(*stripe, *due);
@@ -175,42 +186,19 @@ impl Repair {
         }
     }
 
-    /// What `session` refers to here in the stripes that are `wanted`.
-    async fn listed(&self, session: &SessionId, wanted: impl Fn(Stripe) -> bool) -> Vec<Put> {
-        let puts = || {
-            let all = self.holder.look(|references| Vec::from_iter(references.of_session(session)));
-            let is_pinned = self.holder.look(|references| references.is_pinned(session));
-            let all = all.into_iter().map(|(stored, reference)| Put {
-                stored,
-                reference,
-                is_pinned,
-                idle: Idle::default(),
-            });
-            Vec::from_iter(all.filter(|put| wanted(put.stored.stripe)))
-        };
-        if !puts().is_empty() {
-            // Nothing that was freed is written again.
-            self.sweep.judge(std::slice::from_ref(session)).await;
-        }
-        puts()
-    }
-
-    /// Who has what of the chunks of `puts`, which are of one session. `is_leaving` leaves out what other holders are about to erase.
+    /// Who has what of the chunks of `puts`. `is_leaving` leaves out what other holders are about to erase.
     async fn survey(&self, puts: Vec<Put>, goal: Goal, is_leaving: bool) -> Vec<Surveyed> {
         if puts.is_empty() {
             return Vec::new();
         }
-        let chunk = |stored: Stored| ChunkRef {
+        let chunk = |stored: &Stored| ChunkRef {
             stripe: Some(stored.stripe),
             ..ChunkRef::bare(stored.id.chunk, 1, 0)
         };
-        let (chunks, references): (Vec<_>, Vec<_>) =
-            puts.iter().map(|it| (chunk(it.stored), it.reference.clone())).unzip();
+        let chunks = Vec::from_iter(puts.iter().map(|put| chunk(&put.stored)));
         let members = Vec::from_iter(self.directory.machine().topology().members().map(|it| it.id));
         let away = Vec::from_iter(members.into_iter().filter(|it| self.rounds.siblings().is_away(*it)));
-        let idle = self.holder.idle(&puts[0].reference.session, None);
-        let scope = Scope::Siblings { away: &away, is_leaving, idle, is_pinned: puts[0].is_pinned };
-        let found = self.locator.find(&chunks, &references, goal, scope).await;
+        let found = self.locator.find(&chunks, goal, Scope::Siblings { away: &away, is_leaving }).await;
         let unheard = Rc::<[_]>::from([away, found.unheard].concat());
         let surveyed = |(put, mut locations): (Put, Locations)| {
             // This node is not asked if it lies beyond the horizon.
@@ -239,18 +227,9 @@ impl Repair {
         surveyed
     }
 
-    async fn mend(&self, session: &SessionId, round: &Round) {
-        let is_due = |stripe| round.due.contains_key(&stripe);
+    async fn mend(&self, puts: Vec<Put>, round: &Round) {
         // Nearly always the first few members have it all, and no other needs to be asked.
-        let survey = async || self.survey(self.listed(session, is_due).await, Goal::Whole, false).await;
-        let mut surveyed = survey().await;
-        // As in a handover, two sessions would otherwise trade the fragments that each has just come to refer to.
-        if self.holder.look(|all| all.of_session(session).filter(|(it, _)| is_due(it.stripe)).count())
-            > surveyed.len()
-        {
-            surveyed = survey().await;
-        }
-        let surveyed = surveyed.into_iter();
+        let surveyed = self.survey(puts, Goal::Whole, false).await.into_iter();
         let is_alone =
             |it: &&Surveyed| it.put.stored.id.fragment.needed() == 1 && it.locations.surplus() < Some(1);
         round
@@ -260,14 +239,13 @@ impl Repair {
         let mut puts =
             Vec::from_iter(surveyed.filter(|it| self.step(it, round).0 != Step::Stay).map(|it| it.put));
         for _ in 0..MAX_STEPS {
-            // A survey would bring back the references that have ended meanwhile.
-            puts.retain(|put| self.holder.look(|it| it.knows(session) && it.has(put.stored.id)));
+            puts.retain(|put| self.holder.look(|it| it.has(put.stored.id)));
             let (surplus, rest): (Vec<_>, Vec<_>) = self
                 .survey(puts, Goal::Census, false)
                 .await
                 .into_iter()
                 .partition(|it| self.step(it, round).0 == Step::Drop);
-            self.drop_surplus(session, surplus.into_iter().map(|it| it.put).collect(), round).await;
+            self.drop_surplus(surplus.into_iter().map(|it| it.put).collect(), round).await;
             let steps = stream::iter(rest).map(async |it| self.take_step(&it, round).await.then_some(it.put));
             puts = steps.buffer_unordered(FRAGMENTS_AT_ONCE).filter_map(ready).collect().await;
         }
@@ -277,8 +255,7 @@ impl Repair {
     /// The step for a fragment, with the layout and the holders for a [`Step::Recut`] or a [`Step::Narrow`].
     fn step(&self, surveyed: &Surveyed, round: &Round) -> (Step, Layout, Vec<NodeId>) {
         let Stored { id, stripe, .. } = surveyed.put.stored;
-        let (narrowing, namespace) =
-            (self.rounds.narrowing(stripe), &surveyed.put.reference.session.namespace);
+        let (narrowing, namespace) = (self.rounds.narrowing(stripe), &surveyed.put.stored.namespace);
         let decide = |full: &BTreeSet<_>| {
             let would_refuse = |node: &NodeId| {
                 full.contains(node)
@@ -347,10 +324,10 @@ impl Repair {
             round.unfinished.borrow_mut().insert(put.stored.stripe);
             return false;
         };
-        let namespace = &put.reference.session.namespace;
+        let namespace = &put.stored.namespace;
         for (to, fragment, bytes) in made {
             let id = FragmentId { fragment, ..put.stored.id };
-            let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored }, ..put.clone() };
+            let put = Put { stored: Stored { id, bytes: bytes.len() as u32, ..put.stored.clone() }, ..*put };
             let (stripe, reason) = (put.stored.stripe, first.take().unwrap_or(usual));
             let receipt = match is_loss && self.place_in_room(surveyed, &put, &bytes, to, round).await {
                 true => Ok(()),
@@ -386,7 +363,7 @@ impl Repair {
     ) -> bool {
         let siblings = Vec::from_iter(surveyed.locations.0.iter().map(|(node, _)| *node));
         let mut stand_ins = self.placer.stand_ins(put.stored.stripe, holder, &siblings);
-        let namespace = &put.reference.session.namespace;
+        let namespace = &put.stored.namespace;
         let may_have_room = |node: &NodeId| {
             !round.full.borrow().contains(node)
                 && round.over_quota.borrow().get(namespace).is_none_or(|it| !it.contains(node))
@@ -409,7 +386,7 @@ impl Repair {
         false
     }
 
-    async fn drop_surplus(&self, session: &SessionId, puts: Vec<Put>, round: &Round) {
+    async fn drop_surplus(&self, puts: Vec<Put>, round: &Round) {
         let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
         let checks =
             stream::iter(self.survey(puts, Goal::Census, true).await).map(|it| self.checked(it, true));
@@ -417,14 +394,7 @@ impl Repair {
         let (surplus, rest): (Vec<_>, Vec<_>) =
             checked.into_iter().partition(|it| self.step(it, round).0 == Step::Drop);
         round.unfinished.borrow_mut().extend(rest.iter().map(|it| it.put.stored.stripe));
-        let ids = BTreeSet::from_iter(surplus.iter().map(|it| it.put.stored.id));
-        if !ids.is_empty() {
-            self.holder.change(|references| references.handed_over(session, &ids));
-        }
-        // Other sessions refer to these. Before those are done, another holder's survey may bring this one's reference back.
-        let shared =
-            surplus.iter().map(|it| it.put.stored).filter(|it| self.holder.look(|all| all.has(it.id)));
-        round.unfinished.borrow_mut().extend(shared.map(|it| it.stripe));
+        self.holder.change(|inventory| surplus.iter().for_each(|it| _ = inventory.remove(it.put.stored.id)));
     }
 
     async fn rebuild(&self, put: &Put, from: Vec<(NodeId, Fragment)>) -> Option<Vec<u8>> {
@@ -438,26 +408,15 @@ impl Repair {
         spawn_blocking(move || recut(fragments, layout)).await.ok()?
     }
 
-    async fn hand_over(&self, session: &SessionId) {
-        let survey = async || {
-            let puts = self.listed(session, |_| true).await;
-            let leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
-            (self.survey(puts, Goal::Census, true).await, leaving)
-        };
-        let (mut surveyed, mut _leaving) = survey().await;
-        // A survey makes the session refer to all fragments of its chunks here, also those written for another session.
-        // If those stayed behind, the two would trade them in every pass.
-        if self.holder.look(|references| references.of_session(session).count()) > surveyed.len() {
-            drop(_leaving);
-            (surveyed, _leaving) = survey().await;
-        }
+    async fn hand_over(&self, puts: Vec<Put>) {
+        let _leaving = self.holder.leave(puts.iter().map(|put| put.stored.id).collect());
+        let surveyed = self.survey(puts, Goal::Census, true).await;
         let handovers = stream::iter(surveyed).map(async |surveyed| {
             let id = surveyed.put.stored.id;
             Some((id, self.pass_on(self.checked(surveyed, false).await).await?))
         });
         let handed: Vec<_> = handovers.buffer_unordered(FRAGMENTS_AT_ONCE).collect().await;
-        let ids = handed.iter().flatten().map(|(id, _)| *id).collect();
-        self.holder.change(|references| references.handed_over(session, &ids));
+        self.holder.change(|it| handed.iter().flatten().for_each(|(id, _)| _ = it.remove(*id)));
         if handed.iter().flatten().any(|(_, fate)| *fate == Fate::Unreadable) {
             self.holder.gave_up();
         }
@@ -491,7 +450,7 @@ impl Repair {
         // Two fragments on one host are better than one fewer.
         let tiers = [heirs, if is_kept { Vec::new() } else { others }];
         // A drain that is stuck must not read all of its fragments again and again.
-        let quota_of = |node: &NodeId| (*node, put.reference.session.namespace.clone());
+        let quota_of = |node: &NodeId| (*node, put.stored.namespace.clone());
         let is_at_quota = |node: &NodeId| {
             self.handover.over_quota.borrow().get(&quota_of(node)).is_some_and(|it| put.stored.bytes >= *it)
         };
@@ -538,8 +497,8 @@ impl Repair {
 
     async fn give(&self, put: Put, bytes: Vec<u8>, reason: Reason, to: NodeId) -> Receipt {
         // Only now, since whatever time passes until it arrives makes it seem more recent.
-        let idle = self.holder.idle(&put.reference.session, Some(put.stored.id.chunk));
-        let fragment = OneFragment(Put { idle, ..put }, bytes, reason);
+        let claim = self.holder.passed_on(put.stored.id.chunk, put.claim.record);
+        let fragment = OneFragment(Put { claim, ..put }, bytes, reason);
         self.placer.give(Arc::new(fragment), to, Urgency::Background).await
     }
 

@@ -1,8 +1,7 @@
 //! When a holder compares where the fragments of a stripe are with where they should be.
 //!
 //! That is after its start, after a change among the members ([`Siblings`]) or their drives, after it has been given fragments,
-//! after a member has missed references, and now and then.
-//! A stripe stays due until a round has found nothing left to do.
+//! and now and then. A stripe stays due until a round has found nothing left to do.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,8 +27,6 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const SILENT_PINGS: u32 = 2;
 /// One that has started is not waited for once it has sent nothing at all during this many.
 const STARTING_PINGS: u32 = 5;
-/// Members that have missed references call for a round no more often, since slow ones would do so all the time.
-const UNINFORMED_PAUSE: Duration = Duration::from_secs(5);
 /// Without any news, a stripe is looked at after this many times the grace.
 const GRACES_A_ROUND: u32 = 20;
 
@@ -113,9 +110,8 @@ impl Rounds {
         });
         spawn_local(async move {
             let (mut pings, mut outages, mut last_round) = (Pings::new(), Outages::default(), Instant::now());
-            let mut informs_at = Instant::now();
             loop {
-                let stripes = holder.look(|references| Vec::from_iter(references.stripes()));
+                let stripes = holder.look(|inventory| Vec::from_iter(inventory.stripes()));
                 let (all, troubled) =
                     (stripes.iter().copied(), pings.collect(&locator, &placer, &mut outages));
                 {
@@ -130,17 +126,7 @@ impl Rounds {
                     outages.review(clock.now(), topology, grace, |node| siblings.is_away(node));
                     let narrowing = |stripe| Some((stripe, outages.narrowing(topology, stripe, layout)?));
                     rounds.set_narrowings(all.clone().filter_map(narrowing).collect());
-                    if let Some(mut troubled) = troubled {
-                        if Instant::now() >= informs_at {
-                            // The return of one that is away calls for a round anyway.
-                            let is_here = |key: &NodeKey| {
-                                topology.member(*key).is_some_and(|it| !siblings.is_away(it.id))
-                            };
-                            for member in locator.take_uninformed().into_iter().filter(is_here) {
-                                troubled.insert(member);
-                                informs_at = Instant::now() + UNINFORMED_PAUSE;
-                            }
-                        }
+                    if let Some(troubled) = troubled {
                         rounds
                             .unanswered_at
                             .set((!pings.unanswered.is_empty()).then(|| pings.next - INTERVAL));

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tensorkeel_core::{ChunkId, NodeId, SessionId, Stripe};
-use tensorkeel_protocol::disk::{Fill, FragmentId, Holdings, Idle, Reference, Stored};
+use tensorkeel_core::{ChunkId, Stripe};
+use tensorkeel_protocol::disk::{Claim, Fill, FragmentId, Holdings, Stored};
 use tensorkeel_transport::Urgency;
 
 /// The most chunks or fragments that one message names.
@@ -19,20 +19,9 @@ pub(super) enum Message {
     Locate {
         search: u64,
         chunks: Vec<ChunkId>,
-        /// None, or one for each chunk, which the holder adds to whatever it has of that.
-        references: Vec<Reference>,
-        /// Of their session, if the asker only passes them on.
-        idle: Idle,
-        /// The asker is about to erase its own, so what the holder is about to erase must be left out.
-        is_leaving: bool,
-        /// The session of the references has just been pinned.
-        is_pinned: bool,
-        /// The asker is about to read the chunks, which counts as a use.
-        is_read: bool,
-        /// The chunks may still be on their way for another session, and then gain the references as they are written.
-        is_early: bool,
-        /// Fragments that any other session refers to, or that this one does not, are left out.
-        only_of: Option<SessionId>,
+        count: Count,
+        /// What the question means for the chunks, if anything.
+        touch: Option<Touch>,
     },
     Located {
         search: u64,
@@ -46,8 +35,26 @@ pub(super) enum Message {
     },
     /// Memory has served reads of these chunks, each so long ago. It has no answer.
     Renew(Vec<(ChunkId, Duration)>),
-    /// These members have heard of references late or not at all, and may erase fragments that are in use. It has no answer.
-    Uninformed(Vec<NodeId>),
+}
+
+/// Which of a holder's fragments count in an answer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Count {
+    /// Even those on a drive that hangs, so that their chunks are not taken for lost.
+    All,
+    /// Not those, since they are to be made again.
+    Working,
+    /// Nor those that it cannot read or is about to erase, since the asker is about to erase its own.
+    Staying,
+    /// All but those of chunks that several records list, of which one has been used within this time.
+    UnlessUsed(Duration),
+}
+
+/// A use of chunks. Losing one changes no more than the order of eviction, or how soon a holder knows of a fork or a pin.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Touch {
+    Read,
+    Claim(Claim),
 }
 
 /// Begins an exchange on a stream.
@@ -93,11 +100,7 @@ impl Reason {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Put {
     pub(super) stored: Stored,
-    pub(super) reference: Reference,
-    /// The session of the reference is pinned. A holder to which it is new would otherwise hear of that only in its next sweep.
-    pub(super) is_pinned: bool,
-    /// A repair or a handover is no use, also for a holder to which the chunk is new.
-    pub(super) idle: Idle,
+    pub(super) claim: Claim,
 }
 
 /// Whether all of a write is on the holder's drives.

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp, Stripe};
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::disk::{
-    Fragment, FragmentId, Idle, Layout, Queued, Reference, Stored, WriteBudget, WriteQueue,
+    Claim, Fragment, FragmentId, Layout, Queued, RecordKey, Reference, Stored, WriteBudget, WriteQueue,
 };
 use tensorkeel_protocol::residency::Class;
 use tensorkeel_transport::Urgency;
@@ -78,7 +78,7 @@ enum Outcome {
 #[derive(Clone)]
 struct BatchPart {
     batch: Arc<Vec<(Encoded, ChunkRef, Reference)>>,
-    /// For each. If that is for another session which shares the chunk, the holder's next sweep corrects it.
+    /// For each. If that is for another session which shares the chunk, the holder's next census corrects it.
     are_pinned: Arc<[bool]>,
     stripe: Stripe,
     fragment: Fragment,
@@ -164,10 +164,15 @@ impl Writer {
         self.queued.borrow().contains_key(&chunk)
     }
 
+    /// Returns once a chunk has left the queue, or a flush has begun.
+    pub(super) async fn progressed(&self) {
+        self.has_progressed.notified().await;
+    }
+
     /// Waits for something that comes true as chunks leave the queue, or with a flush.
     pub(super) async fn until(&self, holds: impl Fn() -> bool) {
         while !holds() {
-            self.has_progressed.notified().await;
+            self.progressed().await;
         }
     }
 
@@ -418,8 +423,9 @@ impl Payload for BatchPart {
         let fragments = batch.iter().zip(&**are_pinned).map(|((encoded, chunk, reference), &is_pinned)| {
             let (id, parts) = (FragmentId { chunk: chunk.id, fragment: *fragment }, encoded.parts(*fragment));
             let bytes = parts.iter().map(|part| part.len() as u32).sum();
-            let stored = Stored { id, stripe: *stripe, bytes };
-            (Put { stored, reference: reference.clone(), is_pinned, idle: Idle::default() }, parts)
+            let (namespace, position) = (reference.session.namespace.clone(), reference.position);
+            let claim = Claim { is_pinned, ..Claim::of(RecordKey::of(&reference.session)) };
+            (Put { stored: Stored { id, stripe: *stripe, bytes, namespace, position }, claim }, parts)
         });
         fragments.unzip()
     }

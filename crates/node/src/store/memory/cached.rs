@@ -87,7 +87,23 @@ impl Memory {
     /// Says whether the drives have turned out to have a chunk that was meant for them.
     pub(crate) fn set_on_disk(&self, chunk: ChunkId, is_on_disk: bool) {
         if let Some(&entry) = self.entries.borrow().get(&chunk) {
-            self.residency.borrow_mut().table.set_on_disk(entry, is_on_disk);
+            let table = &mut self.residency.borrow_mut().table;
+            table.set_on_disk(entry, is_on_disk);
+            table.update(entry, |tag, _| tag.is_unconfirmed = !is_on_disk);
+        }
+    }
+
+    /// Whether a chunk is meant for the drives, and may not be on them.
+    pub(crate) fn is_unconfirmed(&self, chunk: ChunkId) -> bool {
+        let table = &self.residency.borrow().table;
+        let entry = self.entries.borrow().get(&chunk).map(|entry| table.get(*entry));
+        entry.is_some_and(|entry| entry.tag.is_unconfirmed || entry.is_referred_as(Class::Unwritten))
+    }
+
+    /// The source of a chunk has said that it [is unconfirmed](Self::is_unconfirmed) there.
+    pub(crate) fn note_unconfirmed(&self, chunk: ChunkId) {
+        if let Some(&entry) = self.entries.borrow().get(&chunk) {
+            self.residency.borrow_mut().table.update(entry, |tag, _| tag.is_unconfirmed = true);
         }
     }
 
@@ -225,6 +241,16 @@ impl Cached {
         let residency = self.memory.residency.borrow();
         let content = residency.table.get(self.entry).payload();
         content.is_some_and(|content| content.chunk().is_none_or(|chunk| !chunk.is_damaged()))
+    }
+
+    /// Whether the drives may lack it although nobody here is about to write it. The caller takes that over.
+    pub(crate) fn take_unconfirmed(&self) -> bool {
+        let table = &mut self.memory.residency.borrow_mut().table;
+        let is_unconfirmed = table.get(self.entry).tag.is_unconfirmed;
+        if is_unconfirmed {
+            table.update(self.entry, |tag, _| tag.is_unconfirmed = false);
+        }
+        is_unconfirmed
     }
 
     /// Whether anything else refers to it.

@@ -27,6 +27,8 @@ pub(super) struct Tag {
     pub(super) read: Option<Time>,
     /// A report has left that read out already.
     pub(super) is_read_due: bool,
+    /// The drives were found to lack it, or its source had not seen it on them. A session that is gained has it looked for.
+    pub(super) is_unconfirmed: bool,
     /// A chain lists it, so its keys are in the index while it is resident.
     pub(super) keyed_in: Option<Namespace>,
     /// How many of its references are of chains that list it.
@@ -59,6 +61,7 @@ impl Tag {
             bytes: 0,
             read: None,
             is_read_due: false,
+            is_unconfirmed: false,
             keyed_in: None,
             keyed: 0,
             announced: 0,

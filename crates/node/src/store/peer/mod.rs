@@ -198,6 +198,9 @@ impl Fetcher {
                 chunks.into_iter().for_each(|chunk| self.take_description(from, chunk))
             }
             Message::Pong => {}
+            Message::Unconfirmed(chunks) => {
+                chunks.into_iter().for_each(|it| self.memory.note_unconfirmed(it))
+            }
             Message::Corrupt(chunk) => {
                 // If it has rotted here, this node must stop saying that it has it, or others would wait for it for ever.
                 let chunk = self.memory.arena().get(chunk);
@@ -211,6 +214,10 @@ impl Fetcher {
     fn answer(&self, asker: NodeId, chunks: Vec<ChunkId>, question: Question) {
         if question == Question::Forward {
             return self.forwarding.ask(asker, chunks, |chunk| self.plan.borrow().wants(chunk));
+        }
+        let unconfirmed = Vec::from_iter(chunks.iter().copied().filter(|it| self.memory.is_unconfirmed(*it)));
+        if !unconfirmed.is_empty() {
+            self.links.send(asker, Channel::Fetch, &Message::Unconfirmed(unconfirmed));
         }
         for mut part in serve::describe(self.memory.arena(), &chunks, question == Question::Inline) {
             if question == Question::Join {

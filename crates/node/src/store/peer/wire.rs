@@ -26,6 +26,8 @@ pub(super) enum Message {
     Forwarding(Vec<Description>),
     /// This chunk came from you with the wrong bytes.
     Corrupt(ChunkId),
+    /// Precedes the descriptions of these chunks, which are meant for the drives and may not be on them.
+    Unconfirmed(Vec<ChunkId>),
 }
 
 /// What a receiver wants besides a description.

@@ -32,7 +32,12 @@ async fn a_prompt_on_disk_does_not_keep_a_dead_host_s_chains_and_forks_listed() 
     cluster.kill(0).await?;
     cluster.restart(0, true).await?;
 
-    eventually("the fork is forgotten", async || Ok(staying.sessions().await?.len() == 1)).await?;
+    // Beside an idle parent, the fork has as good a claim to the prompt.
+    eventually("the fork is forgotten", async || {
+        staying.open("parent").await?;
+        Ok(staying.sessions().await?.len() == 1)
+    })
+    .await?;
     eventually("a chain, a link and a session are left", async || {
         Ok(total(&cluster, |status| status.directory_entries).await? == 3)
     })

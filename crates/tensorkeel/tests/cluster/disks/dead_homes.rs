@@ -45,22 +45,21 @@ async fn so_does_the_next_life_of_the_killed_home() -> Result<()> {
 async fn a_fork_whose_home_is_killed_at_once_outlasts_its_parent_without_being_opened() -> Result<()> {
     let cluster =
         start(ClusterOptions { node_args: vec!["--cache-stripe=1+0".into()], ..with_disks(4) }).await?;
-    cluster.caches[0].open("sample").await?.append(blocks(3..6, 4096)).await?;
-    written(&cluster, 0).await?;
-    let (chunk_bytes, child) = (disk(&cluster, 0).await?.used_bytes, "child".repeat(40));
     cluster.caches[0].open("parent").await?.append(blocks(0..3, 4096)).await?;
-    cluster.caches[1].fork("parent", &child, None).await?;
+    cluster.caches[1].fork("parent", "child", None).await?;
 
     cluster.kill(1).await?;
     cluster.restart(1, false).await?;
     cluster.wait_ready().await?;
 
-    let is_noted = async || Ok(disk(&cluster, 0).await?.used_bytes >= 2 * chunk_bytes + child.len() as u64);
-    eventually("the fork is noted", is_noted).await?;
+    // The parent's second chunk shows when the holder has acted on its free.
+    cluster.caches[0].open("parent").await?.append(blocks(3..6, 4096)).await?;
+    eventually("both are written", async || Ok(fragments(&cluster, [0]).await? == [2])).await?;
     eventually("the parent is freed", async || Ok(cluster.caches[0].free("parent").await.is_ok())).await?;
+    eventually("the rest is gone", async || Ok(fragments(&cluster, [0]).await? == [1])).await?;
     stop_and_start(&cluster).await?;
     let cache = cluster.connect(2).await?.cache(crate::fixture::NAMESPACE)?;
-    eventually("it is read", async || Ok(cache.read(&child).await.is_ok_and(|it| numbers(&it) == [0, 1, 2])))
+    eventually("it is read", async || Ok(cache.read("child").await.is_ok_and(|it| numbers(&it) == [0, 1, 2])))
         .await
 }
 

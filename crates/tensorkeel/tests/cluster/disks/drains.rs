@@ -103,8 +103,9 @@ async fn a_drain_hands_over_a_spare_whose_fragments_are_lost() -> Result<()> {
 async fn with_a_full_heir() -> Result<Fixture> {
     let node_args = vec!["--cache-stripe=1+0".into()];
     let cluster = start(ClusterOptions { node_args, disk_bytes: 10 << 20, ..with_disks(2) }).await?;
-    append(&cluster, 0, "agent", 0..3).await?;
+    // What is handed over keeps its age, and must not be the idlest.
     append(&cluster, 1, "idle", 3..6).await?;
+    append(&cluster, 0, "agent", 0..3).await?;
     append(&cluster, 1, "other", 6..12).await?;
     Ok(cluster)
 }

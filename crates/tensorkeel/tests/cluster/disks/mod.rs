@@ -238,10 +238,9 @@ async fn a_fork_writes_no_block_and_outlasts_its_parent_and_a_restart() -> Resul
     let before = cluster.status(0).await?.disk_written_bytes;
 
     cluster.caches[1].fork("parent", "child", Some(3)).await?;
-    eventually("it is noted", async || Ok(cluster.status(0).await?.disk_written_bytes > before)).await?;
-    assert!(cluster.status(0).await?.disk_written_bytes < before + MIB as u64);
     cluster.caches[1].free("parent").await?;
     eventually("the rest is gone", async || Ok(fragments(&cluster, 0..3).await? == [3, 0, 0])).await?;
+    assert_eq!(cluster.status(0).await?.disk_written_bytes, before);
     cluster.kill(0).await?;
     cluster.restart(0, false).await?;
     push_out(&cluster, 1).await?;

@@ -1,4 +1,4 @@
-"""Blocks that are cut off inside a chunk stay on the drives if there is no room to copy the rest of it.
+"""Blocks that are cut off inside a chunk stay on the drives if their home ends before it has room.
 
 docs/disks.md: after "a free, a truncate, ..." "the blocks are discarded or overwritten, beginning within two
 minutes". docs/semantics.md: "A running node that can reach the directory begins to discard or overwrite freed
@@ -8,7 +8,8 @@ Three sessions each get one turn of 2 public and 14 private blocks, and reach th
   control    is truncated to its public blocks. Views then pin all of the host's memory.
   truncated  is cut back likewise.
   forked     has its public blocks forked into a child, and is then freed.
-The views are released, and the cache's files are searched for the private blocks, for 130 s.
+The host is killed and restarted, and nobody opens the sessions. The cache's files
+are searched for the private blocks, for 130 s.
 """
 
 # Seconds: 150
@@ -59,8 +60,7 @@ def main():
         sessions["truncated"].truncate(2)
         cache.fork("forked", "child", 2)
         cache.free("forked")
-        for view in views:
-            view.release()
+        cluster.restart(0)
         start = time.monotonic()
         while any((left := on_disk()).values()) and time.monotonic() - start < 130:
             time.sleep(10)

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use tensorkeel_core::Namespace;
-use tensorkeel_protocol::disk::References;
+use tensorkeel_protocol::disk::Inventory;
 
-use super::wire::Put;
+use crate::store::disk::wire::Put;
 
 /// The namespaces that have a quota.
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub(super) struct Quotas {
 }
 
 /// So many bytes of each namespace.
-pub(super) type Sizes = BTreeMap<Namespace, u64>;
+pub(in crate::store::disk) type Sizes = BTreeMap<Namespace, u64>;
 
 impl Quotas {
     pub(super) fn set(&mut self, bytes: Sizes) {
@@ -27,20 +27,20 @@ impl Quotas {
     }
 
     /// What `puts` would add to the namespaces that have a quota.
-    pub(super) fn growth(&self, puts: &[Put], references: &References) -> Sizes {
+    pub(super) fn growth(&self, puts: &[Put], inventory: &Inventory) -> Sizes {
         let mut growth = Sizes::new();
-        for Put { stored, reference, .. } in puts {
-            if self.bytes.contains_key(&reference.session.namespace) && !references.has(stored.id) {
-                *growth.entry(reference.session.namespace.clone()).or_default() += u64::from(stored.bytes);
+        for Put { stored, .. } in puts {
+            if self.bytes.contains_key(&stored.namespace) && !inventory.has(stored.id) {
+                *growth.entry(stored.namespace.clone()).or_default() += u64::from(stored.bytes);
             }
         }
         growth
     }
 
     /// Whether nothing would have to be evicted for `growth`, if there were only one in so many `parts` of each quota.
-    pub(super) fn allow(&self, growth: &Sizes, references: &References, parts: u64) -> bool {
+    pub(super) fn allow(&self, growth: &Sizes, inventory: &Inventory, parts: u64) -> bool {
         growth.iter().all(|(namespace, bytes)| {
-            let taken = references.bytes_in(namespace) + self.arriving.get(namespace).unwrap_or(&0);
+            let taken = inventory.bytes_in(namespace) + self.arriving.get(namespace).unwrap_or(&0);
             self.bytes.get(namespace).is_none_or(|quota| taken + bytes <= quota / parts)
         })
     }
@@ -58,16 +58,16 @@ impl Quotas {
         self.arriving.retain(|_, bytes| *bytes > 0);
     }
 
-    /// The namespaces that are over their quotas, each with a mark for [`Self::excess`].
-    pub(super) fn exceeded(&self, references: &References) -> Vec<(Namespace, u64)> {
-        let over = self.bytes.iter().filter(|(namespace, quota)| references.bytes_in(namespace) > **quota);
+    /// The namespaces that are over their quotas, each with its count of written bytes for [`Self::excess`].
+    pub(super) fn exceeded(&self, inventory: &Inventory) -> Vec<(Namespace, u64)> {
+        let over = self.bytes.iter().filter(|(namespace, quota)| inventory.bytes_in(namespace) > **quota);
         over.map(|(namespace, _)| (namespace.clone(), self.arrived(namespace))).collect()
     }
 
-    /// By how much `namespace` is over its quota, without what has been written since `mark`.
-    pub(super) fn excess(&self, namespace: &Namespace, mark: u64, references: &References) -> u64 {
-        let later = self.arrived(namespace).saturating_sub(mark);
-        let earlier = references.bytes_in(namespace).saturating_sub(later);
+    /// By how much `namespace` is over its quota, without what has been written since that count was `before`.
+    pub(super) fn excess(&self, namespace: &Namespace, before: u64, inventory: &Inventory) -> u64 {
+        let later = self.arrived(namespace).saturating_sub(before);
+        let earlier = inventory.bytes_in(namespace).saturating_sub(later);
         self.bytes.get(namespace).map_or(0, |quota| earlier.saturating_sub(*quota))
     }
 

@@ -1,0 +1,158 @@
+//! Writes the chunks that a session here lists and has in memory, and that have not been seen on the drives.
+//!
+//! Only the node that appends a chunk queues it. It may die first, or drop the chunk because that session was freed.
+//! So whoever forks the chunk, stores it again or takes its session over looks for it on the drives, and writes it if
+//! nobody else does. Until then memory takes it for unwritten. Each look is also the session's claim to the chunk.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tensorkeel_core::{ChunkRef, SessionId, Stamp};
+use tensorkeel_protocol::disk::{Claim, Goal, RecordKey, Reference};
+use tensorkeel_protocol::residency::Class;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout};
+
+use super::locator::{Locator, Scope};
+use super::writer::Writer;
+use crate::store::{Cached, Memory};
+
+/// What another node's writer is given. That is longer than it lingers, and shorter than eviction waits.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// Meanwhile the drives are asked this often.
+const INTERVAL: Duration = PATIENCE.checked_div(3).expect("that is not zero");
+
+/// The chunks that this node has yet to see on the drives.
+pub(super) struct Backfill {
+    memory: Rc<Memory>,
+    locator: Rc<Locator>,
+    writer: Rc<Writer>,
+    unconfirmed: RefCell<BTreeMap<SessionId, Vec<Unconfirmed>>>,
+    has_more: Notify,
+}
+
+struct Unconfirmed {
+    chunk: ChunkRef,
+    reference: Reference,
+    _bytes: Cached,
+    since: Instant,
+    looked: Option<Instant>,
+    /// It has been in this node's queue, so no other node is about to write it.
+    was_queued: bool,
+}
+
+impl Backfill {
+    pub(super) fn start(memory: Rc<Memory>, locator: Rc<Locator>, writer: Rc<Writer>) -> Rc<Self> {
+        let (unconfirmed, has_more) = Default::default();
+        let this = Rc::new(Self { memory, locator, writer, unconfirmed, has_more });
+        spawn_local(this.clone().run());
+        this
+    }
+
+    /// How many there are.
+    pub(super) fn chunks(&self) -> usize {
+        self.unconfirmed.borrow().values().map(Vec::len).sum()
+    }
+
+    /// `chunks` have stripes, and their references are all of `session`.
+    pub(super) fn push(&self, session: &SessionId, chunks: Vec<(ChunkRef, Reference)>) {
+        if chunks.is_empty() {
+            return;
+        }
+        let (owner, since) = (Arc::new(session.clone()), Instant::now());
+        let chunks = chunks.into_iter().map(|(chunk, reference)| Unconfirmed {
+            chunk,
+            reference,
+            _bytes: self.memory.refer(&owner, chunk, Class::Unwritten),
+            since,
+            looked: None,
+            was_queued: self.writer.is_queued(chunk.id),
+        });
+        self.unconfirmed.borrow_mut().entry(session.clone()).or_default().extend(chunks);
+        self.has_more.notify_one();
+    }
+
+    /// As of a commit, `session` has only the first `blocks` of the blocks that it had before.
+    pub(super) fn cut(&self, session: &SessionId, as_of: Stamp, blocks: u32) {
+        if let Some(left) = self.unconfirmed.borrow_mut().get_mut(session) {
+            left.retain(|it| it.reference.position < blocks || it.reference.stamp >= as_of);
+        }
+    }
+
+    async fn run(self: Rc<Self>) {
+        loop {
+            self.unconfirmed.borrow_mut().retain(|_, left| !left.is_empty());
+            let due = self.due();
+            if !due.is_empty() {
+                join_all(due.into_iter().map(|(session, chunks)| self.look_for(session, chunks))).await;
+            } else if self.unconfirmed.borrow().is_empty() {
+                self.has_more.notified().await;
+            } else {
+                tokio::select! {
+                    biased;
+                    () = self.has_more.notified() => {}
+                    _ = timeout(INTERVAL / 4, self.writer.progressed()) => {}
+                }
+            }
+        }
+    }
+
+    fn due(&self) -> Vec<(SessionId, Due)> {
+        let due = |it: &Unconfirmed| {
+            let is_queued = self.writer.is_queued(it.chunk.id);
+            let is_ripe =
+                |looked: Instant| it.was_queued || self.writer.is_flushing() || looked.elapsed() >= INTERVAL;
+            it.looked.is_none_or(|it| !is_queued && is_ripe(it)).then(|| (it.key(), (it.chunk, is_queued)))
+        };
+        let unconfirmed = self.unconfirmed.borrow();
+        let all = unconfirmed
+            .iter()
+            .map(|(session, left)| (session, BTreeMap::from_iter(left.iter().filter_map(due))));
+        all.filter(|(_, due)| !due.is_empty()).map(|(session, due)| (session.clone(), due)).collect()
+    }
+
+    async fn look_for(&self, session: SessionId, due: Due) {
+        let (chunks, claim) =
+            (Vec::from_iter(due.values().map(|(chunk, _)| *chunk)), RecordKey::of(&session));
+        let found =
+            self.locator.find(&chunks, Goal::Whole, Scope::Claiming(Claim::of(claim))).await.locations;
+        let found = BTreeMap::from_iter(due.into_iter().zip(found).map(|((key, it), at)| (key, (it.1, at))));
+        let mut unconfirmed = self.unconfirmed.borrow_mut();
+        let left = unconfirmed.get_mut(&session).expect("it is removed only between the looks");
+        left.retain(|it| found.get(&it.key()).is_none_or(|(_, locations)| !locations.is_readable()));
+        let lacking = Vec::from_iter(left.extract_if(.., |it| {
+            let Some((was_queued, _)) = found.get(&it.key()) else { return false };
+            let is_queued = *was_queued || self.writer.is_queued(it.chunk.id);
+            (it.looked, it.was_queued) = (Some(Instant::now()), it.was_queued || is_queued);
+            !is_queued && (it.was_queued || self.writer.is_flushing() || it.since.elapsed() >= PATIENCE)
+        }));
+        drop(unconfirmed);
+        // These may be the last references to the bytes, and so must last until the writer has its own.
+        self.write(&lacking);
+    }
+
+    fn write(&self, lacking: &[Unconfirmed]) {
+        let bytes = lacking.iter().map(|it| u64::from(it.chunk.bytes)).sum();
+        if bytes > 0 && self.writer.admit(bytes, Some(true)) {
+            self.writer.push(lacking.iter().map(|it| (it.chunk, it.reference.clone())).collect());
+        } else {
+            lacking.iter().for_each(|it| self.memory.set_on_disk(it.chunk.id, false));
+        }
+    }
+}
+
+/// A session's chunks are written in its order. One that is added again during a search waits for the next.
+type ChunkKey = (u32, Stamp);
+/// Each with whether it is in the queue, since a write that ends during the search may come too late for that.
+type Due = BTreeMap<ChunkKey, (ChunkRef, bool)>;
+
+impl Unconfirmed {
+    fn key(&self) -> ChunkKey {
+        (self.reference.position, self.reference.stamp)
+    }
+}

@@ -1,0 +1,562 @@
+//! What a holder keeps: its fragments, beside the marks that say which are alive.
+
+mod eviction;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tensorkeel_core::{ChunkId, Digest, Namespace, Slot, Stripe};
+
+use super::mirror::Mirror;
+use super::pace::MAX_PERIOD;
+use super::{Changes, Fingerprint, RecordKey, Span};
+use crate::disk::{Fragment, FragmentId, Holdings};
+use crate::{Safeguard, Time};
+
+/// How many censuses in a row must miss a chunk before its fragments are erased.
+const MISSES: u8 = 2;
+/// For how long a silent shard holds that up. It may have a fork whose claim was lost.
+const PATIENCE: Duration = MAX_PERIOD.saturating_sub(Duration::from_secs(10));
+const DOUBTS_AT_ONCE: usize = 1024;
+
+/// One holder's fragments. The chunk of each is listed by a mark, or else is in doubt.
+#[derive(Debug, Clone, Default)]
+pub struct Inventory {
+    fragments: BTreeMap<FragmentId, Held>,
+    mirror: Mirror,
+    doubts: BTreeMap<Fingerprint, Doubt>,
+    /// Each with the size of its fragments. An empty place is used again.
+    namespaces: Vec<(Namespace, u64)>,
+    /// How many fragments there are of each stripe.
+    stripes: BTreeMap<Stripe, u32>,
+    /// Those with which records list chunks that were here already for another stripe.
+    aliases: BTreeSet<Stripe>,
+    /// When an earlier life has seen records in use that have no mark yet.
+    recalled: BTreeMap<RecordKey, Age>,
+    /// The age at which this life began. No earlier one has written down a later.
+    inherited_age: Age,
+    /// When fragments were last found, unless every owner has been asked since which are pinned.
+    found_at: Option<Time>,
+    freed_at: Time,
+    released: Vec<FragmentId>,
+    evicted: BTreeSet<Slot>,
+}
+
+/// A holder's own time in nanoseconds, which goes on from one of its lives to the next. It orders uses across restarts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Age(pub u64);
+
+/// A fragment on a holder's drives.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stored {
+    /// Which.
+    pub id: FragmentId,
+    /// Where the others are.
+    pub stripe: Stripe,
+    /// Its size.
+    pub bytes: u32,
+    /// That of its chunk.
+    pub namespace: Namespace,
+    /// How many blocks came before the chunk in the record for which it was written.
+    pub position: u32,
+}
+
+/// Somebody's word that a record lists some chunks. It holds until the marks have caught up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// The record. It was committed before this was sent.
+    pub record: RecordKey,
+    /// It is pinned.
+    pub is_pinned: bool,
+    /// Since the chunks were last used, if a holder only passes them on. Otherwise this is a use.
+    pub idle: Option<Duration>,
+}
+
+/// What some fragments are kept for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Witness(Grounds);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Grounds {
+    Record(RecordKey),
+    Doubts(Vec<Fingerprint>),
+}
+
+/// A census that has ended.
+#[derive(Clone, Copy)]
+pub(super) struct Census<'a> {
+    pub(super) as_of: Time,
+    /// In their order.
+    pub(super) silent: &'a [Span],
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Held {
+    stripe: Stripe,
+    bytes: u32,
+    position: u32,
+    /// Its place in [`Inventory::namespaces`].
+    namespace: u32,
+    /// When its chunk was last written, claimed or read.
+    used: Age,
+}
+
+/// What is known of a chunk apart from the marks.
+#[derive(Debug, Clone, Copy)]
+struct Doubt {
+    /// A record that has listed it.
+    witness: RecordKey,
+    since: Time,
+    state: State,
+    /// An earlier life has left it, and nobody has named it since. It may have been freed long ago, or forked in any shard.
+    is_found: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// The shard of the witness has not answered a census since.
+    Claimed { is_pinned: bool },
+    /// No mark lists it. So many censuses have seen that, and so many of those had an answer from every shard.
+    Unlisted { misses: u8, sure_misses: u8 },
+}
+
+impl Inventory {
+    /// For a life that begins so long after the Unix epoch.
+    ///
+    /// So the time between two lives counts, and a new holder has ages for uses before its start. No date is
+    /// compared with another host's, and one that has gone back yields to what is found on the drives.
+    pub fn starting_at(date: Duration) -> Self {
+        Self { inherited_age: Age::default().after(date), ..Self::default() }
+    }
+
+    /// The holder's age at `now`.
+    pub fn age(&self, now: Time) -> Age {
+        self.inherited_age.after(now.0)
+    }
+
+    /// When `chunk` will have been used last, once it has been [added](Self::add) for `claim`.
+    pub fn age_with(&self, now: Time, chunk: ChunkId, claim: Claim) -> Age {
+        let here = self.of_chunk(chunk).map(|(_, held)| held.used).max();
+        match (claim.idle, here) {
+            (None, _) => self.age(now),
+            // What a repair brings has aged less on its way.
+            (Some(_), Some(used)) => used,
+            (Some(idle), None) => self.age(now).before(idle),
+        }
+    }
+
+    /// `stored` has been written for `claim`, or was there already.
+    pub fn add(&mut self, now: Time, stored: &Stored, claim: Claim) {
+        self.insert(stored, self.age_with(now, stored.id.chunk, claim));
+        self.claim(now, &[stored.id.chunk], claim);
+    }
+
+    /// Keeps what is here of `chunks` for `claim`.
+    pub fn claim(&mut self, now: Time, chunks: &[ChunkId], claim: Claim) {
+        if claim.idle.is_none() {
+            self.renew(now, chunks);
+            let age = self.age(now);
+            self.mirror.records.entry(claim.record).and_modify(|record| record.used = age);
+        }
+        let state = State::Claimed { is_pinned: claim.is_pinned };
+        let doubt = Doubt { witness: claim.record, since: now, state, is_found: false };
+        for &chunk in chunks {
+            // Forks of a pinned session must not keep its claim from ever being checked.
+            let is_outranked =
+                !claim.is_pinned && self.doubts.get(&chunk.into()).is_some_and(Doubt::is_pinned);
+            if !is_outranked && self.of_chunk(chunk).next().is_some() {
+                self.doubts.insert(chunk.into(), doubt);
+            }
+        }
+    }
+
+    /// Somebody has read `chunks` `at` that time, though perhaps not the fragments that are here. A later use stands.
+    pub fn renew(&mut self, at: Time, chunks: &[ChunkId]) {
+        let at = self.age(at);
+        chunks.iter().for_each(|chunk| self.used_at((*chunk).into(), at));
+    }
+
+    /// An earlier life has written `stored` for `witness`, and seen it `used`. It counts once a mark or a claim names it.
+    pub fn found(&mut self, now: Time, stored: &Stored, witness: RecordKey, used: Age) {
+        self.inherited_age = self.inherited_age.max(used.before(now.0));
+        self.insert(stored, used);
+        let (chunk, state) = (stored.id.chunk.into(), State::Claimed { is_pinned: false });
+        if self.mirror.listed(chunk).is_none() {
+            let is_found = Safeguard::ConfirmFoundFragments.is_on();
+            self.doubts.entry(chunk).or_insert(Doubt { witness, since: now, state, is_found });
+            self.found_at = Some(now);
+        }
+    }
+
+    /// An earlier life has seen `record` in use at `age`.
+    pub fn recall(&mut self, now: Time, record: RecordKey, age: Age) {
+        self.inherited_age = self.inherited_age.max(age.before(now.0));
+        let used = match self.mirror.records.get_mut(&record) {
+            Some(record) => &mut record.used,
+            None => self.recalled.entry(record).or_default(),
+        };
+        *used = age.max(*used);
+    }
+
+    /// Whether `stored` is here for another stripe than its own, and that of `stored` has no [alias](Self::alias) yet.
+    pub fn needs_alias(&self, stored: &Stored) -> bool {
+        self.fragments.get(&stored.id).is_some_and(|held| held.stripe != stored.stripe)
+            && !self.aliases.contains(&stored.stripe)
+    }
+
+    /// Marks are wanted of `stripe` from now on, even while no fragment is counted for it.
+    pub fn alias(&mut self, stripe: Stripe) {
+        self.aliases.insert(stripe);
+    }
+
+    /// When each record was last used, or its tail read.
+    pub fn ages(&self) -> impl Iterator<Item = (RecordKey, Age)> {
+        let marked = self.mirror.records.iter().filter_map(|(key, record)| {
+            let tail = record.chunks.iter().rev().find_map(|chunk| self.of_fingerprint(*chunk).next())?;
+            Some((*key, record.used.max(tail.1.used)))
+        });
+        let unlisted = self.doubts.iter().filter(|(chunk, _)| self.mirror.listed(**chunk).is_none());
+        let claimed = unlisted.filter_map(|(chunk, doubt)| Some((doubt.witness, self.last_use(*chunk)?)));
+        marked.chain(claimed).chain(self.recalled.iter().map(|(key, age)| (*key, *age)))
+    }
+
+    /// The fragment, whether or not it counts yet.
+    pub fn get(&self, id: FragmentId) -> Option<Stored> {
+        self.fragments.get(&id).map(|held| self.stored(id, held))
+    }
+
+    /// Whether a fragment is here, whether or not it counts yet.
+    pub fn has(&self, id: FragmentId) -> bool {
+        self.fragments.contains_key(&id)
+    }
+
+    /// What a reader is told.
+    pub fn holdings(&self, chunks: &[ChunkId]) -> Holdings {
+        let mut holdings = Holdings::default();
+        for (index, &chunk) in (0..).zip(chunks) {
+            match self.doubts.get(&chunk.into()).filter(|doubt| doubt.is_found) {
+                Some(doubt) => holdings.may_grow |= doubt.is_unheard(),
+                None => holdings.fragments.extend(self.of_chunk(chunk).map(|(id, _)| (index, id.fragment))),
+            }
+        }
+        holdings
+    }
+
+    /// Whether a mark lists `chunk`.
+    pub fn is_marked(&self, chunk: ChunkId) -> bool {
+        self.mirror.listed(chunk.into()).is_some()
+    }
+
+    /// Whether several records list `chunk`, and one has been used `within` that time.
+    pub fn is_shared_and_used(&self, now: Time, chunk: ChunkId, within: Duration) -> bool {
+        let since = self.age(now).before(within);
+        self.mirror.listed(chunk.into()).is_some_and(|listed| listed.records > 1 && listed.used >= since)
+    }
+
+    /// How many fragments there are.
+    pub fn fragment_count(&self) -> usize {
+        self.fragments.len()
+    }
+
+    /// How many records have marks.
+    pub fn mark_count(&self) -> usize {
+        self.mirror.records.len()
+    }
+
+    /// The stripes of the fragments.
+    pub fn stripes(&self) -> impl Iterator<Item = Stripe> {
+        self.stripes.keys().copied()
+    }
+
+    /// The size of the fragments of `namespace`.
+    pub fn bytes_in(&self, namespace: &Namespace) -> u64 {
+        self.namespaces.iter().find(|(it, _)| it == namespace).map_or(0, |(_, bytes)| *bytes)
+    }
+
+    /// Whether a census is wanted.
+    pub fn has_doubts(&self) -> bool {
+        !self.doubts.is_empty() || self.awaits_pins()
+    }
+
+    /// Whether an earlier life has left fragments on which some shard has yet to be heard.
+    pub fn awaits_shards(&self) -> bool {
+        self.doubts.values().any(Doubt::is_unheard)
+    }
+
+    /// Whether nothing may be evicted yet, because it is not known what is pinned.
+    pub fn awaits_pins(&self) -> bool {
+        self.found_at.is_some()
+    }
+
+    /// When a fragment's chunk last turned out to be unlisted.
+    pub fn freed_at(&self) -> Time {
+        self.freed_at
+    }
+
+    /// What the fragments are kept for: pinned records first, and then the latest.
+    pub fn witnesses(&self) -> Vec<Witness> {
+        let records = self.mirror.records.iter().map(|(key, record)| (record.is_pinned, record.used, *key));
+        let mut records = Vec::from_iter(records);
+        records.sort_unstable_by(|a, b| b.cmp(a));
+        let unlisted =
+            Vec::from_iter(self.doubts.keys().filter(|it| self.mirror.listed(**it).is_none()).copied());
+        let doubts = unlisted.chunks(DOUBTS_AT_ONCE).map(|some| Grounds::Doubts(some.into()));
+        records.into_iter().map(|(.., key)| Grounds::Record(key)).chain(doubts).map(Witness).collect()
+    }
+
+    /// The fragments that are kept for `witness`, each with a record that lists it. None is about to be erased.
+    pub fn kept_for(&self, Witness(grounds): &Witness) -> Vec<(Stored, RecordKey)> {
+        let chunks: Vec<_> = match grounds {
+            Grounds::Record(key) => {
+                let record = self.mirror.records.get(key);
+                record.iter().flat_map(|record| &record.chunks).map(|chunk| (*chunk, *key)).collect()
+            }
+            Grounds::Doubts(chunks) => {
+                let alive = |chunk: &Fingerprint| match self.doubts.get(chunk) {
+                    Some(doubt) => (!doubt.is_missed()).then_some((*chunk, doubt.witness)),
+                    // A mark has named it meanwhile. Any record serves, since a census asks all shards.
+                    None => Some((*chunk, RecordKey::default())),
+                };
+                chunks.iter().filter_map(alive).collect()
+            }
+        };
+        let fragments =
+            |(chunk, key)| self.of_fingerprint(chunk).map(move |(id, it)| (self.stored(*id, it), key));
+        chunks.into_iter().flat_map(fragments).collect()
+    }
+
+    /// What to tell a holder that is given a fragment of `chunk`, so that it keeps its place in the order of eviction.
+    pub fn passed_on(&self, now: Time, chunk: ChunkId, record: RecordKey) -> Claim {
+        let of_record = self.mirror.records.get(&record).map(|record| record.used);
+        // One that has just been evicted here is older than all.
+        let used = self.last_use(chunk.into()).max(of_record).unwrap_or_default();
+        let idle = Some(Duration::from_nanos(self.age(now).0.saturating_sub(used.0)));
+        Claim { record, is_pinned: self.is_pinned(chunk.into()), idle }
+    }
+
+    /// Releases a fragment that is rotten, or that another holder has taken over. Returns its size.
+    pub fn remove(&mut self, id: FragmentId) -> u64 {
+        let Some(held) = self.fragments.remove(&id) else { return 0 };
+        self.stripes.entry(held.stripe).and_modify(|count| *count -= 1);
+        if self.stripes[&held.stripe] == 0 {
+            self.stripes.remove(&held.stripe);
+        }
+        self.namespaces[held.namespace as usize].1 -= u64::from(held.bytes);
+        if self.of_fingerprint(id.chunk.into()).next().is_none() {
+            self.doubts.remove(&id.chunk.into());
+        }
+        self.released.push(id);
+        held.bytes.into()
+    }
+
+    /// What should be erased. It gives each once.
+    pub fn take_released(&mut self) -> Vec<FragmentId> {
+        std::mem::take(&mut self.released)
+    }
+
+    /// The slots of the records of which something has been evicted. It gives each once.
+    pub fn take_evicted(&mut self) -> BTreeSet<Slot> {
+        std::mem::take(&mut self.evicted)
+    }
+
+    /// Those of which marks are wanted, sorted.
+    pub(super) fn listed_stripes(&self) -> Vec<Stripe> {
+        let aliases = self.aliases.iter().copied().filter(|_| !self.fragments.is_empty());
+        Vec::from_iter(BTreeSet::from_iter(self.stripes().chain(aliases)))
+    }
+
+    pub(super) fn tags(&self, span: Span) -> impl Iterator<Item = (RecordKey, u64)> {
+        self.mirror.records.range(span.keys()).map(|(key, record)| (*key, record.tag))
+    }
+
+    pub(super) fn apply(&mut self, now: Time, Changes { marks, gone, .. }: Changes) {
+        for mark in marks {
+            let (key, reported) = (mark.record, self.age(now).before(mark.idle));
+            for chunk in &mark.chunks {
+                if self.doubts.get(chunk).is_some_and(|it| it.is_found || !it.is_claimed()) {
+                    self.doubts.remove(chunk);
+                }
+            }
+            let used = reported.max(self.recalled.remove(&key).unwrap_or_default());
+            let dropped = self.mirror.mark(mark, used);
+            self.doubt(now, key, dropped);
+        }
+        for key in gone {
+            let dropped = self.mirror.unmark(key);
+            self.doubt(now, key, dropped);
+        }
+    }
+
+    /// Every owner has been asked for a state that is no older than `as_of`, whether or not it has answered.
+    pub(super) fn has_asked_all(&mut self, as_of: Time) {
+        self.found_at.take_if(|found_at| *found_at <= as_of);
+    }
+
+    /// Judges some of the doubts that follow `after`. Returns the last, unless none is left.
+    pub(super) fn sweep(
+        &mut self,
+        now: Time,
+        census: Census,
+        after: Option<Fingerprint>,
+    ) -> Option<Fingerprint> {
+        let doubts = self.doubts.range((after.map_or(Unbounded, Excluded), Unbounded)).take(DOUBTS_AT_ONCE);
+        let doubts = Vec::from_iter(doubts.map(|(chunk, doubt)| (*chunk, *doubt)));
+        for &(chunk, mut doubt) in &doubts {
+            let (misses, sure_misses) = match doubt.state {
+                State::Claimed { .. } if !census.has_checked(&doubt) => continue,
+                State::Claimed { .. } if self.mirror.listed(chunk).is_some() => {
+                    self.doubts.remove(&chunk);
+                    continue;
+                }
+                State::Claimed { .. } => {
+                    (self.freed_at, doubt.since) = (now, now);
+                    (0, 0)
+                }
+                State::Unlisted { misses, sure_misses } => (misses, sure_misses),
+            };
+            let is_sure = census.silent.is_empty();
+            let misses = misses.saturating_add((is_sure || !doubt.is_unheard()).into());
+            doubt.state = State::Unlisted { misses, sure_misses: sure_misses.saturating_add(is_sure.into()) };
+            self.doubts.insert(chunk, doubt);
+            if doubt.is_dead(now) && Safeguard::SweepsEraseUnlisted.is_on() {
+                self.release(chunk);
+            }
+        }
+        if doubts.len() < DOUBTS_AT_ONCE && census.silent.is_empty() && !self.awaits_pins() {
+            self.recalled = BTreeMap::new();
+        }
+        doubts.get(DOUBTS_AT_ONCE - 1).map(|(chunk, _)| *chunk)
+    }
+
+    /// `record` no longer lists `chunks`, each of which was last used at that age.
+    fn doubt(&mut self, now: Time, record: RecordKey, chunks: Vec<(Fingerprint, Age)>) {
+        let state = State::Unlisted { misses: 0, sure_misses: 0 };
+        for (chunk, used) in chunks {
+            self.used_at(chunk, used);
+            if self.mirror.listed(chunk).is_none() && self.of_fingerprint(chunk).next().is_some() {
+                self.doubts.entry(chunk).or_insert(Doubt {
+                    witness: record,
+                    since: now,
+                    state,
+                    is_found: false,
+                });
+                self.freed_at = now;
+            }
+        }
+    }
+
+    /// Releases all that is here of `chunk`, and returns how many bytes that frees.
+    fn release(&mut self, chunk: Fingerprint) -> u64 {
+        let ids = Vec::from_iter(self.of_fingerprint(chunk).map(|(id, _)| *id));
+        ids.into_iter().map(|id| self.remove(id)).sum()
+    }
+
+    fn insert(&mut self, &Stored { id, stripe, bytes, ref namespace, position }: &Stored, used: Age) {
+        if let Some(held) = self.fragments.get_mut(&id) {
+            held.used = held.used.max(used);
+            self.aliases.extend((held.stripe != stripe).then_some(stripe));
+            return;
+        }
+        let place = |is_it: &dyn Fn(&(Namespace, u64)) -> bool| self.namespaces.iter().position(is_it);
+        let place = place(&|(it, _)| it == namespace).or_else(|| place(&|(_, bytes)| *bytes == 0));
+        let place = place.unwrap_or(self.namespaces.len());
+        let before = self.namespaces.get(place).map_or(0, |(_, bytes)| *bytes);
+        let entry = (namespace.clone(), before + u64::from(bytes));
+        match self.namespaces.get_mut(place) {
+            Some(old) => *old = entry,
+            None => self.namespaces.push(entry),
+        }
+        *self.stripes.entry(stripe).or_default() += 1;
+        self.fragments.insert(id, Held { stripe, bytes, position, namespace: place as u32, used });
+    }
+
+    fn used_at(&mut self, chunk: Fingerprint, age: Age) {
+        let here = self.fragments.range_mut(chunk.first_fragment()..);
+        here.take_while(|(id, _)| chunk == id.chunk.into())
+            .for_each(|(_, held)| held.used = held.used.max(age));
+    }
+
+    /// It is `None` if nothing of the chunk is here.
+    fn last_use(&self, chunk: Fingerprint) -> Option<Age> {
+        let own = self.of_fingerprint(chunk).map(|(_, held)| held.used).max()?;
+        Some(self.mirror.listed(chunk).map_or(own, |listed| listed.used.max(own)))
+    }
+
+    fn is_pinned(&self, chunk: Fingerprint) -> bool {
+        self.mirror.listed(chunk).is_some_and(|listed| listed.pins > 0)
+            || self.doubts.get(&chunk).is_some_and(Doubt::is_pinned)
+    }
+
+    fn of_chunk(&self, chunk: ChunkId) -> impl Iterator<Item = (&FragmentId, &Held)> {
+        self.of_fingerprint(chunk.into()).filter(move |(id, _)| id.chunk == chunk)
+    }
+
+    fn of_fingerprint(&self, chunk: Fingerprint) -> impl Iterator<Item = (&FragmentId, &Held)> {
+        self.fragments.range(chunk.first_fragment()..).take_while(move |(id, _)| chunk == id.chunk.into())
+    }
+
+    fn stored(&self, id: FragmentId, &Held { stripe, bytes, position, namespace, .. }: &Held) -> Stored {
+        Stored { id, stripe, bytes, namespace: self.namespaces[namespace as usize].0.clone(), position }
+    }
+}
+
+impl Claim {
+    /// That of a use of an unpinned record.
+    pub fn of(record: RecordKey) -> Self {
+        Self { record, is_pinned: false, idle: None }
+    }
+}
+
+impl Doubt {
+    fn is_claimed(&self) -> bool {
+        matches!(self.state, State::Claimed { .. })
+    }
+
+    fn is_pinned(&self) -> bool {
+        self.state == State::Claimed { is_pinned: true }
+    }
+
+    /// Whether it was found, and a shard that has not answered since may list it.
+    fn is_unheard(&self) -> bool {
+        self.is_found && !self.is_missed()
+    }
+
+    /// Whether a census has shown that it is all but sure to be erased.
+    fn is_missed(&self) -> bool {
+        matches!(self.state, State::Unlisted { misses: 1.., .. })
+    }
+
+    fn is_dead(&self, now: Time) -> bool {
+        let State::Unlisted { misses, sure_misses } = self.state else { return false };
+        let needed = if Safeguard::SecondCensus.is_on() { MISSES } else { 1 };
+        sure_misses >= needed || misses >= needed && now.since(self.since) >= PATIENCE
+    }
+}
+
+impl Census<'_> {
+    /// Whether it has had an answer from the shard of the witness that is no older than the claim.
+    fn has_checked(&self, doubt: &Doubt) -> bool {
+        let later = self.silent.partition_point(|span| span.last < doubt.witness);
+        let is_silent = self.silent.get(later).is_some_and(|span| span.first <= doubt.witness);
+        doubt.since < self.as_of && !is_silent || !Safeguard::ClaimsAwaitTheirShard.is_on()
+    }
+}
+
+impl Fingerprint {
+    fn first_fragment(self) -> FragmentId {
+        let chunk = ChunkId(Digest((u128::from(self.0) << u64::BITS).to_be_bytes()));
+        FragmentId { chunk, fragment: Fragment::FIRST }
+    }
+}
+
+impl Age {
+    fn after(self, time: Duration) -> Self {
+        Self(self.0.saturating_add(time.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+
+    fn before(self, time: Duration) -> Self {
+        Self(self.0.saturating_sub(Self::default().after(time).0))
+    }
+}

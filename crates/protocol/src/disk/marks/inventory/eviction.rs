@@ -1,0 +1,105 @@
+//! What goes when the drives are full, or a namespace is over its quota.
+//!
+//! First goes what a census has missed, and then the least recently used record, from its tail. A chunk that several
+//! records list has the turn of the latest. Holders get the same ages from the marks, and so evict the same chunks.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use tensorkeel_core::Namespace;
+
+use super::{Age, Fingerprint, Inventory, RecordKey};
+
+/// What is left of a record, or of the chunks that are in doubt for one.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    /// The latest use of its last chunk, or of any that came after that. A tail is of no use without its head.
+    used: Age,
+    /// That of its last chunk. Of a fork and its parent, neither gives up a shared head before the other's tail.
+    position: Reverse<u32>,
+    record: RecordKey,
+    is_marked: bool,
+    len: usize,
+}
+
+impl Inventory {
+    /// Releases about `bytes`, `within` one namespace or all. Returns how much that was.
+    ///
+    /// It spares all that is pinned or may be. `within` a namespace it also spares new chunks until they have a mark,
+    /// since no write waits for that room.
+    pub fn evict(&mut self, bytes: u64, within: Option<&Namespace>) -> u64 {
+        let place = within.map(|within| self.namespaces.iter().position(|(it, _)| it == within));
+        if self.awaits_pins() || place == Some(None) {
+            return 0;
+        }
+        let is_within = |this: &Self, chunk| {
+            let first = this.of_fingerprint(chunk).next();
+            first.is_some_and(|(_, held)| place.flatten().is_none_or(|it| it == held.namespace as usize))
+        };
+        let mut released = 0;
+        let missed =
+            self.doubts.iter().filter(|(chunk, doubt)| doubt.is_missed() && is_within(self, **chunk));
+        let size = |chunk| self.of_fingerprint(chunk).map(|(_, held)| u64::from(held.bytes)).sum::<u64>();
+        let missed = missed.map(|(chunk, _)| *chunk).take_while(|chunk| {
+            let before = released;
+            released += size(*chunk);
+            before < bytes
+        });
+        released = Vec::from_iter(missed).into_iter().map(|chunk| self.release(chunk)).sum();
+        if released >= bytes {
+            return released;
+        }
+
+        let unmarked = self.unmarked(within.is_none());
+        let turn = |used, record, is_marked, len| {
+            Reverse(Turn { used, position: Reverse(u32::MAX), record, is_marked, len })
+        };
+        let marked = self.mirror.records.iter().filter(|(_, record)| !record.is_pinned);
+        let marked = marked.map(|(key, record)| turn(record.used, *key, true, record.chunks.len()));
+        let others = unmarked.iter().map(|(key, (used, chunks))| turn(*used, *key, false, chunks.len()));
+        let mut turns = BinaryHeap::from_iter(marked.chain(others));
+        while released < bytes
+            && let Some(Reverse(turn)) = turns.pop()
+        {
+            let chunks = match turn.is_marked {
+                true => &self.mirror.records[&turn.record].chunks[..turn.len],
+                false => &unmarked[&turn.record].1[..turn.len],
+            };
+            let is_evictable = |it: &Fingerprint| self.last_use(*it).is_some() && !self.is_pinned(*it);
+            let last = chunks.iter().rposition(is_evictable);
+            let Some(last) = last.filter(|last| is_within(self, chunks[*last])) else { continue };
+            let (chunk, position) = (chunks[last], self.position(chunks[last]));
+            let used = self.last_use(chunk).map_or(turn.used, |used| used.max(turn.used));
+            let mut next = Turn { used, position: Reverse(position), len: last + 1, ..turn };
+            if turns.peek().is_none_or(|Reverse(other)| next <= *other) {
+                released += self.release(chunk);
+                self.evicted.insert(turn.record.slot());
+                next.len = last;
+            }
+            turns.push(Reverse(next));
+        }
+        released
+    }
+
+    /// The chunks that no mark lists and no census has missed, by their witnesses and in their order, with the witness's last use.
+    fn unmarked(&self, with_claimed: bool) -> BTreeMap<RecordKey, (Age, Vec<Fingerprint>)> {
+        let mut unmarked = BTreeMap::<_, (_, Vec<_>)>::new();
+        for (&chunk, doubt) in &self.doubts {
+            let is_spared = doubt.is_claimed() && (doubt.is_found || !with_claimed);
+            if !is_spared && self.mirror.listed(chunk).is_none() {
+                let (used, chunks) = unmarked.entry(doubt.witness).or_default();
+                // A shard that is down may have a pinned fork of what was found.
+                *used = if doubt.is_unheard() { Age(u64::MAX) } else { *used };
+                chunks.push(chunk);
+            }
+        }
+        unmarked
+            .values_mut()
+            .for_each(|(_, chunks)| chunks.sort_by_cached_key(|chunk| self.position(*chunk)));
+        unmarked
+    }
+
+    fn position(&self, chunk: Fingerprint) -> u32 {
+        self.of_fingerprint(chunk).next().map_or(0, |(_, held)| held.position)
+    }
+}

@@ -1,0 +1,157 @@
+//! One round of a holder's questions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tensorkeel_core::{NodeId, Stripe};
+
+use super::inventory::Census;
+use super::{Ask, Fingerprint, Inventory, Known, MAX_KNOWN, Question, Reply, Span};
+use crate::directory::Topology;
+use crate::{Safeguard, Time};
+
+/// So few marks take hardly more room than their sum, which may need a second question.
+const FEW_MARKS: usize = 4;
+/// Bounds an owner's work for one question.
+const MAX_ASKS: usize = 64;
+
+/// Ask each of its [owners](Self::owners) until it has no more [questions](Self::question), and then [sweep](Self::sweep).
+#[derive(Debug, Clone)]
+pub struct Round {
+    /// No answer is from a state that was out of date at this time.
+    as_of: Time,
+    is_census: bool,
+    stripes: Vec<Stripe>,
+    /// Each with whether its sum is known or likely to differ.
+    due: BTreeMap<NodeId, Vec<(Span, bool)>>,
+    unanswered: usize,
+    silent: Vec<Span>,
+    swept: Option<Fingerprint>,
+}
+
+impl Round {
+    /// It accepts answers that are up to `max_age` old now. Rounds must not overlap.
+    pub fn begin(now: Time, max_age: Duration, inventory: &Inventory, topology: &Topology) -> Self {
+        let mut this = Self {
+            as_of: Time(now.0.saturating_sub(max_age)),
+            is_census: inventory.has_doubts(),
+            stripes: inventory.listed_stripes(),
+            due: BTreeMap::new(),
+            unanswered: 0,
+            silent: topology.spans().map(|(first, last)| Span::of_slots(first, last)).collect(),
+            swept: None,
+        };
+        this.silent.retain(|span| this.is_census || inventory.tags(*span).next().is_some());
+        this.retry(topology);
+        this
+    }
+
+    /// Whether it asks every owner.
+    pub fn is_census(&self) -> bool {
+        self.is_census
+    }
+
+    /// Whether some shard has given no answer that counts.
+    pub fn has_silent_shards(&self) -> bool {
+        !self.silent.is_empty()
+    }
+
+    /// Those shards are due again, with the owners that they have now.
+    pub fn retry(&mut self, topology: &Topology) {
+        for mut span in std::mem::take(&mut self.silent) {
+            loop {
+                let Some(shard) = topology.shard_at(span.first.slot()) else { break self.silent.push(span) };
+                let last = span.last.min(Span::of_slots(shard.shard.0, shard.last).last);
+                self.due.entry(shard.owner).or_default().push((Span { last, ..span }, false));
+                let Some(rest) = span.after(last) else { break };
+                span = rest;
+            }
+        }
+    }
+
+    /// Whether every question has had its answer, or is known to get none.
+    pub fn has_asked_all(&self) -> bool {
+        self.due.is_empty() && self.unanswered == 0
+    }
+
+    /// Those that have yet to be asked something.
+    pub fn owners(&self) -> Vec<NodeId> {
+        self.due.keys().copied().collect()
+    }
+
+    /// The next for `owner`. Say how it was [answered](Self::answered).
+    pub fn question(&mut self, now: Time, owner: NodeId, inventory: &Inventory) -> Option<Question> {
+        let (mut due, mut asks, mut marks) = (self.due.remove(&owner)?, Vec::new(), 0);
+        while marks < MAX_KNOWN
+            && asks.len() < MAX_ASKS
+            && let Some((mut span, differs)) = due.pop()
+        {
+            let tags = Vec::from_iter(inventory.tags(span).take(MAX_KNOWN));
+            if let Some((last, _)) = tags.get(MAX_KNOWN - 1) {
+                due.extend(span.after(*last).map(|rest| (rest, false)));
+                span.last = *last;
+            }
+            marks += tags.len();
+            let known = match differs || tags.len() <= FEW_MARKS {
+                true => Known::Each(tags),
+                false => Known::Sum(tags.iter().map(|(_, tag)| *tag).fold(0, u64::wrapping_add)),
+            };
+            asks.push(Ask { span, known });
+        }
+        self.due.extend((!due.is_empty()).then_some((owner, due)));
+        self.unanswered += 1;
+        let (stripes, max_age) = (self.stripes.clone(), now.since(self.as_of));
+        Some(Question { stripes, max_age, is_census: self.is_census, asks })
+    }
+
+    /// `owner` has given `replies` to `question`, or none.
+    pub fn answered(
+        &mut self,
+        now: Time,
+        owner: NodeId,
+        question: &Question,
+        replies: Vec<Option<Reply>>,
+        inventory: &mut Inventory,
+    ) {
+        self.unanswered -= 1;
+        if replies.is_empty() {
+            self.silent.extend(self.due.remove(&owner).into_iter().flatten().map(|(span, _)| span));
+        }
+        let mut replies = replies.into_iter();
+        for &Ask { span, ref known } in &question.asks {
+            let rest = match (replies.next().flatten(), known) {
+                (Some(Reply { changes: None, .. }), Known::Sum(_)) => Some(span),
+                (Some(Reply { changes: Some(changes), is_confirmed }), _)
+                    if span.keys().contains(&changes.last) =>
+                {
+                    let last = changes.last;
+                    // A state that may be old is still the best word on what is alive.
+                    inventory.apply(now, changes);
+                    if self.is_census && !is_confirmed && Safeguard::CensusIsConfirmed.is_on() {
+                        self.silent.push(Span { last, ..span });
+                    }
+                    span.after(last)
+                }
+                _ => {
+                    self.silent.push(span);
+                    None
+                }
+            };
+            rest.into_iter().for_each(|rest| self.due.entry(owner).or_default().push((rest, true)));
+        }
+        if self.is_census && self.has_asked_all() {
+            inventory.has_asked_all(self.as_of);
+        }
+    }
+
+    /// Draws a few of the round's conclusions, once all questions have had their answers. Returns whether to call it again.
+    pub fn sweep(&mut self, now: Time, inventory: &mut Inventory) -> bool {
+        assert!(self.has_asked_all(), "a shard that was not asked would pass for one that lists nothing");
+        if self.swept.is_none() {
+            self.silent.sort_unstable_by_key(|span| span.first);
+        }
+        let census = Census { as_of: self.as_of, silent: &self.silent };
+        self.swept = self.is_census.then(|| inventory.sweep(now, census, self.swept)).flatten();
+        self.swept.is_some()
+    }
+}

@@ -1,0 +1,181 @@
+//! What goes first from full drives.
+
+use super::*;
+
+impl World {
+    /// The order in which all that may go does.
+    fn evictions(&mut self, within: Option<&Namespace>) -> Vec<u32> {
+        let mut order = Vec::new();
+        while self.holder.evict(1, within) > 0 {
+            let released = self.holder.take_released();
+            order.extend((0..10).filter(|it| released.iter().any(|id| id.chunk == chunk(*it))));
+        }
+        order
+    }
+}
+
+#[test]
+fn what_was_freed_goes_first_and_then_the_idlest_record_from_its_tail_and_a_pinned_one_stays() {
+    let mut world = World::new();
+    world.pin(0, true);
+    (0..5).for_each(|record| (0..2).for_each(|it| world.append(record, [2 * record as u32 + it])));
+    world.records.get_mut(&1).unwrap().used = world.now;
+    world.records.get_mut(&4).unwrap().chunks.pop();
+    world.rounds(1);
+
+    assert_eq!(world.holder.evict(1000, Some(&Namespace::new("other").unwrap())), 0);
+    assert_eq!(world.evictions(None), [9, 5, 4, 7, 6, 8, 3, 2]);
+}
+
+#[test]
+fn a_write_renews_its_record_before_the_next_marks_and_not_again_with_them() {
+    for rounds in [0, 1] {
+        let mut world = World::new();
+        world.append(0, [0]);
+        world.append(1, [2]);
+        world.rounds(1);
+        world.append(0, [1]);
+        world.append(2, [3]);
+        world.rounds(rounds);
+
+        assert_eq!(world.evictions(None), [2, 1, 0, 3]);
+    }
+}
+
+#[test]
+fn a_read_or_a_fork_renews_its_chunks_and_not_the_rest_of_the_records_that_have_them() {
+    for is_fork in [false, true] {
+        let mut world = World::new();
+        world.append(0, 0..2);
+        world.append(1, [2]);
+        if is_fork {
+            world.fork(0, 2, 1);
+            world.claim(2);
+            world.free(2);
+        } else {
+            world.holder.renew(world.now, &[chunk(0)]);
+        }
+        world.wait(1);
+        world.append(3, [3]);
+        world.rounds(1);
+
+        assert_eq!(world.evictions(None), [1, 2, 0, 3]);
+    }
+}
+
+#[test]
+fn a_shared_head_outlasts_the_tails_of_all_that_list_it() {
+    let mut world = World::new();
+    world.append(0, 0..3);
+    world.fork(0, 1, 2);
+    world.append(1, 3..5);
+    world.records.get_mut(&1).unwrap().used = world.now;
+    world.rounds(1);
+
+    assert_eq!(world.evictions(None), [2, 4, 3, 1, 0]);
+}
+
+#[test]
+fn neither_an_old_answer_nor_a_restart_exposes_a_pinned_record() {
+    let mut world = World::new();
+    world.append(0, [0]);
+    world.restart(&[(0, 0)]);
+    assert_eq!(world.evictions(None), [0; 0]);
+    let (round, old) = (world.begin(), world.records.clone());
+
+    world.wait(1);
+    world.pin(0, true);
+    world.claim(0);
+    world.health[0] = Health::Deposed(old);
+    world.end(round);
+    world.rounds(2);
+    assert_eq!(world.evictions(None), [0; 0]);
+
+    world.health[0] = Health::Up;
+    world.rounds(2);
+    assert_eq!(world.evictions(None), [0; 0]);
+    world.pin(0, false);
+    world.rounds(1);
+    assert_eq!(world.evictions(None), [0]);
+}
+
+#[test]
+fn a_pinned_fork_spares_its_chunks_after_a_restart_although_their_labels_name_the_parent() {
+    let mut world = World::new();
+    world.append(0, 0..2);
+    world.fork(0, 1, 1);
+    world.pin(1, true);
+    world.restart(&[(0, 0), (1, 0)]);
+    let mut round = world.begin();
+
+    world.ask(&mut round, 0);
+    assert_eq!(world.evictions(None), [0; 0]);
+
+    world.end(round);
+    assert_eq!(world.evictions(None), [1]);
+}
+
+#[test]
+fn a_quota_spares_a_chunk_until_it_is_known_whether_that_is_pinned() {
+    let mut world = World::new();
+    world.append(0, [0]);
+    assert_eq!(world.evictions(Some(&namespace())), [0; 0]);
+
+    world.rounds(1);
+
+    assert_eq!(world.evictions(Some(&namespace())), [0]);
+}
+
+#[test]
+fn a_chunk_that_is_cut_anew_keeps_its_turn() {
+    for (is_read, order) in [(false, [0, 1]), (true, [1, 0])] {
+        let mut world = World::new();
+        world.append(0, [0]);
+        world.append(1, [1]);
+        is_read.then(|| world.holder.renew(world.now, &[chunk(0)]));
+        world.rounds(1);
+
+        let id = FragmentId { fragment: Fragment::FIRST.family().last().unwrap(), ..stored(0).id };
+        let claim = world.holder.passed_on(world.now, chunk(0), key(0));
+        world.holder.add(world.now, &Stored { id, ..stored(0) }, claim);
+        world.holder.remove(stored(0).id);
+        world.holder.take_released();
+
+        assert_eq!(world.evictions(None), order);
+    }
+}
+
+#[test]
+fn what_is_passed_on_keeps_its_turn_with_its_new_holder() {
+    let mut world = World::new();
+    (0..3).for_each(|record| world.append(record, [record as u32]));
+    world.holder.renew(world.now, &[chunk(0)]);
+    world.rounds(1);
+    let giver = std::mem::replace(&mut world.holder, Inventory::starting_at(Duration::from_secs(77)));
+    world.append(1, [3]);
+
+    for number in 0..3 {
+        world.holder.add(
+            world.now,
+            &stored(number),
+            giver.passed_on(world.now, chunk(number), key(number.into())),
+        );
+    }
+
+    assert_eq!(world.evictions(None), [2, 0, 3, 1]);
+}
+
+#[test]
+fn a_stop_keeps_the_order_of_reads_that_the_owners_do_not_know() {
+    let mut world = World::new();
+    (0..3).for_each(|record| world.append(record, [record as u32]));
+    world.rounds(1);
+    world.holder.renew(world.now, &[chunk(0)]);
+    let ages = Vec::from_iter(world.holder.ages());
+
+    world.restart(&[(0, 0), (1, 1), (2, 2)]);
+    ages.into_iter().for_each(|(record, age)| world.holder.recall(world.now, record, age));
+    world.rounds(1);
+
+    assert_eq!(world.evictions(None), [1, 2, 0]);
+}

@@ -1,0 +1,104 @@
+//! What the drives keep follows from the directory, whoever has heard of what.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use tensorkeel_simcluster::{Shape, Sim, block, blocks, story};
+
+async fn fragments(sim: &Sim) -> Result<u64> {
+    let mut count = 0;
+    for host in sim.running() {
+        count += sim.client(host).status().await?.disk.fragments;
+    }
+    Ok(count)
+}
+
+fn on_drives(sim: &Sim) -> Result<BTreeSet<u64>> {
+    sim.running().into_iter().try_fold(BTreeSet::new(), |all, host| Ok(&all | &sim.blocks_on_drives(host)?))
+}
+
+#[test]
+fn a_chunk_that_hops_between_shards_stays_whole_although_a_holder_hears_of_no_fork() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4).arg("--repair-after=1h")).await;
+        sim.cache(0).open("hop-0").await?.append(blocks(0..100)).await?;
+        sim.rest(5).await;
+
+        for hop in 0..6 {
+            sim.pause(3);
+            sim.eventually(async || {
+                Ok(sim.cache(0).fork(&format!("hop-{hop}"), &format!("hop-{}", hop + 1), None).await?)
+            })
+            .await?;
+            sim.eventually(async || Ok(sim.cache(0).free(&format!("hop-{hop}")).await?)).await?;
+            sim.restart(3);
+            sim.ready().await?;
+            sim.rest(hop).await;
+        }
+        sim.rest(130).await;
+
+        assert_eq!(fragments(&sim).await?, 4 * 2);
+        sim.lose_power(0);
+        sim.rest(5).await;
+        assert_eq!(sim.cache(1).read("hop-6").await?.len(), 100);
+        Ok(())
+    });
+}
+
+#[test]
+fn blocks_that_are_freed_after_a_long_calm_begin_to_go_within_two_minutes() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        for (name, first) in [("kept", 0), ("freed", 10)] {
+            sim.cache(0).open(name).await?.append(blocks(first..first + 10)).await?;
+        }
+        sim.rest(200).await;
+
+        let idle = sim.work_during(sim.rest(120)).await;
+        sim.cache(1).free("freed").await?;
+        sim.rest(120).await;
+
+        assert!(idle.sent.get("Marks").is_some_and(|it| it.messages <= 4 * 2 * 2 * 4), "{idle:?}");
+        assert!(on_drives(&sim)?.iter().all(|number| *number < 10) && fragments(&sim).await? == 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn blocks_that_are_cut_off_while_memory_is_full_leave_the_drives_once_it_has_room() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let (cache, large) = (sim.cache(0), |first: u64| (first..first + 16).map(|it| block(it, 16 << 10)));
+        let (truncated, forked) = (cache.open("truncated").await?, cache.open("forked").await?);
+        truncated.append(large(0).collect::<Vec<_>>()).await?;
+        forked.append(large(100).collect::<Vec<_>>()).await?;
+        sim.rest(5).await;
+        let mut views = vec![truncated.resolve().await?, forked.resolve().await?];
+        let filler = cache.open("filler").await?;
+        while filler.append(vec![block(1000 + u64::from(filler.len()), 16 << 10)]).await.is_ok() {
+            views.truncate(2);
+            views.push(filler.resolve().await?);
+        }
+
+        truncated.truncate(2).await?;
+        cache.fork("forked", "child", Some(2)).await?;
+        cache.free("forked").await?;
+        sim.rest(10).await;
+        assert!(on_drives(&sim)?.is_superset(&[15, 115].into()), "there was room for the copies");
+        drop(views);
+        cache.open("truncated").await?.append(blocks(200..204)).await?;
+        sim.rest(130).await;
+
+        let left = Vec::from_iter(
+            on_drives(&sim)?.into_iter().filter(|it| (2..100).contains(it) || (102..200).contains(it)),
+        );
+        assert_eq!(left, [0; 0]);
+        sim.lose_power(0);
+        sim.rest(5).await;
+        assert_eq!(
+            [sim.cache(1).read("truncated").await?.len(), sim.cache(1).read("child").await?.len()],
+            [6, 2]
+        );
+        Ok(())
+    });
+}
