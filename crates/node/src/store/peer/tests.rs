@@ -155,6 +155,10 @@ fn numbers_cross_a_slow_link_packed_between_chunks_that_do_not() {
 
         assert_eq!(fetch(&here.fetcher(&[&source]), &chunks, &[&source]).await, Ok(()));
 
+        // The source counts a write when that returns, which may be after the bytes have arrived.
+        while source.sent_bytes() < 1_987_500 {
+            sleep(TICK).await;
+        }
         // Each of four has saved a third of its 300 kB.
         assert!((1_987_500..2_002_500).contains(&source.sent_bytes()), "{}", source.sent_bytes());
     });
