@@ -124,9 +124,10 @@ pub(crate) async fn an_old_snapshot_of_etcd_is_restored_and_what_it_lacks_stays_
 
     until_whole_on_two_disks(&cluster, "1").await?;
     succeed(&cluster, &["models", "delete", MODEL, "deleted"]).await?;
-    eventually("host 0 has looked at all its files", async || Ok(cluster.status(0).await?.saved_shards == 2))
+    eventually("host 0 has looked at all its files", async || Ok(cluster.status(0).await?.saved_shards <= 2))
         .await?;
     assert!(unlisted.exists(), "files of which etcd has no record were deleted");
+    assert_eq!(cluster.status(0).await?.saved_shards, 2);
     assert!(std::fs::read_to_string(cluster.dir().join("host-0.log"))?.contains(&upload.to_string()));
     Ok(())
 }
