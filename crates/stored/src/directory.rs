@@ -139,7 +139,7 @@ pub struct Session {
     /// When it was last opened or moved, unless that was its creation.
     #[prost(message, optional, tag = "4")]
     pub epoch: Option<Stamp>,
-    /// How often it has been opened again.
+    /// Retired: how often it had been opened again.
     #[prost(uint32, tag = "5")]
     pub opens: u32,
     /// The epoch of its last truncate.

@@ -278,11 +278,10 @@ impl Sessions {
 
 /// Whether it is time to ask about a copy, although no notice is known to be lost. The longer it is idle, the rarer that is.
 ///
-/// A chain's former homes are asked again for what they did not give. What was put for a session is served without a question.
+/// A chain's former homes are asked again for what they did not give.
 fn is_due(now: Time, id: &SessionId, copy: &SessionCopy<Cached>) -> bool {
     let least = if id.as_chain().is_some() && copy.owes_settlement() { MIN_SLACK } else { SWEEP };
-    let idle = copy.attached_to().map_or(copy.confirmed().since(copy.used()), |_| Duration::ZERO);
-    now.since(copy.confirmed()) >= idle.max(least)
+    now.since(copy.confirmed()) >= copy.confirmed().since(copy.used()).max(least)
 }
 
 /// Visits every copy that stays meanwhile. Done at once, that could outlast a lease, and so cause more handovers.

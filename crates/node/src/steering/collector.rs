@@ -137,6 +137,9 @@ impl Collector {
         loop {
             let (hints, evicted) =
                 (self.sessions.take_hints(MIN_SLACK).await, self.store.disks().take_evicted());
+            if hints.is_empty() && evicted.is_empty() {
+                continue;
+            }
             let owner = |slot| self.directory.machine().topology().shard_at(slot).map(|it| it.owner);
             let mut by_owner = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
             walk(hints, |hint| by_owner.entry(owner(hint.0.slot())).or_default().0.push(hint)).await;
@@ -208,10 +211,13 @@ impl Collector {
                 }
                 next = next.min(collector.poll_timeout().unwrap_or(next));
             }
+            let is_busy = next <= now || !looks.is_empty();
             for (shard, look) in looks {
                 spawn_local(self.clone().look(shard, look));
             }
-            sleep(REST).await;
+            if is_busy {
+                sleep(REST).await;
+            }
             drop(timeout_at(self.clock.instant(next), self.has_work.notified()).await);
         }
     }

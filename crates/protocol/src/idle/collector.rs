@@ -228,7 +228,7 @@ impl Collector {
     /// The chunks that keep a record listed wherever they are, or `None` if it stays without any.
     ///
     /// A session that has nothing of its own loses nothing to eviction. So it counts as evicted once eviction has ended
-    /// a session that was used later. Until then a fork is kept by what it inherited, whoever uses that.
+    /// a session that was used later. Until then a fork is kept by what it inherited, whoever uses that. So is a pinned one.
     fn own(&self, id: &SessionId, record: &Session, idle: Duration, is_orphan: bool) -> Option<Range<usize>> {
         let all = record.chunks.len();
         let first = match id.as_chain() {
@@ -239,6 +239,7 @@ impl Collector {
             && self.horizons.get(&id.namespace).is_some_and(|(used, _)| *used > record.used);
         match () {
             () if record.retention == Retention::Pinned && !is_orphan => None,
+            () if record.retention == Retention::Pinned => Some(0..all),
             () if first < all || is_overtaken => Some(first..all),
             () if all == 0 && !is_orphan && id.as_chain().is_none() => None,
             () => Some(0..all),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ChunkId, ChunkRef, NodeId, SessionId, Stamp};
 
 use super::collector::Watch;
-use super::{MIN_SLACK, MISSED_FOR, patience};
+use super::{MIN_SLACK, MISSED_FOR, patience, slack};
 use crate::Time;
 use crate::directory::Topology;
 use crate::state::{Seen, Session};
@@ -158,7 +158,9 @@ impl Look {
             if wait.is_zero() && is_any_silent {
                 self.watch.silent_since = Some(silent_since);
                 // It is asked meanwhile too, so that a holder which is back does not hold the lifetime up.
-                wait = (silent_since + patience(self.record.retention)).since(now).min(MIN_SLACK);
+                wait = (silent_since + patience(self.record.retention))
+                    .since(now)
+                    .min(slack(self.record.retention));
             }
             if wait.is_zero() && !homes().any(|it| it.is_busy) {
                 return Step::Free(Seen::unused(&self.record));

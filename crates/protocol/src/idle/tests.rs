@@ -137,6 +137,25 @@ fn a_fork_without_blocks_of_its_own_stays_until_eviction_has_ended_a_later_sessi
 }
 
 #[test]
+fn a_pinned_fork_of_a_prompt_in_use_outlasts_its_home() {
+    let mut world = World::new();
+    let parent = world.create(None);
+    let fork = world.create(Some(&parent));
+    world.retain(&fork, Retention::Pinned);
+    world.evict_own(&fork);
+
+    let restarted = Member::new(Name::new("home").unwrap(), Incarnation(2), String::new());
+    world.nodes[0] = restarted.id;
+    world.topology.learn_member(restarted);
+    for _ in 0..HOUR {
+        world.touch(&parent);
+        world.tick();
+    }
+
+    assert!(world.listed().contains(&fork));
+}
+
+#[test]
 fn a_takeover_adds_little_to_a_lifetime_and_a_silent_home_only_the_patience() {
     let retention = Retention::WhileUsed(Duration::from_secs(400));
     for (is_silent, most) in [(false, slack(retention)), (true, slack(retention) + patience(retention))] {

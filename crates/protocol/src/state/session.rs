@@ -17,8 +17,6 @@ pub struct Session {
     pub incarnation: Stamp,
     /// When it was last opened or moved.
     pub epoch: Stamp,
-    /// How often it has been opened again, wrapping around. That is a use, which a move is not.
-    pub opens: u16,
     /// The epoch of its last truncate, if any. Whatever a later epoch listed is still a prefix of it.
     pub truncated_in: Stamp,
     /// Its length at the end of that epoch, once that has come. Those blocks are still a prefix of it too.
@@ -90,7 +88,6 @@ impl Session {
         Self {
             incarnation: now,
             epoch: now,
-            opens: 0,
             truncated_in: Stamp::default(),
             truncator_len: 0,
             home,

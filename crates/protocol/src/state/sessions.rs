@@ -133,14 +133,14 @@ impl Edit<'_> {
         let is_home_in = |epoch: &Stamp| session.epoch == *epoch && session.home == self.from;
         let moving = |id: &Stamp| session.moving.filter(|moving| moving.id == *id);
         match op {
-            SessionOp::Open => self.open(),
+            SessionOp::Open => self.rehome(),
             SessionOp::Create(chunks) | SessionOp::Reopen(chunks) if session.chunks == *chunks => {
                 session.attached_to = None;
-                self.open()
+                self.rehome()
             }
             SessionOp::CreateAttached(chunks, to) if session.chunks == *chunks => {
                 session.share(self.now, Some(to));
-                self.open()
+                self.rehome()
             }
             SessionOp::Create(_) | SessionOp::CreateAttached(..) | SessionOp::Reopen(_) => {
                 return Verdict::Conflict;
@@ -235,11 +235,6 @@ impl Edit<'_> {
             holder.blocks = len;
             (self.notify)(holder.node, away(holder));
         }
-    }
-
-    fn open(&mut self) {
-        self.session.opens = self.session.opens.wrapping_add(1);
-        self.rehome();
     }
 
     fn rehome(&mut self) {

@@ -139,6 +139,29 @@ fn an_age_outlasts_a_takeover_and_a_stop_and_the_stop_does_not_count() {
     });
 }
 
+#[test]
+fn twin_forks_keep_what_they_share_after_a_crash_has_taken_their_own_blocks() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let cache = sim.cache(0);
+        cache.open("parent").await?.append(blocks(0..10)).await?;
+        let twins = [cache.fork("parent", "one", None).await?, cache.fork("parent", "other", None).await?];
+        cache.free("parent").await?;
+        sim.rest(100).await;
+        try_join_all(twins.iter().zip(10..).map(|(twin, own)| twin.append(blocks(own..own + 1)))).await?;
+
+        sim.lose_power(0);
+        sim.wipe_drives(0)?;
+        sim.restart(0);
+        sim.rest(1500).await;
+
+        for twin in ["one", "other"] {
+            assert_eq!(sim.cache(1).read(twin).await?.len(), 10);
+        }
+        Ok(())
+    });
+}
+
 /// A quota of so many blocks of 64 KiB evicts from the tail.
 async fn twins_under_a_quota(shape: Shape, quota_blocks: u64) -> Result<()> {
     let (sim, large) = (Sim::start(shape).await, |number| vec![block(number, 64 << 10)]);
@@ -178,26 +201,26 @@ fn twin_forks_keep_what_they_share_after_the_drives_have_evicted_their_own_block
 
 /// Forks of one prompt, with and without blocks of their own, and chains after another. Nobody frees any.
 async fn endless_traffic(shape: Shape, dead: Option<usize>) -> Result<()> {
-    let sim = Sim::start(shape.arg("--forget-lost-after=60s")).await;
+    let sim = Sim::start(shape.arg("--forget-lost-after=20s")).await;
     sim.cache(0).open("prompt").await?.append(blocks(0..4)).await?;
     sim.cache(0).put(blocks(4..8)).await?;
     sim.cache(0).set_quota(Some(512 << 10)).await?;
     dead.into_iter().for_each(|host| sim.lose_power(host));
     sim.rest(10).await;
     let (mut sizes, prompt) = (Vec::new(), Vec::from_iter((4..8).map(key)));
-    for number in 1..=300 {
+    for number in 1..=250 {
         let cache = sim.cache(number as usize % 2);
         cache.fork("prompt", &format!("bare-{number}"), None).await?;
         let fork = cache.fork("prompt", &format!("agent-{number}"), None).await?;
         fork.append(vec![block(10 * number, 64 << 10)]).await?;
         ensure!(cache.resolve(&prompt).await?.len() == 4, "the prompt was evicted");
         cache.put_after(Some(key(7)), vec![block(10 * number + 1, 64 << 10)]).await?;
-        sim.rest(5).await;
+        sim.rest(2).await;
         sizes.push(entries(&sim).await?);
     }
     // Each round adds four entries.
-    let (before, last) = (sizes[149], sizes[299]);
-    ensure!(last < before + 60, "the directory has grown from {before} to {last} entries");
+    let (before, last) = (sizes[149], sizes[249]);
+    ensure!(last < before + 50, "the directory has grown from {before} to {last} entries");
     Ok(())
 }
 

@@ -165,7 +165,6 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
     let Session {
         incarnation,
         epoch,
-        opens,
         truncated_in,
         truncator_len,
         home,
@@ -204,7 +203,7 @@ fn store_session(writer: &mut PartWriter, SessionId { name, namespace }: &Sessio
         namespace: writer.namespace(namespace.0.as_str()),
         incarnation: incarnation.into(),
         epoch: (epoch != incarnation).then(|| epoch.into()),
-        opens: opens.into(),
+        opens: 0,
         truncated_in: (truncated_in != Stamp::default()).then(|| truncated_in.into()),
         truncator_len,
         home: writer.node(home.into()),
@@ -242,7 +241,6 @@ fn load_session(
     let session = Session {
         incarnation: stored.incarnation.into(),
         epoch: stored.epoch.unwrap_or(stored.incarnation).into(),
-        opens: stored.opens as u16,
         truncated_in: stored.truncated_in.unwrap_or_default().into(),
         truncator_len: stored.truncator_len,
         home: node(stored.home)?,

@@ -26,7 +26,6 @@ fn sample() -> Checkpoint {
         let plain = Session::new(stamp(10), node(4), (5 * number..6 * number).map(chunk).collect());
         let session = Session {
             epoch: stamp(11),
-            opens: 12,
             truncated_in: stamp(13),
             truncator_len: 14,
             inherited: 15,
