@@ -13,4 +13,6 @@ At first only the call's first key was looked up. Another tester showed that thi
 
 **Cost.** A put that loses keys and has more makes a lookup for each piece that it has lost, and up to four reads of the directory.
 
-**What is left.** If those get no answer in two seconds, or in a quarter of the call's time, the rest [counts as a put that begins there](../docs/semantics.md#which-version-is-kept), as before.
+**A second way.** If those got no answer in two seconds, the rest counted as a put that begins there, so a slow shard let the loser's blocks be served. A backup's "no link" counted too, although a backup may be behind.
+Now the put [insists](unknown-is-not-absent.md) on the owner's answer, and fails with `Unavailable` without it. The test is `a_losing_put_stores_nothing_while_the_winners_shard_is_silent`.
+Such a put now needs the shards of the keys that it has lost.

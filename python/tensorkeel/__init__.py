@@ -16,7 +16,7 @@ from tensorkeel.blocks import Blocks
 from tensorkeel.cache import Cache
 from tensorkeel.client import Client, connect
 from tensorkeel.cluster import LocalCluster
-from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retryable, Unavailable, Unconfirmed
+from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retryable, Shed, Unavailable, Unconfirmed
 from tensorkeel.fetch_limit import FetchLimit
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream
@@ -40,6 +40,7 @@ __all__ = [
     "Moved",
     "Retryable",
     "Session",
+    "Shed",
     "Stream",
     "Tensor",
     "Turn",

@@ -81,6 +81,14 @@ class TurnHandle:
         """
         return self._native.fell_back
 
+    @property
+    def unsaved(self) -> int:
+        """How many blocks it has gone on without, because it had fallen back and could not put them either.
+
+        Any of them may yet be stored, but the next turn should expect to miss them.
+        """
+        return self._native.unsaved
+
     def __repr__(self) -> str:
         return f"<Turn of {self.name!r}{', fallen back' if self.fell_back else ''}>"
 

@@ -31,7 +31,7 @@ class Blocks(Sequence[Block]):
 
     @property
     def shed(self) -> bool:
-        """Whether the missed blocks were given up because of a `FetchLimit`. They may still exist."""
+        """Whether the missed blocks may still exist: a `FetchLimit`, overload or a silent shard cut in."""
         return self._pin.shed
 
     @property

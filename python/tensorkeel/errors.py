@@ -21,6 +21,10 @@ class Unavailable(Retryable):
     """Something that is needed cannot be reached now."""
 
 
+class Shed(Unavailable):
+    """The node is overloaded, and has refused the call. Go on without it, or retry after a pause."""
+
+
 class Full(Retryable):
     """There is no room. Release or free something first."""
 

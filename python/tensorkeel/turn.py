@@ -52,5 +52,6 @@ class Turn(TurnHandle):
 
         They replace whatever the session has from there. Earlier blocks that `resolve` found by their keys
         join the session in the same commit. If `fell_back` is true afterwards, the blocks were put instead.
+        If a shard that the put needs is down too, it returns no versions, and `unsaved` counts the blocks.
         """
         return self._native.append(keys, buffers, at, timeout).wait()

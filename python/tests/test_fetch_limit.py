@@ -53,3 +53,18 @@ def test_an_engine_takes_it_as_an_option(
 def test_a_negative_limit_is_refused() -> None:
     with pytest.raises(ValueError, match="zero or more"):
         tk.FetchLimit(1, per_block=-1)
+
+
+def test_an_engine_counts_what_is_shed_and_does_not_put_it_again(
+    shared_cluster: tk.LocalCluster, cache: tk.Cache, namespace: str
+) -> None:
+    def refuse(_: tk.Cache) -> None:
+        raise tk.Shed
+
+    cache.put(KEYS, BUFFERS)
+    with closing(Layer(shared_cluster.socket(1), fetch_limit=NOTHING)) as layer:
+        context = Context(layer, namespace, 3, None)
+
+        assert context.find(KEYS) == [] and not context.save(0, KEYS, BUFFERS)
+        assert layer.write(namespace, refuse) is None
+        assert layer.shed_calls == 2

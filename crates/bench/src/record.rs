@@ -89,6 +89,9 @@ pub(crate) struct TurnRecord {
     pub(crate) unsaved: u32,
     /// It went on without its session's shard.
     pub(crate) fell_back: bool,
+    /// The layer was overloaded, so it went on without one of its calls, or with only a part of its answer.
+    #[serde(default)]
+    pub(crate) shed: bool,
     pub(crate) failed: bool,
     pub(crate) bystander: bool,
 }

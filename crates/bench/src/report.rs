@@ -108,6 +108,8 @@ pub struct Waits {
     pub fallback_turns: usize,
     /// Those of them that could not put their new blocks either.
     pub unsaved_turns: usize,
+    /// Those that went on without a call that an overloaded node had shed, or a part of its answer.
+    pub shed_turns: usize,
     /// How late the replayer started turns: the mean of the latest 1%. Waits include it.
     pub replayer_lag_ms: Option<f64>,
     /// The most by which it was late.
@@ -217,6 +219,7 @@ impl Waits {
             failed_turns: turns.iter().filter(|turn| turn.failed).count(),
             fallback_turns: turns.iter().filter(|turn| turn.fell_back).count(),
             unsaved_turns: turns.iter().filter(|turn| turn.unsaved > 0).count(),
+            shed_turns: turns.iter().filter(|turn| turn.shed).count(),
             replayer_lag_ms: lags.tail(),
             replayer_lag_max_ms: lags.quantile(1000),
             missed_blocks,

@@ -675,6 +675,16 @@ fn only_a_caller_with_a_limit_is_shed() {
 }
 
 #[test]
+fn keys_are_unknown_only_during_a_fault_or_after_a_second() {
+    let shed = Answer::View { blocks: vec![], missed: 1, stale: false, shed: true };
+    let find = |story: Story| story.call(0, Op::Find { keys: vec![7] }, shed.clone());
+
+    find(Story::begun()).breaks(&[NoMiss]);
+    find(Story::begun().fault(FaultKind::Pause, &[1])).breaks(&[]);
+    find(Story { now: 2_000_000, ..Story::begun() }).overlapping(100_000).breaks(&[]);
+}
+
+#[test]
 fn a_handover_that_ended_before_an_outage_of_etcd_excuses_no_fallback() {
     let later = |seconds: u64, story: Story| Story { now: story.now + seconds * 1_000_000, ..story };
     let handed_over = later(5, Story::begun().token(0, 1, [1, 2, 3])).token(0, 2, [2, 3, 4]);

@@ -122,7 +122,8 @@ impl Blocks {
         self.0.view.arriving
     }
 
-    /// Whether the missed blocks were given up because of a [`FetchLimit`](crate::FetchLimit). They may still exist.
+    /// Whether the missed blocks were given up because of a [`FetchLimit`](crate::FetchLimit), overload or a silent
+    /// shard. They may still exist.
     pub fn shed(&self) -> bool {
         self.0.view.shed
     }

@@ -98,6 +98,9 @@ impl Connection {
         effect: Effect,
         deadline: Deadline,
     ) -> Result<impl Future<Output = Result<Response>>> {
+        if self.wire.is_shed(|shedding| shedding.refuses(&request)) {
+            return Err(Error::shed());
+        }
         let deadline_us = deadline.node_us.saturating_sub_signed(self.clock_offset_us);
         let reply = self.wire.call_changing(request, length.as_ref(), deadline_us);
         let reply = reply.map_err(|lost| self.explain(&lost, effect))?;

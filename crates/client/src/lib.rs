@@ -34,6 +34,7 @@ mod pins;
 mod policies;
 mod publish;
 mod session;
+mod shedding;
 mod stream;
 mod tensors;
 mod turn;

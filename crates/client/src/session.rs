@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tensorkeel_core::engine::{Append, Certainty, FetchLimit, Handle, Request, Response, SessionRequest};
+use tensorkeel_core::engine::{
+    Append, Certainty, FetchLimit, Handle, Rank, Request, Response, SessionRequest,
+};
 use tensorkeel_core::{ClusterId, Error, Key, Name, Result, SessionId, Version};
 
 use crate::connection::{Connection, Effect, answered};
@@ -240,6 +242,10 @@ impl Session {
             .bound("an earlier change was under way", self.shared.changing.clone().lock_owned())
             .await?;
         let connection = self.client.connection(deadline).await?;
+        // Before the blocks are copied and hashed.
+        if connection.wire.is_shed(|shedding| shedding.sheds(|| Some(Rank::of_session(&session.name)))) {
+            return Err(Error::shed());
+        }
         let handle = connection.present(self.shared.cluster, self.handle());
         let (at, truncate) = match position {
             Position::End => (handle.len, false),

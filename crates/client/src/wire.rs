@@ -30,6 +30,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::length::{Awaited, Length};
 use crate::pins::Pins;
+use crate::shedding::Shedding;
 
 /// Calls are refused while this much waits for a node that is not reading.
 const MAX_BACKLOG_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -41,6 +42,8 @@ const LINGER: Duration = Duration::from_micros(100);
 /// How long releases wait while they free little. Sent alone, they cost the node more than the resolve did.
 const LONG_LINGER: Duration = Duration::from_millis(100);
 const LONG_LINGER_BYTES: u64 = 4 << 20;
+/// How long a call that is [postponed](Shedding::postpones) waits for another to carry it.
+const POSTPONED_LINGER: Duration = Duration::from_millis(50);
 
 /// How often a full socket is tried when it cannot be watched.
 const WRITE_RETRY: Duration = Duration::from_millis(5);
@@ -83,6 +86,7 @@ struct State {
     broken: Option<Arc<str>>,
     /// A call that had left in part was withdrawn, so nothing can follow.
     is_cut: bool,
+    shedding: Shedding,
 }
 
 struct Waiter {
@@ -119,6 +123,11 @@ impl Wire {
         self.state.lock().broken.is_some()
     }
 
+    /// Asks about what the node has said that it sheds.
+    pub(crate) fn is_shed(&self, question: impl FnOnce(&Shedding) -> bool) -> bool {
+        question(&self.state.lock().shedding)
+    }
+
     /// Sends a request, with any that were lingering: now if the node has no other to answer, and
     /// otherwise as soon as its reply is awaited or dropped.
     pub(crate) fn call(&self, request: Request, deadline_us: u64) -> Result<Reply<'_>, Lost> {
@@ -144,12 +153,17 @@ impl Wire {
             (Request::Session(SessionRequest::Append(append)), Some(length)) => Some(length.expect(append)),
             _ => None,
         };
+        let is_postponed = state.shedding.postpones(&request);
         let start = state.sent_total + state.backlog() as u64;
         let id = state.enqueue(request, deadline_us);
         let end = state.sent_total + state.backlog() as u64;
         state.changes.extend(change.map(|change| (id, change)));
         state.waiting.insert(id, Waiter { reply, start, end });
         state.unanswered += 1;
+        if is_postponed {
+            self.flush_within(&mut state, POSTPONED_LINGER);
+            return Ok(Reply { wire: self, id, end, outcome, stage: Stage::Sent });
+        }
         let stage = if state.unanswered == 1 { Stage::Sent } else { Stage::Queued };
         let reply = Reply { wire: self, id, end, outcome, stage };
         if reply.stage == Stage::Sent {
@@ -174,6 +188,10 @@ impl Wire {
 
     fn post_within(&self, state: &mut State, request: Request, linger: Duration) {
         state.enqueue(request, u64::MAX);
+        self.flush_within(state, linger);
+    }
+
+    fn flush_within(&self, state: &mut State, linger: Duration) {
         if state.broken.is_some() {
             // The task may have ended with its runtime, under a node that is still alive.
             return self.flush(state);
@@ -244,6 +262,7 @@ impl Wire {
         let waiter = {
             let mut state = self.state.lock();
             match answer.result {
+                Ok(Response::Shedding(last)) => return state.shedding = Shedding::beyond(last),
                 Ok(Response::Landed(has_landed)) => return state.end_change(answer.id, has_landed),
                 Err(Error::Unconfirmed(_)) => {}
                 _ => state.end_change(answer.id, Some(answer.result.is_ok())),

@@ -43,8 +43,11 @@ pub struct Key(SmallVec<[u8; 32]>);
 
 impl Key {
     /// Checks the length of `bytes`.
+    #[inline]
     pub fn new(bytes: &[u8]) -> Result<Self> {
         match bytes.len() {
+            // A copy of a fixed length needs no call, and a resolve can have thousands of keys.
+            32 => Ok(Self(SmallVec::from_buf(bytes.try_into().expect("it has that length")))),
             1..=MAX_KEY_BYTES => Ok(Self(SmallVec::from_slice(bytes))),
             len => Err(Error::Invalid(format!("a key has 1 to {MAX_KEY_BYTES} bytes, not {len}"))),
         }

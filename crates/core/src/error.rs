@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+const SHED: &str = "the call was shed, because this node has more work than it can finish";
+
 /// The result of a public operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -35,6 +37,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// The refusal of a call by an overloaded node. It is an [`Error::Unavailable`], so nothing was written.
+    pub fn shed() -> Self {
+        Self::Unavailable(SHED.into())
+    }
+
+    /// Whether it is [`Error::shed`]. Going on without the call is then better than repeating it at once.
+    pub fn is_shed(&self) -> bool {
+        matches!(self, Self::Unavailable(text) if text == SHED)
+    }
+
     /// Whether nothing was written and a later attempt may succeed.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Moved(_) | Self::Unavailable(_) | Self::Full(_))

@@ -40,6 +40,12 @@ impl Turns {
                 "{name} has a name that is reserved for blocks that were put"
             )));
         }
+        let _seat = match request.refusable_rank() {
+            Some(rank) => {
+                Some(engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?)
+            }
+            None => None,
+        };
         let (sessions, done) = (&self.sessions, |()| Response::Done);
         let purpose = |limit| Purpose::of_call(limit, deadline);
         match request {

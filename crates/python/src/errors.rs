@@ -9,6 +9,7 @@ pub(crate) mod raised {
     pyo3::import_exception!(tensorkeel.errors, Miss);
     pyo3::import_exception!(tensorkeel.errors, Moved);
     pyo3::import_exception!(tensorkeel.errors, Unavailable);
+    pyo3::import_exception!(tensorkeel.errors, Shed);
     pyo3::import_exception!(tensorkeel.errors, Full);
     pyo3::import_exception!(tensorkeel.errors, Unconfirmed);
     pyo3::import_exception!(tensorkeel.errors, Conflict);
@@ -22,7 +23,9 @@ pub(crate) trait Raise: Send + 'static {
 
 impl Raise for tensorkeel_core::Error {
     fn raise(self) -> PyErr {
+        let is_shed = self.is_shed();
         match self {
+            Self::Unavailable(text) if is_shed => raised::Shed::new_err(text),
             Self::Miss(text) => raised::Miss::new_err(text),
             Self::Moved(text) => raised::Moved::new_err(text),
             Self::Unavailable(text) => raised::Unavailable::new_err(text),

@@ -33,6 +33,11 @@ impl Turn {
         Ok(self.0.get()?.fell_back())
     }
 
+    #[getter]
+    fn unsaved(&self) -> PyResult<u32> {
+        Ok(self.0.get()?.unsaved())
+    }
+
     fn resolve(
         &self,
         keys: &Bound<'_, PyAny>,

@@ -44,6 +44,7 @@ class Context:
         self._turn: tk.Turn | None = None
         self._keys: list[bytes] = []
         self._carried = 0
+        self._is_shed = False
 
     @property
     def session(self) -> tuple[str, str] | None:
@@ -56,13 +57,16 @@ class Context:
 
     def stream(self, keys: Sequence[bytes]) -> Iterator[Batch]:
         """The longest prefix of ``keys``, as it arrives. A fault ends it. Save only after its end."""
-        self._keys, self.stored = list(keys), 0
+        self._keys, self.stored, self._is_shed = list(keys), 0, False
         if self._name is not None and self._writes:
             self._turn = self._layer.attempt(self._namespace, self._open)
         elif self._name is not None:
             yield self._continue(self._layer.attempt(self._namespace, self._read) or (), is_last=False)
         batches = iter(self._layer.attempt(self._namespace, self._begin) or ())
         while (blocks := self._layer.attempt(self._namespace, lambda _: next(batches, None))) is not None:
+            if blocks.shed:
+                self._layer.note_shed()
+                self._is_shed = self._turn is None
             batch = self._continue(blocks, is_last=not blocks.arriving)
             yield batch
             if batch.is_last or len(batch.blocks) < len(blocks):
@@ -86,9 +90,12 @@ class Context:
             self._layer.attempt(self._namespace, lambda _: turn.adopt(timeout=self._layer.timeout))
 
     def accepts(self, position: int) -> bool:
-        """Whether saving from this block on is worth a try. Blocks after a gap could never be found."""
+        """Whether saving from this block on is worth a try. Blocks after a gap could never be found.
+
+        Keys that were shed may have their versions, so putting them would add load and store nothing.
+        """
         usable = self._layer.arena is not None and (self._name is None or self._turn is not None)
-        return self._writes and usable and position <= self.stored
+        return self._writes and usable and not self._is_shed and position <= self.stored
 
     def save(self, position: int, keys: Sequence[bytes], buffers: Sequence[Buffer]) -> bool:
         """Stores the blocks from ``position`` on. Whatever followed there in the session is dropped."""
@@ -102,7 +109,8 @@ class Context:
 
         if not self.accepts(position):
             return False
-        if self._layer.write(self._namespace, store, to_session=turn is not None) is None:
+        versions = self._layer.write(self._namespace, store, to_session=turn is not None)
+        if versions is None or len(versions) < len(keys):
             return False
         self._keys[position:] = keys
         self.stored, self._carried = len(self._keys), 0

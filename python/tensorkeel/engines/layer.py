@@ -41,6 +41,8 @@ class Layer:
         """What to pass to each call, and so the longest that the layer may hold up a request."""
         self.arena: tk.Arena | None = None
         """The node's memory, or `None` while the node is down."""
+        self.shed_calls = 0
+        """How many calls the node has refused, or answered only in part, to save time."""
         self._socket, self._fetch_limit, self._lightly = socket, fetch_limit, lightly
         self._client: tk.Client | None = None
         self._closed = threading.Event()
@@ -73,6 +75,9 @@ class Layer:
             return call(self._client.cache(namespace).with_fetch_limit(self._fetch_limit))
         except tk.Moved:
             return None  # The conversation has gone on elsewhere, which is no fault.
+        except tk.Shed:
+            self.note_shed()
+            return None
         except _FAILURES as error:
             self._warn(error)
             return None
@@ -83,6 +88,11 @@ class Layer:
         They do so on a node that answers but is cut off, and an engine holds its own memory for each.
         """
         return self._breakers[to_session].call(lambda: self.attempt(namespace, call))
+
+    def note_shed(self) -> None:
+        """The engine goes on without a call, or without a part of its answer."""
+        self.shed_calls += 1
+        self._warn(tk.Shed(f"{self.shed_calls} calls have been shed so far"))
 
     def close(self) -> None:
         """From now on every attempt is a miss."""

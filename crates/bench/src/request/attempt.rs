@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use tensorkeel_client::{Blocks, Cache};
-use tensorkeel_core::Result;
 use tensorkeel_core::engine::MAX_CALL_BLOCKS;
+use tensorkeel_core::{Error, Result};
 
 use super::puts::Puts;
 use super::{History, serial};
@@ -42,10 +42,20 @@ impl Attempt<'_> {
         let found = watch.record.found;
         watch.record.missed = age.expected(found..len);
 
+        // Keys that were shed may have their versions, so putting them would add load and store nothing.
+        // Set-up cannot do without, and tries again.
+        let mut stored = found;
         for positions in calls(found..len) {
-            self.put(positions, &mut watch.record).await?;
+            let outcome = match watch.record.shed {
+                true => Err(Error::shed()),
+                false => self.put(positions.clone(), &mut watch.record).await,
+            };
+            match outcome {
+                Err(error) if error.is_shed() && !is_set_up => watch.record.shed = true,
+                outcome => stored = outcome.map(|()| positions.end)?,
+            }
         }
-        watch.record.appended = len - found;
+        watch.record.appended = stored - found;
         watch.lap(|phases| &mut phases.append_ms);
         drop(context);
         if is_set_up {
@@ -64,9 +74,10 @@ impl Attempt<'_> {
             let mut keys = Vec::with_capacity(positions.len());
             keys.extend(asked.iter().map(|key| self.contents.client_key(serial(key))));
             // Keys that were shed keep their versions, so putting them again would add load and store nothing.
-            let blocks = self.cache.with_fetch_limit(None).resolve(&keys).await?;
+            let blocks = match self.cache.with_fetch_limit(None).resolve(&keys).await { Err(e) if e.is_shed() => { watch.record.shed = true; break } other => other? };
             watch.lap(|phases| &mut phases.resolve_ms);
 
+            watch.record.shed = blocks.shed();
             let found = blocks.len().min(asked.len());
             let keys = asked.slice(0..found);
             let (expected, seen) = (self.expected(&keys, &blocks), self.history.read(&keys, blocks.iter()));

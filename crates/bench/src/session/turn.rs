@@ -7,7 +7,7 @@
 //! A hybrid's turn first resolves its session as the last turn left it, since the state is at the end. If that is
 //! missed, no other block is of use either.
 //!
-//! A turn that falls back succeeds even if its blocks cannot be put. They are then missed by the next turn.
+//! A turn that falls back or is shed succeeds even if its blocks cannot be stored. They are then missed by the next turn.
 
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -39,6 +39,7 @@ struct Taking<'a> {
     origin: Option<&'a Origin>,
     /// A fork that names no versions was asked for.
     forked_loosely: bool,
+    is_set_up: bool,
     /// The context with the last turn's state, until that has been resolved.
     uncut: Option<Context>,
     watch: Stopwatch,
@@ -112,6 +113,7 @@ impl Conversation {
             place,
             origin,
             forked_loosely: false,
+            is_set_up: timing.t.is_none(),
             uncut,
             watch,
             deadline,
@@ -147,10 +149,23 @@ impl Taking<'_> {
         while let Err(error) = self.attempt().await {
             self.session.handle = None;
             self.settle();
+            if self.goes_on_without(&error) {
+                // The session could not even be opened, so the engine computes all of it.
+                self.count(0);
+                self.watch.lap(|phases| &mut phases.open_ms);
+                break;
+            }
             retries.after(error).await?;
             self.watch.lap(|phases| &mut phases.retry_ms);
         }
         Ok(())
+    }
+
+    /// Whether `error` is that of a call which was shed. Set-up cannot do without, and tries again.
+    fn goes_on_without(&mut self, error: &Error) -> bool {
+        let is_shed = error.is_shed() && !self.is_set_up;
+        self.watch.record.shed |= is_shed;
+        is_shed
     }
 
     /// Audits an attempt's answer, and stops trusting whatever it may have overwritten.
@@ -225,6 +240,7 @@ impl Taking<'_> {
             (&self.stage.engines[seat.host].cache, self.stage.session_name(self.session.index));
         let turn = match self.fork(cache, &name).await {
             Ok(Some(handle)) => handle.turn(),
+            Err(error) if error.is_shed() => return Err(error),
             // Either session's shard may be down. The turn then finds the shared blocks by their keys.
             Ok(None) | Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => cache.turn(&name).await?,
             Err(error) => return Err(error),
@@ -335,6 +351,9 @@ impl Taking<'_> {
                 if !matches!(error, Error::Unconfirmed(_) | Error::Full(_)) {
                     if !unconfirmed {
                         (session.doubtful_from, session.longest) = certain;
+                        if self.goes_on_without(&error) {
+                            return Ok(());
+                        }
                     }
                     return Err(error);
                 }

@@ -3,7 +3,7 @@
 use super::Verdict;
 use super::fencing::{Loss, is_planned};
 use crate::Promise;
-use crate::record::{Answer, Expectation, Fault, FaultKind, Micros, Record};
+use crate::record::{Answer, Call, Expectation, Fault, FaultKind, Micros, Op, Record};
 
 /// Links are made again and hints are said again within this time after a fault.
 const RECOVERY: Micros = 1_500_000;
@@ -18,10 +18,22 @@ pub(super) fn check(verdict: &mut Verdict<'_>, losses: &[Loss]) {
         }
     }
     for call in &record.calls {
-        if matches!(call.answer, Answer::View { shed: true, .. }) && !call.is_limited {
+        if matches!(call.answer, Answer::View { shed: true, .. })
+            && !call.is_limited
+            && !may_be_unknown(record, call)
+        {
             verdict.blame(Promise::NoMiss, call, "a fetch was shed although its caller gave no limit");
         }
     }
+}
+
+/// Whether `call` is by keys, and a shard may have left it without an answer: for a fault, or for a whole second.
+///
+/// The check's callers wait for their answers, so they never make the overload in which a node sheds.
+fn may_be_unknown(record: &Record, call: &Call) -> bool {
+    let overlaps = |fault: &Fault| fault.start <= call.end && call.start <= fault.end + RECOVERY;
+    matches!(call.op, Op::Find { .. } | Op::StreamKeys { .. } | Op::Context { .. })
+        && (call.end - call.start >= 1_000_000 || record.faults.iter().any(overlaps))
 }
 
 fn is_excused(record: &Record, expected: &Expectation) -> bool {

@@ -93,7 +93,11 @@ impl Caller<'_> {
     ) -> Result<()> {
         let versions = self.payload(keys.iter().copied(), blocks).1;
         let (epoch, start) = (turn.inner.session().map(|session| session.handle().epoch), self.stage.now());
-        let outcome = call.await;
+        let unsaved = turn.inner.unsaved();
+        let outcome = call.await.and_then(|versions| match turn.inner.unsaved() - unsaved {
+            0 => Ok(versions),
+            _ => Err(tensorkeel_client::Error::Unconfirmed("the turn has gone on unsaved".into())),
+        });
         let (end, fell_back, from) = (self.stage.now(), turn.fell_back(), turn.listed.min(at));
         let list = [&turn.context[..at as usize], blocks].concat();
         if let Some(epoch) = epoch {

@@ -65,6 +65,7 @@ struct State {
     /// `None` once the turn has fallen back.
     session: Option<Session>,
     has_diverged: bool,
+    unsaved: u32,
     /// The blocks that were found by their keys, and from where on. The session gets them with its next append.
     by_keys: Option<(u32, Vec<Blocks>)>,
     /// Where the blocks that were found or stored end, and the key of the last.
@@ -103,6 +104,7 @@ impl Cache {
             () = watch => return Ok(None),
         };
         match outcome {
+            Err(error) if error.is_shed() => Err(error),
             Err(Error::Unavailable(_) | Error::Unconfirmed(_)) if Box::pin(is_down()).await => Ok(None),
             outcome => outcome.map(Some),
         }
@@ -135,6 +137,13 @@ impl Turn {
     /// From then on its blocks are [stale](Blocks::stale), and new ones are put instead of appended.
     pub fn fell_back(&self) -> bool {
         self.state.lock().session.is_none()
+    }
+
+    /// How many blocks it has gone on without, because it had fallen back and could not put them either.
+    ///
+    /// Any of them may yet be stored, but the next turn should expect to miss them.
+    pub fn unsaved(&self) -> u32 {
+        self.state.lock().unsaved
     }
 
     /// Whether the last resolve found a block in the session where the prompt has another.
@@ -186,6 +195,7 @@ impl Turn {
     /// join the session in the same commit. If one of those has rotted, nothing is stored and it is an [`Error::Miss`].
     ///
     /// If the turn has [fallen back](Self::fell_back) when this returns, the blocks were put and not appended.
+    /// If a shard that the put needs is down too, it returns no versions, and counts the blocks as [unsaved](Self::unsaved).
     pub async fn append(&self, at: u32, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
         let end = blocks.last().map(|(key, _)| (at.saturating_add(blocks.len() as u32), key.clone()));
         let call = self.for_one_call();
@@ -196,12 +206,20 @@ impl Turn {
         let versions = match appended {
             Some(versions) => versions,
             None => {
-                let has_given_up = self.state.lock().session.take().is_some();
-                // The append that was given up may still land, so no error can say that nothing was written.
-                Box::pin(call.put(blocks)).await.map_err(|error| match error {
-                    error if has_given_up && error.is_retryable() => Error::Unconfirmed(error.to_string()),
-                    error => error,
-                })?
+                let (has_given_up, count) = (self.state.lock().session.take().is_some(), blocks.len() as u32);
+                match Box::pin(call.put(blocks)).await {
+                    Ok(Some(versions)) => versions,
+                    // Repeating it would fail for as long as the hosts are away.
+                    Ok(None) | Err(Error::Unavailable(_) | Error::Unconfirmed(_)) => {
+                        self.state.lock().unsaved += count;
+                        Vec::new()
+                    }
+                    // The append that was given up may still land, so no error can say that nothing was written.
+                    Err(error) if has_given_up && error.is_retryable() => {
+                        return Err(Error::Unconfirmed(error.to_string()));
+                    }
+                    Err(error) => return Err(error),
+                }
             }
         };
         let mut state = self.state.lock();
@@ -314,17 +332,13 @@ impl Turn {
             .collect()
     }
 
-    /// Only the shard of the first key knows whether that key has a version, so nothing can be stored while it is down.
-    async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Vec<Version>> {
-        let Some((first, _)) = blocks.first() else { return Ok(Vec::new()) };
+    /// Only the shard of the first key knows whether that key has a version, so it is `None` while that is down.
+    async fn put(&self, blocks: Vec<(Key, Bytes)>) -> Result<Option<Vec<Version>>> {
+        let Some((first, _)) = blocks.first() else { return Ok(Some(Vec::new())) };
         let slot = KeyId::of(&self.id.namespace, first.as_bytes()).slot();
         // The session may be lost with its shard, or may never have had a record. Its next turn wants these all the same.
         let attachment = Attachment { session: self.id.clone(), was_opened: false };
-        let versions =
-            self.cache.unless_down(slot, self.cache.put_with(None, blocks, Some(attachment))).await?;
-        versions.ok_or_else(|| {
-            Error::Unconfirmed(format!("the shards of {} and of its first new key are down", self.id))
-        })
+        self.cache.unless_down(slot, self.cache.put_with(None, blocks, Some(attachment))).await
     }
 }
 

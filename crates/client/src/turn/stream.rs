@@ -35,7 +35,7 @@ impl Turn {
         let source = self
             .session()
             .map_or(Source::Copies, |session| Source::Session(session.stream(keys.len() as u32)));
-        *self.state.lock() = State { session: self.session(), ..State::default() };
+        *self.state.lock() = State { session: self.session(), unsaved: self.unsaved(), ..State::default() };
         TurnStream { turn: self.clone(), keys, given: 0, source }
     }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tensorkeel_client::{Error, Key};
 use tensorkeel_core::engine::{
-    Call, Changes, KeyRequest, Request, Response, SessionRequest, View, WatchCursor,
+    Answer, Call, Changes, KeyRequest, Rank, Request, Response, SessionRequest, View, WatchCursor,
 };
 use tensorkeel_core::{Incarnation, NodeId, NodeKey, Result};
 use tokio::join;
@@ -118,4 +118,29 @@ async fn a_refused_put_does_not_deny_the_append_that_was_given_up() {
 
     assert!(matches!(append.request, Request::Session(SessionRequest::Append(_))));
     assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn what_the_node_sheds_is_refused_unsent_until_its_word_has_aged() {
+    let (session, mut node) = Host::new().open(0).await;
+    // Virtual time, so that no stall of this machine ages it.
+    tokio::time::pause();
+    let _clock_stands_still = tokio::spawn(async {
+        loop {
+            tokio::task::yield_now().await;
+        }
+    });
+    let say_so = async {
+        let call = node.next().await;
+        node.answer(Answer::CONNECTION, Ok(Response::Shedding(Rank(0)))).await;
+        node.answer(call.id, Ok(Response::Count(0))).await;
+    };
+    join!(session.prefix_len(&[]), say_so).0.unwrap();
+
+    assert!(session.append(blocks(1, 1)).await.unwrap_err().is_shed());
+
+    tokio::time::advance(Duration::from_secs(1)).await;
+    let (outcome, request) = join!(session.truncate(0), node.serve(Ok(crate::node::session_of(0))));
+    assert!(matches!(request, Request::Session(SessionRequest::Append(append)) if append.truncate));
+    outcome.unwrap();
 }

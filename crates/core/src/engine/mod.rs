@@ -11,6 +11,7 @@ mod keys;
 mod models;
 mod operator;
 mod policy;
+mod rank;
 mod session;
 mod socket;
 mod watch;
@@ -31,6 +32,7 @@ pub use operator::{
     NamespaceInfo, OperatorRequest, OperatorResponse, Remains, Retention, SessionInfo, Unlisted,
 };
 pub use policy::{PolicyRequest, PolicyResponse};
+pub use rank::Rank;
 pub use session::{Append, Certainty, Fork, Handle, SessionRequest};
 pub use socket::{SOCKET_VARIABLE, default_socket, own_directory_name};
 pub use watch::{Changes, HeldChunk, MAX_DISK_KEYS_CHUNKS, Tier, WatchCursor, WatchRequest};
@@ -97,7 +99,8 @@ pub struct Answer {
 }
 
 impl Answer {
-    /// The id of the error with which a node ends a connection that it cannot read any further.
+    /// The id of the error with which a node ends a connection that it cannot read any further, and of
+    /// [`Response::Shedding`].
     pub const CONNECTION: u64 = u64::MAX;
 }
 
@@ -232,6 +235,8 @@ pub enum Response {
     Landed(Option<bool>),
     /// Those of the chunks whose keys could be read now.
     DiskKeys(Vec<(ChunkId, Vec<Key>)>),
+    /// Unasked, and again and again while it holds: this engine's calls beyond this rank are being shed.
+    Shedding(Rank),
 }
 
 /// New blocks on their way from an engine.
@@ -269,7 +274,8 @@ pub struct View {
     pub missed: u32,
     /// How many blocks follow that are still on their way. Zero if any were missed.
     pub arriving: u32,
-    /// The first missed block was not waited for, because of the caller's [`FetchLimit`]. It may still exist.
+    /// The first missed block was not waited for, because of the caller's [`FetchLimit`], overload or a silent
+    /// shard. It may still exist.
     pub shed: bool,
     /// The directory could not confirm that this copy is current.
     pub stale: bool,

@@ -20,6 +20,7 @@ use tensorkeel_catalog::{Catalog, Update};
 use tensorkeel_core::{Error, NodeId, Result, ShardConfig, Slot};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{self as machine, Action, Doubt, Settings};
+use tensorkeel_protocol::shedding::RoundTrips;
 use tensorkeel_protocol::state::{Command, MAX_ENTRIES, Notice, Reply, RequestId, Verdict};
 use tensorkeel_transport::{Channel, Down, Links};
 use tokio::sync::{Notify, oneshot};
@@ -50,6 +51,7 @@ pub(crate) struct Directory {
     silent: RefCell<BTreeSet<NodeId>>,
     /// Somebody here needs to know of them.
     pub(crate) is_silence_wanted: Cell<bool>,
+    round_trips: Cell<RoundTrips>,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
@@ -81,6 +83,7 @@ impl Directory {
             refusals: Refusals::default(),
             silent: RefCell::default(),
             is_silence_wanted: Cell::new(false),
+            round_trips: Cell::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             hedge_at: Cell::new(None),
@@ -112,6 +115,18 @@ impl Directory {
     /// What has lately happened here to shards and sessions.
     pub(crate) fn history(&self) -> &History {
         &self.history
+    }
+
+    /// How promptly the shards' owners have answered.
+    pub(crate) fn round_trips(&self) -> RoundTrips {
+        self.round_trips.get()
+    }
+
+    /// The answer to what was asked of an owner at `asked` has reached its caller.
+    pub(crate) fn note_round_trip(&self, asked: Instant) {
+        let mut round_trips = self.round_trips.get();
+        round_trips.note(asked.elapsed());
+        self.round_trips.set(round_trips);
     }
 
     pub(crate) fn listen(&self, listener: impl Fn(&News) + 'static) {
@@ -156,11 +171,13 @@ impl Directory {
         let (sender, receiver) = oneshot::channel();
         // That verdict is all that such a command asks for.
         let is_cancel = matches!(command, Command::Cancel(_));
-        let id = self.machine.borrow_mut().submit(self.clock.now(), slot, command);
+        let asked = Instant::now();
+        let id = self.machine.borrow_mut().submit(self.clock.time(asked), slot, command);
         let answer = |reply: Reply| drop(sender.send((reply.verdict, on_reply(reply))));
         self.waiting.borrow_mut().insert(id, Box::new(answer));
         self.carry_out();
         if let Some(Ok((verdict, outcome))) = self.wait_on(slot, deadline, receiver).await {
+            self.note_round_trip(asked);
             return match verdict {
                 Verdict::Cancelled if !is_cancel => {
                     Err(Error::Unconfirmed("its shard was lost while it was under way".into()))

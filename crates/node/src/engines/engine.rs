@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::account::{Charge, Permit};
 use super::fate::FateReport;
 use super::feed::{Backlog, Batch, Feed};
+use super::gate::Gate;
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::places::Places;
@@ -40,6 +41,8 @@ pub struct Engine {
     pub(super) pace: Rc<Pace>,
     /// For its resolves and streams that wait for chunks.
     pub(crate) waits: Rc<Places>,
+    /// For its calls that make other nodes work.
+    pub(crate) gate: Rc<Gate>,
     outbox: Rc<Outbox>,
 }
 
@@ -68,8 +71,18 @@ impl Engine {
         pins: Rc<Cell<u64>>,
         outbox: Rc<Outbox>,
     ) -> Self {
-        let (pace, waits) = (Pace::new(), Places::new(outbox.clone()));
-        Self { memory, permit, grants: RefCell::default(), last_id: Cell::new(0), pins, pace, waits, outbox }
+        let (pace, waits, gate) = (Pace::new(), Places::new(outbox.clone()), Gate::new(outbox.clone()));
+        Self {
+            memory,
+            permit,
+            grants: RefCell::default(),
+            last_id: Cell::new(0),
+            pins,
+            pace,
+            waits,
+            gate,
+            outbox,
+        }
     }
 
     /// Has the engine told what comes of its change `call`.

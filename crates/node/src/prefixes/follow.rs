@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use tensorkeel_core::engine::Query;
-use tensorkeel_core::{ChunkId, ChunkRef, Key, KeyHash, KeyId, SessionId, Version};
+use tensorkeel_core::{ChunkId, ChunkRef, Error, Key, KeyHash, KeyId, SessionId, Version};
 use tensorkeel_memory::Chunk;
 use tokio::time::Instant;
 
@@ -40,6 +40,8 @@ pub(super) struct Followed {
     listed: HashSet<KeyId>,
     /// Those of them that had a copy here then. One without bytes is cleared away after a second.
     copied: HashSet<KeyId>,
+    /// Those of them whose shards did not answer.
+    unanswered: HashSet<KeyId>,
     /// The chunk that has been asked for at each position, and its arrival, which keeps it here.
     requested: BTreeMap<usize, (ChunkId, Option<Arrival>)>,
     /// Chunks that could not be had from a chain, or were not what the query accepts.
@@ -81,16 +83,17 @@ impl Search<'_> {
         let deadline = self.deadline.min(Instant::now() + LIST_TIMEOUT);
         let list = async |chain: &SessionId| {
             // If the shard does not answer, an earlier copy here may still do.
-            if answers(chain) {
-                drop(self.prefixes.sessions.list(chain, deadline).await);
-            }
+            let is_known = answers(chain)
+                && matches!(self.prefixes.sessions.list(chain, deadline).await, Ok(_) | Err(Error::Miss(_)));
             // At once, since it may be cleared away while another chain is being listed.
             let copied = chain.as_chain().filter(|_| self.prefixes.sessions.lists(chain, |_| true));
             self.prefixes.relink(chain).await;
-            copied
+            (copied, chain.as_chain().filter(|_| !is_known))
         };
-        let copied = join_all(unlisted.iter().map(list)).await;
-        self.followed.copied.extend(copied.into_iter().flatten());
+        for (copied, unanswered) in join_all(unlisted.iter().map(list)).await {
+            self.followed.copied.extend(copied);
+            self.followed.unanswered.extend(unanswered);
+        }
 
         if let Some((head, _)) = leads.first().filter(|_| self.will_fetch && self.followed.admitted.is_none())
         {
@@ -145,6 +148,23 @@ impl Search<'_> {
         let known_failures = self.followed.failed.len();
         self.followed.failed.extend(failed);
         self.len > start || self.followed.failed.len() > known_failures
+    }
+
+    /// Nothing has led to the next key. Makes sure that its shard has said so, and returns whether it has a lead after all.
+    ///
+    /// If no shard says, the key is unknown and not absent. A caller that took it for absent would put it again.
+    pub(super) async fn confirm_absence(&mut self) -> bool {
+        let Some(listing) = self.listings.get(&self.len) else { return false };
+        if listing.is_current {
+            self.is_shed |= listing.chain.is_some_and(|head| self.followed.unanswered.contains(&head));
+            return false;
+        }
+        let (namespace, key) = (&self.query.namespace, self.key_at(self.len));
+        match Box::pin(self.prefixes.insist(namespace, key, self.deadline)).await {
+            Ok(listing) => drop(self.listings.insert(self.len, listing)),
+            Err(_) => self.is_shed = true,
+        }
+        !self.is_shed
     }
 
     async fn list_again_if_cleared(&mut self, head: KeyId) {

@@ -1,16 +1,18 @@
 //! Asks what the shards know of some keys. Lookups are not logged.
 //!
 //! Only an owner that still takes writes is sure to know of the latest put, and only an owner has hints. So a lookup that
-//! meets a handover waits for its end. Backups are asked if the owner fails, and a key that nobody answers for is absent.
+//! meets a handover waits for its end. Backups are asked if the owner fails.
+//!
+//! A listing that is not current gives leads, but never shows that a key is absent. Whoever needs to know that *insists*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tensorkeel_core::{KeyId, Namespace, NodeId, SessionId};
+use tensorkeel_core::{Error, KeyId, Namespace, NodeId, Result, SessionId};
 use tensorkeel_protocol::state::{Command, SessionOp};
-use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Prefixes;
 use super::message::{Answer, Listing, Question};
@@ -19,6 +21,10 @@ use super::message::{Answer, Listing, Question};
 const TIMEOUT: Duration = Duration::from_millis(250);
 /// The read that waits for a handover stays open for this long. Until then, no other lookup waits again.
 const READ_LIFETIME: Duration = Duration::from_secs(5);
+/// How long an owner that has just answered a read is waited for, by a lookup that insists.
+const INSISTENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often that lookup sees whether the shard is down, while it waits for the read.
+const DOWN_POLL: Duration = Duration::from_millis(20);
 /// How many handovers in a row are waited for.
 const MAX_HANDOVERS: usize = 3;
 
@@ -35,13 +41,13 @@ impl Prefixes {
     /// One question for each node concerned.
     pub(super) async fn look_up(&self, namespace: &Namespace, keys: &[KeyId]) -> Vec<Listing> {
         let mut lookup = Lookup { prefixes: self, namespace, keys, listings: vec![None; keys.len()] };
-        let mut outdated = lookup.ask(0, 0..keys.len()).await;
+        let mut outdated = lookup.ask(0, 0..keys.len(), TIMEOUT).await;
         for _ in 0..MAX_HANDOVERS {
             if outdated.is_empty() {
                 break;
             }
             Box::pin(lookup.await_handovers(&outdated)).await;
-            outdated = Box::pin(lookup.ask(0, outdated)).await;
+            outdated = Box::pin(lookup.ask(0, outdated, TIMEOUT)).await;
         }
         for seat in 1.. {
             let is_open = |at: &usize| lookup.listings[*at].is_none() && lookup.member(*at, seat).is_some();
@@ -49,9 +55,42 @@ impl Prefixes {
             if open.is_empty() {
                 break;
             }
-            Box::pin(lookup.ask(seat, open)).await;
+            Box::pin(lookup.ask(seat, open, TIMEOUT)).await;
         }
         lookup.listings.into_iter().map(Option::unwrap_or_default).collect()
+    }
+
+    /// The current listing of `key`. It waits for a slow owner or for its successor, but not for a shard that is down.
+    pub(super) async fn insist(
+        &self,
+        namespace: &Namespace,
+        key: KeyId,
+        deadline: Instant,
+    ) -> Result<Listing> {
+        let is_down = || self.directory.is_down(key.slot());
+        let attempts = async {
+            for _ in 0..MAX_HANDOVERS {
+                let mut read = (!is_down()).then(|| self.follow_shard(namespace, key))?;
+                while timeout(DOWN_POLL, &mut read).await.is_err() {
+                    (!is_down()).then_some(())?;
+                }
+                let mut lookup = Lookup { prefixes: self, namespace, keys: &[key], listings: vec![None] };
+                lookup.ask(0, [0], INSISTENT_TIMEOUT).await;
+                if let Some(listing) = lookup.listings.remove(0).filter(|it| it.is_current) {
+                    return Some(listing);
+                }
+            }
+            None
+        };
+        let listing = timeout_at(deadline, attempts).await.ok().flatten();
+        listing.ok_or_else(|| Error::Unavailable(self.directory.trouble_at(key.slot())))
+    }
+
+    /// A logged read follows its shard to the next owner, and this node then knows who that is.
+    fn follow_shard(&self, namespace: &Namespace, key: KeyId) -> JoinHandle<Result<()>> {
+        let read = Command::Session(SessionId::chain(namespace, key), SessionOp::Read { hold: false });
+        let (directory, deadline) = (self.directory.clone(), Instant::now() + READ_LIFETIME);
+        spawn_local(async move { directory.commit(key.slot(), read, deadline, drop).await })
     }
 
     /// What this node knows about `key`, if it keeps that shard.
@@ -69,7 +108,12 @@ impl Prefixes {
 
 impl Lookup<'_> {
     /// Asks the members in `seat` for the keys at `places`. Returns those whose answers may be out of date.
-    async fn ask(&mut self, seat: usize, places: impl IntoIterator<Item = usize>) -> Vec<usize> {
+    async fn ask(
+        &mut self,
+        seat: usize,
+        places: impl IntoIterator<Item = usize>,
+        limit: Duration,
+    ) -> Vec<usize> {
         let Self { prefixes, namespace, keys, .. } = *self;
         let mut by_member: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
         for place in places {
@@ -79,7 +123,10 @@ impl Lookup<'_> {
         }
         let questions = by_member.into_iter().map(async |(member, places)| {
             let question = Question::LookUp(namespace.clone(), places.iter().map(|at| keys[*at]).collect());
-            (places, prefixes.peers.ask(member, question, TIMEOUT).await)
+            let asked = Instant::now();
+            let answer = prefixes.peers.ask(member, question, limit).await;
+            answer.iter().for_each(|_| prefixes.directory.note_round_trip(asked));
+            (places, answer)
         });
         let mut outdated = Vec::new();
         for (places, answer) in join_all(questions).await {
@@ -96,20 +143,13 @@ impl Lookup<'_> {
         self.prefixes.directory.machine().topology().shard_at(self.keys[place].slot())?.members().nth(seat)
     }
 
-    /// A logged read follows its shard to the next owner, and this node then knows who that is.
     async fn await_handovers(&self, places: &[usize]) {
         let (directory, now) = (&self.prefixes.directory, self.prefixes.sessions.now());
         let shard = |key: KeyId| directory.machine().topology().shard_at(key.slot()).map(|it| it.shard);
         let keys = BTreeMap::from_iter(places.iter().map(|&at| (shard(self.keys[at]), self.keys[at])));
         let reads = keys.into_values().filter_map(|key| {
             let left = TIMEOUT.checked_sub(directory.machine().stalled_for(now, key.slot()))?;
-            let read =
-                Command::Session(SessionId::chain(self.namespace, key), SessionOp::Read { hold: false });
-            let (directory, deadline) = (directory.clone(), Instant::now() + READ_LIFETIME);
-            Some(timeout(
-                left,
-                spawn_local(async move { directory.commit(key.slot(), read, deadline, drop).await }),
-            ))
+            Some(timeout(left, self.prefixes.follow_shard(self.namespace, key)))
         });
         join_all(reads).await;
     }

@@ -46,7 +46,7 @@ use message::{Answer, Question};
 use orphans::Orphans;
 use peers::Peers;
 use prefix_index::PrefixIndex;
-use recent::RecentResolves;
+use recent::{RecentRanks, RecentResolves};
 use relinking::Generations;
 pub(crate) use stale::StaleReads;
 use tensorkeel_core::engine::{KeyRequest, Response};
@@ -74,6 +74,7 @@ pub(crate) struct Prefixes {
     disk_keys: Rc<DiskKeys>,
     forwarding: Rc<Forwarding>,
     recent: RefCell<RecentResolves>,
+    ranks: RefCell<RecentRanks>,
     /// The keys at which puts are under way, each under the name that its chain would have.
     first_keys: SessionLocks,
     index_entries: IndexEntries,
@@ -132,6 +133,7 @@ impl Prefixes {
             disk_keys,
             forwarding,
             recent,
+            ranks: RefCell::default(),
             first_keys,
             index_entries,
             manifests,
@@ -195,7 +197,7 @@ impl Prefixes {
                 Response::View(self.clone().stream(engine, query, turn(limit), deadline).await?)
             }
             KeyRequest::Next(after) => Response::View(engine.next(after).await?),
-            KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(&query, deadline).await),
+            KeyRequest::PrefixLen(query) => Response::Count(self.prefix_len(engine, &query, deadline).await),
         })
     }
 

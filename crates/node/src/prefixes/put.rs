@@ -6,17 +6,16 @@ use std::convert::identity;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tensorkeel_core::engine::{Attachment, Put};
+use tensorkeel_core::engine::{Attachment, Put, Rank};
 use tensorkeel_core::{
     BlockInfo, ChunkRef, Error, Key, KeyHash, KeyId, Namespace, Result, SessionId, Version,
 };
 use tensorkeel_memory::Chunk;
 use tensorkeel_protocol::chains::{Predecessor, PutStep, Putting, first_own};
 use tensorkeel_protocol::state::{Command, PutFor, Verdict};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Prefixes;
 use super::message::Question;
@@ -29,9 +28,7 @@ use crate::store::Need;
 
 /// A put that has met so many listings of its shard inherits nothing.
 const MAX_FENCES: u32 = 3;
-/// How long a put asks for the rest of one that has won its first keys. It is long enough for a shard to change hands.
-const WINNER_TIMEOUT: Duration = Duration::from_secs(2);
-/// It reads so many chains for that, the nearest first. More than one matters only where puts overlap.
+/// A put that has lost its first keys reads so many chains for the rest, the nearest first. More than one matters only where puts overlap.
 const MAX_WINNERS: usize = 4;
 
 /// Consecutive blocks of one call. Those that are stored together have no key that is repeated, or that is in memory here.
@@ -52,6 +49,8 @@ impl Prefixes {
         if attachment.as_ref().is_some_and(|it| it.session.as_chain().is_some()) {
             return Err(Error::Invalid("that session's name is reserved for blocks that were put".into()));
         }
+        let rank = self.rank_of_put(&namespace, after.as_ref(), &new.blocks, attachment.as_ref());
+        let _seat = engine.gate.enter(&self.directory, rank, deadline).await.ok_or_else(Error::shed)?;
         let blocks = new.blocks.clone();
         let chunks = engine.take_payload(&namespace, new, None, deadline).await?;
         let put_for = match &attachment {
@@ -113,6 +112,25 @@ impl Prefixes {
         Ok(versions)
     }
 
+    /// That of the conversation which these blocks continue, if its session or an earlier call here shows it.
+    fn rank_of_put(
+        &self,
+        namespace: &Namespace,
+        after: Option<&Key>,
+        blocks: &[BlockInfo],
+        attachment: Option<&Attachment>,
+    ) -> Rank {
+        if let Some(attachment) = attachment {
+            return Rank::of_session(&attachment.session.name);
+        }
+        let (mut ranks, id) = (self.ranks.borrow_mut(), |key: &Key| KeyId::of(namespace, key.as_bytes()));
+        let first = blocks.first().map(|block| &block.key);
+        let rank = first.into_iter().chain(after).find_map(|key| ranks.take(id(key)));
+        let rank = rank.unwrap_or_else(|| Rank::of_keys(first.map_or(&[], std::slice::from_ref)));
+        blocks.last().into_iter().for_each(|last| ranks.insert(id(&last.key), rank));
+        rank
+    }
+
     /// Waits for the puts of this node that begin at the same key, for up to half of the time that is left.
     ///
     /// The directory would decide between them too, but they would poll it and fence each other. They meet when
@@ -168,7 +186,7 @@ impl Prefixes {
         let mut lineage = self.lineage(piece, key, &new[0]);
         if !piece.lost.is_empty()
             && !matches!(lineage.predecessor, Predecessor::Rival(_))
-            && let Some(head) = Box::pin(self.winner_that_goes_on(piece, first_key)).await
+            && let Some(head) = Box::pin(self.winner_that_goes_on(piece, first_key)).await?
         {
             lineage = Lineage { predecessor: Predecessor::Rival(head), ..no_lineage() };
         }
@@ -304,22 +322,31 @@ impl Prefixes {
     /// The chain of a put that has won what comes before `piece`, if one of its chunks begins at `next`.
     ///
     /// That chunk has no link, and this host may have the ones before it only from a branch or a session.
-    async fn winner_that_goes_on(&self, piece: &Piece<'_>, next: KeyHash) -> Option<KeyId> {
-        let (now, lost) = (Instant::now(), &piece.lost[piece.lost.len().saturating_sub(MAX_LOOKUP_KEYS)..]);
-        let until = now + WINNER_TIMEOUT.min(piece.deadline.saturating_duration_since(now) / 4);
-        let listings = timeout_at(until, self.look_up(piece.namespace, lost)).await.ok()?;
+    /// It fails if a shard does not say, since the put might then store a second version of keys that it has lost.
+    async fn winner_that_goes_on(&self, piece: &Piece<'_>, next: KeyHash) -> Result<Option<KeyId>> {
+        let &Piece { namespace, deadline, .. } = piece;
+        let lost = &piece.lost[piece.lost.len().saturating_sub(MAX_LOOKUP_KEYS)..];
         let mut seen = HashSet::default();
-        let heads = listings.iter().rev().filter_map(|it| it.chain).filter(|head| seen.insert(*head));
-        for head in heads.take(MAX_WINNERS) {
-            let chain = SessionId::chain(piece.namespace, head);
-            if let Ok(record) = self.sessions.peek_record(&chain, until).await {
-                let own = first_own(piece.namespace, head, record.chunks.iter());
-                if record.chunks.iter().skip(own).any(|chunk| chunk.first_key == next) {
-                    return Some(head);
+        for (key, mut listing) in lost.iter().zip(self.look_up(namespace, lost).await).rev() {
+            if !listing.is_current {
+                listing = self.insist(namespace, *key, deadline).await?;
+            }
+            let Some(head) = listing.chain.filter(|head| seen.insert(*head)) else { continue };
+            match self.sessions.peek_record(&SessionId::chain(namespace, head), deadline).await {
+                Ok(record) => {
+                    let own = first_own(namespace, head, record.chunks.iter());
+                    if record.chunks.iter().skip(own).any(|chunk| chunk.first_key == next) {
+                        return Ok(Some(head));
+                    }
                 }
+                Err(Error::Miss(_)) => {}
+                Err(error) => return Err(error),
+            }
+            if seen.len() == MAX_WINNERS {
+                break;
             }
         }
-        None
+        Ok(None)
     }
 
     /// The versions that `chain` can give for the first of `blocks`.

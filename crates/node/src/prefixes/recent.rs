@@ -1,4 +1,4 @@
-//! What the latest resolves found before their first miss.
+//! What the latest calls say about the puts that will follow them.
 //!
 //! An engine resolves a prefix and then stores what follows. So a put that begins at such a miss is known to follow
 //! that prefix, even if its caller does not say so.
@@ -6,15 +6,20 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
+use tensorkeel_core::engine::Rank;
 use tensorkeel_core::{ChunkId, KeyId};
 
 /// More than a host has requests between their resolve and their put.
-const MAX_RESOLVES: usize = 512;
+const MAX_KEYS: usize = 512;
 
-/// The prefixes, by the key that was missed after each.
-#[derive(Default)]
-pub(super) struct RecentResolves {
-    prefixes: HashMap<KeyId, Found>,
+/// The prefixes that resolves have found, by the key that was missed after each.
+pub(super) type RecentResolves = Recent<Found>;
+
+/// The ranks of conversations, by the key that a resolve has missed or that a put has ended with.
+pub(super) type RecentRanks = Recent<Rank>;
+
+pub(super) struct Recent<T> {
+    notes: HashMap<KeyId, T>,
     order: VecDeque<KeyId>,
 }
 
@@ -25,16 +30,22 @@ pub(super) struct Found {
     pub(super) last_block: u32,
 }
 
-impl RecentResolves {
-    pub(super) fn insert(&mut self, missed: KeyId, found: Found) {
-        if self.order.len() == MAX_RESOLVES {
-            self.order.pop_front().inspect(|oldest| _ = self.prefixes.remove(oldest));
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self { notes: HashMap::default(), order: VecDeque::new() }
+    }
+}
+
+impl<T> Recent<T> {
+    pub(super) fn insert(&mut self, key: KeyId, note: T) {
+        if self.order.len() == MAX_KEYS {
+            self.order.pop_front().inspect(|oldest| _ = self.notes.remove(oldest));
         }
-        self.order.push_back(missed);
-        self.prefixes.insert(missed, found);
+        self.order.push_back(key);
+        self.notes.insert(key, note);
     }
 
-    pub(super) fn take(&mut self, missed: KeyId) -> Option<Found> {
-        self.prefixes.remove(&missed)
+    pub(super) fn take(&mut self, key: KeyId) -> Option<T> {
+        self.notes.remove(&key)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It takes what is in memory here, which asks nobody. At the first key that is not, it looks for chains (`follow`)
 //! and then for named sessions (`matching`) that go on, and starts again from there. Whatever cannot be had is a
-//! miss and ends the prefix, be it for a dead holder, or a silent shard. Memory that others have pinned is no
+//! miss and ends the prefix. It is marked as shed if the block may exist: for a silent shard, a timeout or overload. Memory that others have pinned is no
 //! miss: the search waits for it, and then fails as `Full`.
 
 use std::cell::OnceCell;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tensorkeel_core::engine::{Query, View};
+use tensorkeel_core::engine::{Query, Rank, View};
 use tensorkeel_core::{Error, KeyHash, KeyId, NodeId, Result};
 use tensorkeel_memory::Chunk;
 use tokio::task::yield_now;
@@ -23,7 +23,7 @@ use super::Prefixes;
 use super::follow::Followed;
 use super::message::{Listing, Match};
 use super::recent::Found;
-use crate::engines::{Engine, Feed, Missed};
+use crate::engines::{Engine, Feed, Gate, Missed, Refusal, Seat};
 use crate::sessions::{Confirmations, InUse, Part};
 use crate::store::{Purpose, Ticket};
 
@@ -53,7 +53,7 @@ pub(super) struct Search<'a> {
     /// Gets each block as soon as it is found.
     feed: Option<&'a Feed>,
     pub(super) purpose: Purpose,
-    /// The next block exists, but is not worth waiting for.
+    /// The next block may exist, but is not worth waiting for, or nobody has said in time.
     pub(super) is_shed: bool,
     /// The next block exists, but there was no room for it.
     pub(super) is_full: bool,
@@ -85,7 +85,7 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let (parts, missed, stale, guard) = self.fetch(query, None, purpose, deadline).await?;
+        let (parts, missed, stale, guard) = self.fetch(&engine.gate, query, None, purpose, deadline).await?;
         Ok(View { missed: missed.blocks, shed: missed.is_shed, stale, ..engine.view(parts, guard)? })
     }
 
@@ -97,21 +97,22 @@ impl Prefixes {
         purpose: Purpose,
         deadline: Instant,
     ) -> Result<View> {
-        let wanted = query.keys.len() as u32;
+        let (wanted, gate) = (query.keys.len() as u32, engine.gate.clone());
         let fetch = async move |feed| {
-            let fetched = self.fetch(&query, Some(&feed), purpose, deadline).await;
+            let fetched = self.fetch(&gate, &query, Some(&feed), purpose, deadline).await;
             feed.end(fetched.map(|(_, missed, _, guard)| (missed, guard)));
         };
         engine.stream(wanted, fetch).await
     }
 
-    pub(super) async fn prefix_len(&self, query: &Query, deadline: Instant) -> u32 {
-        self.search(query, false, None, Purpose::Turn, deadline).await.len as u32
+    pub(super) async fn prefix_len(&self, engine: &Engine, query: &Query, deadline: Instant) -> u32 {
+        self.search(&engine.gate, query, false, None, Purpose::Turn, deadline).await.len as u32
     }
 
     /// The blocks, how many were missed, and whether they are stale.
     async fn fetch(
         &self,
+        gate: &Rc<Gate>,
         query: &Query,
         feed: Option<&Feed>,
         purpose: Purpose,
@@ -124,7 +125,7 @@ impl Prefixes {
             Box::pin(memory.yield_to_reservations(until)).await;
         }
         let Search { len, parts, sessions, followed, is_shed, is_full, is_stale, .. } =
-            self.search(query, true, feed, purpose, deadline).await;
+            self.search(gate, query, true, feed, purpose, deadline).await;
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         memory.touch_read(chunks());
         chunks().next_back().into_iter().for_each(|last| self.sessions.note_hit(last));
@@ -143,6 +144,7 @@ impl Prefixes {
     /// Whatever has been found by `deadline` is still a prefix.
     async fn search<'a>(
         &'a self,
+        gate: &Rc<Gate>,
         query: &'a Query,
         will_fetch: bool,
         feed: Option<&'a Feed>,
@@ -171,17 +173,42 @@ impl Prefixes {
             positions,
         };
         search.walk().await;
+        if search.is_done() {
+            return search;
+        }
+        let rank = Rank::of_keys(&query.keys);
+        let seat = search.take_seat(gate, rank).await;
         let is_overloaded = || self.store.memory().keeps_turns_waiting();
-        if !search.is_done()
+        if seat.is_none() {
+            search.is_shed = true;
+        } else if !search.is_done()
             && !ends_in_time(deadline, is_overloaded, Box::pin(search.look_elsewhere())).await
         {
             search.walk().await;
+            search.is_shed = true;
+        }
+        if !search.is_done() {
+            self.ranks.borrow_mut().insert(search.key_at(search.len), rank);
         }
         search
     }
 }
 
 impl Search<'_> {
+    /// `None` if it is shed, and must do with what is here. It pins nothing while it waits, if it can help it.
+    async fn take_seat(&mut self, gate: &Rc<Gate>, rank: Rank) -> Option<Seat> {
+        match gate.try_enter(&self.prefixes.directory, rank) {
+            Ok(seat) => Some(seat),
+            Err(Refusal::Shed) => None,
+            Err(Refusal::MustWait) => {
+                self.let_go();
+                let seat = Box::pin(gate.wait(rank, self.deadline)).await;
+                self.walk().await;
+                seat
+            }
+        }
+    }
+
     async fn look_elsewhere(&mut self) {
         let mut stuck: Option<(usize, Instant)> = None;
         loop {
@@ -209,9 +236,11 @@ impl Search<'_> {
         self.note_claims(self.prefixes.peers.me(), &matches);
         self.follow_best(matches).await;
         self.walk().await;
-        while !self.is_done() && !self.is_shed && !self.is_full {
-            if !self.follow_chains().await && !self.is_shed && !self.is_full && !self.follow_sessions().await
-            {
+        while self.is_open() {
+            let may_go_further = self.follow_chains().await
+                || self.is_open() && self.follow_sessions().await
+                || self.is_open() && self.confirm_absence().await;
+            if !may_go_further {
                 return;
             }
             self.walk().await;
@@ -291,6 +320,10 @@ impl Search<'_> {
         }
         self.len += blocks.len();
         self.parts.push((chunk, blocks));
+    }
+
+    fn is_open(&self) -> bool {
+        !self.is_done() && !self.is_shed && !self.is_full
     }
 
     pub(super) fn is_done(&self) -> bool {

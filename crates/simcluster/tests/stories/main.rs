@@ -6,5 +6,6 @@ mod attachments;
 mod drives;
 mod idle;
 mod marks;
+mod overload;
 mod simulator;
 mod weights;

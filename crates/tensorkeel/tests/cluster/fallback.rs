@@ -201,9 +201,9 @@ async fn a_key_whose_shard_is_down_gets_no_second_version() -> Result<()> {
     let turn = cache.turn(&story.name).await?;
 
     // The second attempt learns of the outage at once.
-    for _ in 0..2 {
-        let outcome = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await;
-        assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+    for attempts in 1..=2 {
+        let versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await?;
+        assert_eq!((versions, turn.unsaved()), (vec![], attempts * new.clone().count() as u32));
     }
 
     let found = cache.resolve(&keys(&[new.start])).await?;
@@ -212,7 +212,7 @@ async fn a_key_whose_shard_is_down_gets_no_second_version() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_put_whose_first_keys_shard_is_down_is_unconfirmed_since_it_may_yet_win() -> Result<()> {
+async fn a_put_whose_first_keys_shard_is_down_is_unsaved_and_names_no_versions() -> Result<()> {
     let story = Story::begin().await?;
     let new = story.numbers_after(&[3], true)?;
     story.kill_victims().await?;
@@ -220,9 +220,9 @@ async fn a_put_whose_first_keys_shard_is_down_is_unconfirmed_since_it_may_yet_wi
     let others = blocks(new.clone(), 2 * BLOCK_BYTES).into_iter().rev().collect();
     story.cluster.caches[story.others[1]].put(others).await?;
 
-    let outcome = turn.append(4, blocks(new, BLOCK_BYTES)).await;
+    let versions = turn.append(4, blocks(new.clone(), BLOCK_BYTES)).await?;
 
-    assert!(matches!(outcome, Err(Error::Unconfirmed(_))), "{outcome:?}");
+    assert_eq!((versions, turn.unsaved()), (vec![], new.count() as u32));
     Ok(())
 }
 

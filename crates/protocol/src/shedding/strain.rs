@@ -1,0 +1,49 @@
+//! Whether work is queueing for processors.
+//!
+//! A call's own duration says nothing of that, since it may wait for a drive, a link or a dead host. The round trips to
+//! shards' owners do. They are small, they pass through the control threads of up to three nodes, and one that meets a
+//! fault does not end. A bad network slows them too, so the node's own timers must also be late.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A timer that fires this late shows a busy or a starved thread,
+const LATE: Duration = Duration::from_millis(3);
+/// and counts for this long.
+const LATE_FOR: Duration = Duration::from_millis(500);
+
+/// Counts of all of a node's round trips to the owners of shards.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RoundTrips {
+    prompt: u64,
+    slow: u64,
+}
+
+impl RoundTrips {
+    /// One has ended.
+    pub fn note(&mut self, took: Duration) {
+        *(if took > Duration::from_millis(super::knob("K_SLOW", 40.0) as u64) { &mut self.slow } else { &mut self.prompt }) += 1;
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Strain {
+    seen: RoundTrips,
+    late: Option<Time>,
+}
+
+impl Strain {
+    pub(super) fn new(seen: RoundTrips) -> Self {
+        Self { seen, late: None }
+    }
+
+    /// Whether most round trips since the last tick were slow, for want of processors. This tick was due at `due`.
+    pub(super) fn tick(&mut self, now: Time, due: Time, trips: RoundTrips) -> bool {
+        if now.since(due) >= LATE {
+            self.late = Some(now);
+        }
+        let seen = std::mem::replace(&mut self.seen, trips);
+        trips.slow - seen.slow > trips.prompt - seen.prompt && self.late.is_some_and(|at| now.since(at) < LATE_FOR)
+    }
+}

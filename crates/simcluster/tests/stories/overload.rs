@@ -1,0 +1,143 @@
+//! Shards that answer late or never, and more calls than starved nodes can finish.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use tensorkeel_core::{Error, Key, KeyId, Namespace};
+use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
+use tokio::time::sleep;
+
+const MS: Duration = Duration::from_millis(1);
+
+fn keys(numbers: std::ops::Range<u64>) -> Vec<Key> {
+    numbers.map(key).collect()
+}
+
+/// The first number from `from` on whose key lies in a shard that `host` owns.
+async fn number_owned_by(sim: &Sim, host: usize, from: u64) -> Result<u64> {
+    let (map, namespace): (_, Namespace) = (sim.client(0).map().await?, sim.cache(0).namespace().clone());
+    let owner = |number| map.owner_of(KeyId::of(&namespace, key(number).as_bytes()).slot());
+    Ok((from..).find(|it| owner(*it).is_some_and(|owner| owner.name.as_str() == sim.name(host))).unwrap())
+}
+
+#[test]
+fn a_key_whose_shard_answers_late_is_found() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--lease=10s")).await;
+        let first = number_owned_by(&sim, 2, 0).await?;
+        sim.cache(0).put(blocks(first..first + 4)).await?;
+        sim.rest(2).await;
+
+        // Only an owner has the hints of a put's later keys, and every backup denies them at once.
+        let alone = number_owned_by(&sim, 2, 1000).await?;
+        sim.cache(0).put(blocks(alone - 1..alone + 1)).await?;
+        sim.rest(2).await;
+        sim.harm_links(&[2], &[1], LinkFault::Slow(300 * MS));
+
+        assert_eq!(sim.cache(1).resolve(&keys(first..first + 4)).await?.len(), 4);
+        assert_eq!(sim.cache(1).resolve(&[key(alone)]).await?.len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_key_whose_shard_is_silent_is_unknown_and_not_absent() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--lease=60s")).await;
+        let (silent, absent) = (number_owned_by(&sim, 2, 0).await?, number_owned_by(&sim, 1, 0).await?);
+        sim.pause(2);
+
+        for (number, is_unknown) in [(silent, true), (absent, false)] {
+            let found = sim.cache(0).resolve(&[key(number)]).await?;
+            assert_eq!((found.missed(), found.shed()), (1, is_unknown));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_losing_put_stores_nothing_while_the_winners_shard_is_silent() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(6).arg("--lease=60s")).await;
+        let first = number_owned_by(&sim, 2, 0).await?;
+        let second_chunk = KeyId::of(sim.cache(0).namespace(), key(first + 64).as_bytes());
+        let map = sim.client(0).map().await?;
+        assert_ne!(map.owner_of(second_chunk.slot()).unwrap().name.as_str(), sim.name(2));
+        let sized = |len| Vec::from_iter((first..first + 80).map(|number| block(number, len)));
+        let winners = sim.cache(0).put(sized(64)).await?;
+        let _view = sim.cache(1).resolve(&keys(first..first + 4)).await?;
+        sim.cache(1).put_after(Some(key(first + 3)), blocks(900..901)).await?;
+
+        sim.pause(2);
+        let outcome = sim.cache(1).put(sized(128)).await;
+        sim.resume(2);
+
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+        sim.rest(6).await;
+        assert_eq!(sim.cache(1).put(sized(128)).await?, winners);
+        let served = sim.cache(1).resolve(&keys(first..first + 80)).await?;
+        assert_eq!(Vec::from_iter(served.iter().map(|block| block.version())), winners);
+        Ok(())
+    });
+}
+
+async fn starved_cluster() -> Sim {
+    let sim = Sim::start(Shape::in_memory(4)).await;
+    (0..4).for_each(|host| sim.starve(host, 100 * MS));
+    // Simulated work takes no time, so the links stand in for the queues in which each message would wait.
+    sim.harm_links(&[0, 1, 2, 3], &[0, 1, 2, 3], LinkFault::Slow(25 * MS));
+    sim
+}
+
+#[test]
+fn a_burst_on_starved_nodes_is_served_whole() {
+    story(async || {
+        let sim = starved_cluster().await;
+        let cache = sim.cache(0);
+        let put = async |number: u64| {
+            sleep(MS * number as u32).await;
+            cache.put(vec![block(number, 64)]).await
+        };
+
+        join_all((0..1000).map(put)).await.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+        Ok(())
+    });
+}
+
+#[test]
+fn lasting_overload_sheds_whole_calls_and_says_so_until_it_ends() {
+    story(async || {
+        let sim = starved_cluster().await;
+        let cache = sim.cache(0);
+        cache.put(vec![block(0, 64)]).await?;
+        let open = async |number: u32| {
+            sleep(MS * 2 * number).await;
+            cache.open(&format!("agent-{number}")).await
+        };
+        let resolve = async |number: u64| {
+            sleep(MS * (4000 + 10 * number as u32)).await;
+            cache.resolve(&[key(0), key(number)]).await
+        };
+
+        let (opens, resolves) = tokio::join!(join_all((0..3000).map(open)), join_all((1..100).map(resolve)));
+        (0..4).for_each(|host| sim.starve(host, Duration::ZERO));
+        sim.heal();
+        sim.rest(2).await;
+
+        let resolves = Result::<Vec<_>, _>::from_iter(resolves)?;
+        assert!(resolves.iter().all(|found| found.len() == 1) && resolves.iter().any(|found| found.shed()));
+        assert!(opens.iter().any(Result::is_ok) && opens.iter().any(Result::is_err));
+        for (number, outcome) in opens.iter().enumerate() {
+            let home = cache.home(&format!("agent-{number}")).await;
+            match outcome {
+                Ok(_) => drop(home?),
+                Err(error) => {
+                    assert!(error.is_shed() && matches!(home, Err(Error::Miss(_))), "{error} {home:?}");
+                    cache.open(&format!("agent-{number}")).await?;
+                }
+            }
+        }
+        Ok(())
+    });
+}
