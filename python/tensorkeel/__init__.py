@@ -16,7 +16,18 @@ from tensorkeel.blocks import Blocks
 from tensorkeel.cache import Cache
 from tensorkeel.client import Client, connect
 from tensorkeel.cluster import LocalCluster
-from tensorkeel.errors import Conflict, Denied, Error, Full, Miss, Moved, Retryable, Shed, Unavailable, Unconfirmed
+from tensorkeel.errors import (
+    Conflict,
+    Denied,
+    Error,
+    Full,
+    Miss,
+    Moved,
+    Retryable,
+    Shed,
+    Unavailable,
+    Unconfirmed,
+)
 from tensorkeel.fetch_limit import FetchLimit
 from tensorkeel.session import Session
 from tensorkeel.stream import Stream

@@ -22,8 +22,7 @@ impl Shedding {
 
     /// Whether the node would refuse `request`.
     pub(crate) fn refuses(&self, request: &Request) -> bool {
-        static R: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_REFUSE").is_ok());
-        *R && self.postpones(request) || matches!(request, Request::Session(request) if self.sheds(|| request.refusable_rank()))
+        matches!(request, Request::Session(request) if self.sheds(|| request.refusable_rank()))
     }
 
     /// Whether `request` is a resolve for a conversation that is being shed.

@@ -74,7 +74,7 @@ impl Attempt<'_> {
             let mut keys = Vec::with_capacity(positions.len());
             keys.extend(asked.iter().map(|key| self.contents.client_key(serial(key))));
             // Keys that were shed keep their versions, so putting them again would add load and store nothing.
-            let blocks = match self.cache.with_fetch_limit(None).resolve(&keys).await { Err(e) if e.is_shed() => { watch.record.shed = true; break } other => other? };
+            let blocks = self.cache.with_fetch_limit(None).resolve(&keys).await?;
             watch.lap(|phases| &mut phases.resolve_ms);
 
             watch.record.shed = blocks.shed();

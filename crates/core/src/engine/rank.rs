@@ -22,8 +22,6 @@ impl Rank {
     /// The first keys are shared with others, and the last change with each turn. So it goes by one in the second
     /// half, which stays the same until the conversation has doubled.
     pub fn of_keys(keys: &[Key]) -> Self {
-        static R: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("K_RANDOM").is_ok());
-        if *R { return Self::of(keys.last().unwrap().as_bytes()); }
         let position = keys.len().saturating_sub(1).checked_ilog2().map_or(0, |log| 1 << log);
         Self::of(keys.get(position).map_or(&[], Key::as_bytes))
     }

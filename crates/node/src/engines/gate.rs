@@ -113,9 +113,7 @@ impl Gate {
             let was_shedding = self.machine.borrow().last_served().is_some();
             self.machine.borrow_mut().tick(self.clock.now(), directory.round_trips());
             self.wake_waiting();
-            if let Some(last) =
-                self.machine.borrow().last_served().filter(|_| std::env::var("K_QUIET").is_err())
-            {
+            if let Some(last) = self.machine.borrow().last_served() {
                 self.outbox.push(&Answer { id: Answer::CONNECTION, result: Ok(Response::Shedding(last)) });
             }
             match (was_shedding, self.machine.borrow().last_served().is_some()) {

@@ -7,7 +7,16 @@ use std::time::Duration;
 
 use tensorkeel_core::engine::Rank;
 
-use super::knob;
+/// For each such span that the first call in the queue has waited, a tick takes this part of the share away.
+const PROMPT: Duration = Duration::from_millis(100);
+const FALL: f64 = 0.007;
+/// What a tick adds to the share while calls wait less than that,
+const CREEP: f64 = 0.001;
+/// and while none waits and processors are not short.
+const RISE: f64 = 0.003;
+/// After so many of the latter in a row, each adds this much more than the last.
+const CALM_TICKS: u32 = 8;
+const SPURT: f64 = 0.008;
 
 #[derive(Debug)]
 pub(super) struct Cutoff {
@@ -20,7 +29,7 @@ pub(super) struct Cutoff {
 impl Cutoff {
     /// For a node that has been serving the lowest ranks first, and has reached this mean.
     pub(super) fn new(mean_served: f64) -> Self {
-        Self { share: (knob("K_ONSET", 2.0) * mean_served / f64::from(u16::MAX)).min(1.0), calm_ticks: 0 }
+        Self { share: (2.0 * mean_served / f64::from(u16::MAX)).min(1.0), calm_ticks: 0 }
     }
 
     pub(super) fn last_served(&self) -> Rank {
@@ -29,15 +38,14 @@ impl Cutoff {
 
     /// `None` once all ranks are served again.
     pub(super) fn tick(mut self, longest_wait: Duration, has_room: bool) -> Option<Self> {
-        let prompt = Duration::from_millis(knob("K_PROMPT", 100.0) as u64);
         self.calm_ticks = if has_room { self.calm_ticks + 1 } else { 0 };
-        if longest_wait >= prompt {
-            self.share *= 1.0 - knob("K_DOWN", 0.007) * longest_wait.div_duration_f64(prompt);
+        if longest_wait >= PROMPT {
+            self.share *= 1.0 - FALL * longest_wait.div_duration_f64(PROMPT);
         } else if has_room {
-            let spurt = self.calm_ticks.saturating_sub(knob("K_CALM", 8.0) as u32);
-            self.share += knob("K_UP", 0.003) + f64::from(spurt) * knob("K_SPURT", 0.008);
+            let spurt = self.calm_ticks.saturating_sub(CALM_TICKS);
+            self.share += RISE + f64::from(spurt) * SPURT;
         } else {
-            self.share += knob("K_CREEP", 0.001);
+            self.share += CREEP;
         }
         (self.share < 1.0).then_some(self)
     }

@@ -13,7 +13,6 @@ use std::time::Duration;
 use tensorkeel_core::engine::Rank;
 
 use super::cutoff::Cutoff;
-use super::knob;
 use super::pressure::Pressure;
 use super::strain::{RoundTrips, Strain};
 use crate::Time;
@@ -22,6 +21,10 @@ use crate::Time;
 const TICK: Duration = Duration::from_millis(50);
 /// An engine with fewer calls under way is not watched at all.
 const WATCHED: usize = 16;
+/// The window gets no narrower. With fewer calls under way, too few messages share a wake-up.
+const NARROWEST: usize = 6;
+/// About so many calls count towards the mean of the ranks that are served.
+const MEAN_OF: f64 = 64.0;
 /// Shedding begins only once a call has waited half this long, and no call waits longer while it lasts.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// A call that is under way for two of these waits for something else than a processor, and leaves the window.
@@ -138,8 +141,7 @@ impl<W> Gate<W> {
         if let Some(waker) = self.shed.pop_front() {
             return Some((waker, None));
         }
-        let &(mut rank, mut next) = self.by_rank.first()?;
-        if knob("K_FIFO", 0.0) > 0.0 { (next, rank) = self.waiting.first_key_value().map(|(id, it)| (*id, it.rank))?; }
+        let &(rank, next) = self.by_rank.first()?;
         self.has_room().then(|| (self.withdraw(next).expect("it waits"), Some(self.seat(rank))))
     }
 
@@ -183,13 +185,15 @@ impl<W> Gate<W> {
         }
         let (is_wanted, seated) = (self.cutoff.is_some() || self.pressure.is_growing(now), self.seated());
         self.window = match self.window {
-            size if is_wanted && is_strained => Some((knob("K_LEAST", 6.0) as usize).max(size.unwrap_or(seated).min(seated) * 3 / 4)),
+            size if is_wanted && is_strained => {
+                Some(NARROWEST.max(size.unwrap_or(seated).min(seated) * 3 / 4))
+            }
             _ if self.waiting.is_empty() => None,
             size if is_wanted => size.map(|size| size + size.div_ceil(4)),
+            // The pile is as high as it will get. Holding it back would only cost the gain of working in batches.
             size => size.map(|size| size * 2),
         };
         self.shed_beyond_cutoff(now, has_room);
-        if knob("K_LOG", 0.0) > 0.0 { eprintln!("GATE {:.2} cut {:.3?} wait {} way {} {:?} {is_strained} {:?}", now.0.as_secs_f64(), self.cutoff, self.waiting.len(), self.under_way, self.window, now.since(due)); }
     }
 
     fn shed_beyond_cutoff(&mut self, now: Time, has_room: bool) {
@@ -197,7 +201,7 @@ impl<W> Gate<W> {
         let longest = self.waiting.values().next().map_or(Duration::ZERO, waited).min(LONGEST_WAIT);
         self.cutoff = match self.cutoff.take() {
             Some(cutoff) => cutoff.tick(longest, has_room),
-            None => (longest >= LONGEST_WAIT / 2 && self.pressure.is_lasting(now) && knob("K_NOSHED", 0.0) == 0.0)
+            None => (longest >= LONGEST_WAIT / 2 && self.pressure.is_lasting(now))
                 .then(|| Cutoff::new(self.mean_served)),
         };
         let Some(last) = self.last_served() else { return };
@@ -209,7 +213,6 @@ impl<W> Gate<W> {
     }
 
     fn has_room(&self) -> bool {
-        if knob("K_FIXED", 0.0) > 0.0 { return self.seated() < knob("K_FIXED", 0.0) as usize; }
         self.window.is_none_or(|size| self.seated() < size)
     }
 
@@ -218,7 +221,7 @@ impl<W> Gate<W> {
     }
 
     fn seat(&mut self, rank: Rank) -> Seat {
-        self.mean_served += (f64::from(rank.0) - self.mean_served) / 64.0;
+        self.mean_served += (f64::from(rank.0) - self.mean_served) / MEAN_OF;
         self.under_way += 1;
         self.seated[0] += 1;
         Seat { generation: self.generation.0 }

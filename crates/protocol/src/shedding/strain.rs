@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// A round trip that takes longer is slow. A turn that changes its host makes half a dozen.
+const SLOW: Duration = Duration::from_millis(40);
 /// A timer that fires this late shows a busy or a starved thread,
 const LATE: Duration = Duration::from_millis(3);
 /// and counts for this long.
@@ -23,7 +25,7 @@ pub struct RoundTrips {
 impl RoundTrips {
     /// One has ended.
     pub fn note(&mut self, took: Duration) {
-        *(if took > Duration::from_millis(super::knob("K_SLOW", 40.0) as u64) { &mut self.slow } else { &mut self.prompt }) += 1;
+        *(if took > SLOW { &mut self.slow } else { &mut self.prompt }) += 1;
     }
 }
 
@@ -44,6 +46,7 @@ impl Strain {
             self.late = Some(now);
         }
         let seen = std::mem::replace(&mut self.seen, trips);
-        trips.slow - seen.slow > trips.prompt - seen.prompt && self.late.is_some_and(|at| now.since(at) < LATE_FOR)
+        trips.slow - seen.slow > trips.prompt - seen.prompt
+            && self.late.is_some_and(|at| now.since(at) < LATE_FOR)
     }
 }

@@ -30,7 +30,20 @@ impl Model {
         let (gate, now, trips, under_way, waits, shed) = Default::default();
         let (is_ticking, is_paused, last_rank, most_waiting) = Default::default();
         let (least, lag) = (MS, MS * 5);
-        Self { gate, now, is_ticking, trips, under_way, least, lag, is_paused, last_rank, waits, shed, most_waiting }
+        Self {
+            gate,
+            now,
+            is_ticking,
+            trips,
+            under_way,
+            least,
+            lag,
+            is_paused,
+            last_rank,
+            waits,
+            shed,
+            most_waiting,
+        }
     }
 
     /// Each millisecond, `arrivals` says how many calls come.
