@@ -162,7 +162,7 @@ impl<W> Gate<W> {
 
     /// It is no longer idle. What the node has seen until now is history.
     pub fn wake(&mut self, now: Time, trips: RoundTrips) {
-        (self.strain, self.pressure) = (Strain::new(trips), Pressure::calm(self.under_way));
+        (self.strain, self.pressure) = (Strain::new(trips), Pressure::new(now, self.under_way));
         (self.next_tick, self.generation.1) = (now + TICK, now);
     }
 
@@ -179,10 +179,7 @@ impl<W> Gate<W> {
         }
         let (is_strained, calls) = (self.strain.tick(now, due, trips), self.under_way + self.waiting.len());
         let has_room = !is_strained && self.waiting.is_empty();
-        match has_room {
-            true => self.pressure = Pressure::calm(calls),
-            false => self.pressure.observe(now, calls),
-        }
+        self.pressure.observe(now, calls, has_room);
         let (is_wanted, seated) = (self.cutoff.is_some() || self.pressure.is_growing(now), self.seated());
         self.window = match self.window {
             size if is_wanted && is_strained => {

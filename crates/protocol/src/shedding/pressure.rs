@@ -7,17 +7,21 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// The pile has grown if it has so many more calls than ever since the trouble began.
-const GROWTH: usize = 8;
-/// It counts as growing for this long afterwards.
+/// The pile has begun to grow once it has so many more calls than before the trouble. From then on, any new height is growth:
+/// the turns of a session wait for each other, so in overload the pile only creeps up to the number of sessions.
+const FIRST_GROWTH: usize = 8;
+/// It counts as growing for this long after each.
 const GROWING_FOR: Duration = Duration::from_secs(1);
-/// Overload is lasting after so many growths, each at least a period after the last.
+/// Overload is lasting once it has had so many calls, and has grown so often, each time at least a period after the last.
+const LASTING_CALLS: usize = 64;
 const LASTING_GROWTHS: u32 = 9;
 const PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct Pressure {
     most_calls: usize,
+    /// When there was last no room. Starved nodes answer in spurts, so the trouble is over only a period later.
+    troubled: Time,
     grown: Option<Time>,
     growths: u32,
     counted: Option<Time>,
@@ -26,14 +30,19 @@ pub(super) struct Pressure {
 }
 
 impl Pressure {
-    /// No trouble, with so many calls under way.
-    pub(super) fn calm(calls: usize) -> Self {
-        Self { most_calls: calls, ..Self::default() }
+    /// So many calls are under way, which may be the beginning of trouble.
+    pub(super) fn new(now: Time, calls: usize) -> Self {
+        Self { most_calls: calls, troubled: now, ..Self::default() }
     }
 
     /// `calls` are those that wait and those that are under way.
-    pub(super) fn observe(&mut self, now: Time, calls: usize) {
-        if calls < self.most_calls + GROWTH {
+    pub(super) fn observe(&mut self, now: Time, calls: usize, has_room: bool) {
+        if !has_room {
+            self.troubled = now;
+        } else if now.since(self.troubled) >= PERIOD {
+            *self = Self::new(self.troubled, calls);
+        }
+        if calls < self.most_calls + if self.grown.is_some() { 1 } else { FIRST_GROWTH } {
             return;
         }
         (self.most_calls, self.grown) = (calls, Some(now));
@@ -51,6 +60,6 @@ impl Pressure {
     }
 
     pub(super) fn is_lasting(&self, now: Time) -> bool {
-        self.growths >= LASTING_GROWTHS && self.is_growing(now)
+        self.most_calls >= LASTING_CALLS && self.growths >= LASTING_GROWTHS && self.is_growing(now)
     }
 }

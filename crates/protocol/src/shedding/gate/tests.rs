@@ -176,6 +176,16 @@ fn overload_that_is_only_slight_is_shed_before_calls_wait_for_long() {
 }
 
 #[test]
+fn overload_by_sessions_is_shed_although_each_has_only_one_call() {
+    let mut model = Model::new();
+
+    // The busiest ones are all waiting at once, and the others join them one by one.
+    model.run(4000, |model| (1500 + model.now.0.as_millis() as usize / 200).saturating_sub(model.calls()));
+
+    assert!(!model.shed.is_empty());
+}
+
+#[test]
 fn a_call_that_is_stuck_gives_up_its_seat() {
     let mut model = Model::new();
     model.run(4000, |_| 3 * CAPACITY);
