@@ -117,5 +117,4 @@ def test_a_turn_goes_on_from_a_copy_when_no_shard_has_a_quorum(small_cluster: tk
     blocks = turn.resolve(old.keys)
     assert (turn.fell_back, blocks.stale) == (True, True)
     assert holds(blocks, old)
-    with pytest.raises(tk.Unconfirmed):
-        turn.append(*fresh(1), at=3)
+    assert (turn.append(*fresh(1), at=3), turn.unsaved) == ([], 1)

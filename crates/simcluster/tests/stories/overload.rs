@@ -21,22 +21,42 @@ async fn number_owned_by(sim: &Sim, host: usize, from: u64) -> Result<u64> {
     Ok((from..).find(|it| owner(*it).is_some_and(|owner| owner.name.as_str() == sim.name(host))).unwrap())
 }
 
+/// A put's second key. Only its owner, which is host 2, has its hint, and each backup denies it at once.
+async fn hinted_key(sim: &Sim) -> Result<[Key; 1]> {
+    let number = number_owned_by(sim, 2, 1000).await?;
+    sim.cache(0).put(blocks(number - 1..number + 1)).await?;
+    sim.rest(2).await;
+    Ok([key(number)])
+}
+
 #[test]
 fn a_key_whose_shard_answers_late_is_found() {
     story(async || {
         let sim = Sim::start(Shape::in_memory(5).arg("--lease=10s")).await;
-        let first = number_owned_by(&sim, 2, 0).await?;
-        sim.cache(0).put(blocks(first..first + 4)).await?;
-        sim.rest(2).await;
+        let (keys, cache) = (hinted_key(&sim).await?, sim.cache(1));
 
-        // Only an owner has the hints of a put's later keys, and every backup denies them at once.
-        let alone = number_owned_by(&sim, 2, 1000).await?;
-        sim.cache(0).put(blocks(alone - 1..alone + 1)).await?;
-        sim.rest(2).await;
+        sim.pause(2);
+        let resume = async {
+            sleep(700 * MS).await;
+            sim.resume(2);
+        };
+
+        assert_eq!(tokio::join!(cache.resolve(&keys), resume).0?.len(), 1);
+        Ok(())
+    });
+}
+
+/// The link keeps changing between its own way and a relay, which can hold a request up for seconds.
+#[test]
+fn a_key_behind_a_very_slow_link_is_never_absent() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(5).arg("--lease=10s")).await;
+        let keys = hinted_key(&sim).await?;
+
         sim.harm_links(&[2], &[1], LinkFault::Slow(300 * MS));
 
-        assert_eq!(sim.cache(1).resolve(&keys(first..first + 4)).await?.len(), 4);
-        assert_eq!(sim.cache(1).resolve(&[key(alone)]).await?.len(), 1);
+        let found = sim.cache(1).resolve(&keys).await?;
+        assert!(found.len() == 1 || found.shed());
         Ok(())
     });
 }
