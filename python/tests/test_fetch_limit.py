@@ -65,6 +65,7 @@ def test_an_engine_counts_what_is_shed_and_does_not_put_it_again(
     with closing(Layer(shared_cluster.socket(1), fetch_limit=NOTHING)) as layer:
         context = Context(layer, namespace, 3, None)
 
-        assert context.find(KEYS) == [] and not context.save(0, KEYS, BUFFERS)
+        assert context.find(KEYS) == []
+        assert not context.save(0, KEYS, BUFFERS)
         assert layer.write(namespace, refuse) is None
         assert layer.shed_calls == 2
