@@ -50,6 +50,7 @@ One seed in ten of `blocks_without_a_link_that_are_bound…` then served freed b
 
 **A host that is cut off** waits up to a second for each of the two shards. A read is dropped with its caller, so every hit would have waited anew.
 A hit that gets no answer therefore leaves one empty write open, by which later hits see at once that the shard is down.
+So hits can be marked for a moment after the shard is back, until that write has been sent again.
 
 A turn that has not fallen back takes no stale blocks by key. It would append them to its own session, where they would be confirmed from then on.
 

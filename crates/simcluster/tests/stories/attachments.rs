@@ -211,7 +211,9 @@ async fn free_without_a_link(is_asked: bool) -> Result<()> {
 
     if is_asked {
         sim.eventually(async || Ok(sim.cache(0).home(&name).await?)).await?;
-        assert_eq!(found(&sim, 0, &numbers).await?, (0, false));
+        // A shard counts as down until this host's oldest request to it has been sent again.
+        let view = sim.cache(0).resolve(&keys(&numbers)).await?;
+        assert!(view.is_empty() || view.stale());
     }
     sim.rest(15).await;
     assert_eq!(sim.client(0).status().await?.used_bytes, 0);
