@@ -132,16 +132,17 @@ fn a_free_whose_answer_is_lost_takes_its_own_blocks_and_none_of_the_next_session
         let (sim, name, numbers) = begin().await?;
         let freer = sim.cache(0);
         freer.open(&name).await?;
-        put_for(&sim.cache(OF_SESSION), &name, &numbers).await?;
+        put_for(&sim.cache(3), &name, &numbers).await?;
         let later = 1000..1002;
-        sim.etcd().pause();
         sim.harm_links(&[OF_SESSION], &[0], LinkFault::Cut);
 
+        // The answer dies with the owner, and the next one is sent the free again.
         let (freed, reused) = tokio::join!(freer.free(&name), async {
             until_gone(&sim, &name).await?;
-            sim.cache(OF_SESSION).open(&name).await?;
-            sim.heal();
-            put_for(&sim.cache(OF_SESSION), &name, &later).await
+            sim.cache(3).open(&name).await?;
+            put_for(&sim.cache(3), &name, &later).await?;
+            sim.lose_power(OF_SESSION);
+            anyhow::Ok(())
         });
 
         freed.map_err(Into::into).and(reused)?;

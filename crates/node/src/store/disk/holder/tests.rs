@@ -275,3 +275,21 @@ fn a_fragment_that_is_written_again_for_another_stripe_wants_marks_of_both_after
 
     assert!(holder.look(|it| it.has(second.stored.id) && !it.needs_alias(&second.stored)));
 }
+
+#[test]
+fn a_record_whose_label_has_a_later_field_is_neither_used_nor_erased() {
+    let (dir, holder) = holder_of(&put("agent", 0));
+    let [later, useless] = [1, 2].map(|position| record_id(put("agent", position).stored.id));
+    // A field with the tag 15, and a label of no kind.
+    let records = [(later, &[15 << 3, 1][..]), (useless, &[])];
+    holder
+        .drives()
+        .unwrap()
+        .write(&records.map(|(id, label)| Record { id, label, parts: &[b"bytes"] }))
+        .unwrap();
+
+    let holder = restarted(holder, dir.path());
+
+    assert_eq!([later, useless].map(|id| holder.drives().unwrap().len_of(id)), [Some(5), None]);
+    assert_eq!(holder.look(Inventory::fragment_count), 1);
+}
