@@ -62,4 +62,4 @@ A turn that has not fallen back takes no stale blocks by key. It would append th
 
 The checker used to forbid `stale` on any search by keys. It now allows that where some of the blocks were put by a turn.
 
-**Tests.** `stories/attachments.rs`, `cluster/attachments.rs` and `cluster/farewells.rs`.
+**Tests.** `stories/attachments.rs`, `cluster/attachments.rs` and `cluster/farewells.rs`. Without the sweep, four of the ten stories fail. Without the question at a hit, nine do.
