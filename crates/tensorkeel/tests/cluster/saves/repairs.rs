@@ -209,17 +209,22 @@ async fn the_part_of_a_repair_that_ran_out_of_room_is_given_up() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loads_that_wait_for_a_shard_that_is_damaged_everywhere_hold_up_no_other() -> Result<()> {
-    let (cluster, files, holders) = saved_on(4, &[]).await?;
-    let ((damaged, bytes), (sound, expected)) = (&files.0[0], &files.0[5]);
-    holders.iter().try_for_each(|&host| flip(&cluster, host, bytes, 0))?;
+    for is_alone in [true, false] {
+        let (cluster, files, holders) = saved_on(4, &[]).await?;
+        let ((damaged, bytes), (sound, expected)) = (&files.0[0], &files.0[5]);
+        holders.iter().try_for_each(|&host| flip(&cluster, host, bytes, 0))?;
+        let other = (0..4).find(|host| !holders.contains(host));
 
-    let load = async |host| {
-        let client = cluster.connect(host).await?.with_timeout(TIMEOUT);
-        let waiting = client.open_weights(MODEL, "1", Some(&[damaged])).await?;
-        let loaded = client.open_weights(MODEL, "1", Some(&[sound])).await?;
-        assert!(*loaded.shard(sound).await? == *expected);
-        anyhow::Ok(waiting)
-    };
+        let load = async |host| {
+            let client = cluster.connect(host).await?.with_timeout(TIMEOUT);
+            let waiting = client.open_weights(MODEL, "1", Some(&[damaged])).await?;
+            let loaded = client.open_weights(MODEL, "1", Some(&[sound])).await?;
+            assert!(*loaded.shard(sound).await? == *expected);
+            anyhow::Ok(waiting)
+        };
 
-    futures::future::try_join_all((0..4).map(load)).await.map(drop)
+        futures::future::try_join_all((0..4).filter(|&host| !is_alone || Some(host) == other).map(load))
+            .await?;
+    }
+    Ok(())
 }

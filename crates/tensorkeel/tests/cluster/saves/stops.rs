@@ -105,15 +105,14 @@ async fn a_last_copy_is_handed_over_without_etcd_and_on_from_there() -> Result<(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_holder_does_not_rely_on_one_that_is_back_with_a_damaged_disk_and_cannot_mend_it() -> Result<()> {
-    let (cluster, files, holders) = start(3, 0, &[]).await?;
+    let (cluster, files, holders) = start(2, 0, &[]).await?;
     cluster.kill(holders[1]).await?;
     let path = paths_of(&cluster, holders[1], &files.0[0].1).remove(0);
     fs::remove_file(&path).and_then(|()| fs::create_dir(&path))?;
     cluster.restart(holders[1], Disk::Same).await?;
 
-    cluster.terminate(holders[0]).await?;
-
-    load(&cluster, &files, &holders).await
+    assert_names_the_version(&cluster, holders[0]).await;
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
