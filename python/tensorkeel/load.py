@@ -26,7 +26,10 @@ class ShardLoad:
 
 @dataclass(frozen=True)
 class NodeLoad:
-    """One node. A pull is an open that took a session away from another node."""
+    """One node. A pull is an open that took a session away from another node.
+
+    Only a node that ``has_seat`` should own shards. All do, unless there are more than ``--max-owners``.
+    """
 
     name: str
     turns_per_s: float
@@ -35,6 +38,7 @@ class NodeLoad:
     available_bytes: int
     shards: list[ShardLoad]
     sessions: list[SessionLoad]
+    has_seat: bool = True
 
 
 @dataclass(frozen=True)

@@ -40,8 +40,15 @@ async fn main() -> anyhow::Result<()> {
 async fn join_and_watch(catalog: Catalog, node: u32, nodes: u32) -> anyhow::Result<(Catalog, u64)> {
     let name = Name::new(&format!("host-{node}"))?;
     let address = "127.0.0.1:40000".into();
-    let applicant =
-        Applicant { host: name.clone(), name, address, initial_hosts: nodes, remembered: None, rack: None };
+    let applicant = Applicant {
+        host: name.clone(),
+        name,
+        address,
+        initial_hosts: nodes,
+        max_owners: nodes,
+        remembered: None,
+        rack: None,
+    };
     while let Err(error) = catalog.join(&applicant).await {
         anyhow::ensure!(error.is_retryable(), error);
     }

@@ -18,8 +18,8 @@ use tensorkeel_core::{ClusterId, Digest, Member};
 use tensorkeel_stored::{Unreadable, catalog as stored, decode_known};
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::{decode, decode_plain, encode, encode_plain};
-use crate::members::{FORMAT, Founding, RESTORING};
+use crate::keys::{decode, decode_plain, encode};
+use crate::members::{DEFAULT_MAX_OWNERS, FORMAT, Founding, RESTORING};
 use crate::model_record::{decode_model, encode_model};
 use crate::records::{Record, valid};
 use crate::{Catalog, CatalogError, Result};
@@ -47,6 +47,8 @@ pub struct Census {
     pub cluster: ClusterId,
     /// How many hosts it waited for when it began.
     pub initial_hosts: u32,
+    /// How many members own shards at most, unless it began before there was such a limit.
+    pub max_owners: Option<u32>,
     /// Its members, running or not.
     pub members: Vec<Member>,
 }
@@ -123,7 +125,7 @@ impl Record for Backup {
             head
         }
         let Self {
-            census: Census { cluster, initial_hosts, members },
+            census: Census { cluster, initial_hosts, max_owners, members },
             rules,
             models,
             uploads,
@@ -140,10 +142,13 @@ impl Record for Backup {
             placement_groups: placement_groups.iter().map(|it| head_of(it, &mut tails)).collect(),
         };
         while tails.pop_if(|tail| tail.is_empty()).is_some() {}
-        (head, stored::BackupTail { tails })
+        (head, stored::BackupTail { tails, max_owners: *max_owners })
     }
 
-    fn load(head: Self::Head, stored::BackupTail { tails }: Self::Tail) -> Result<Self, Unreadable> {
+    fn load(
+        head: Self::Head,
+        stored::BackupTail { tails, max_owners }: Self::Tail,
+    ) -> Result<Self, Unreadable> {
         fn next<R: Record>(
             head: R::Head,
             tails: &mut impl Iterator<Item = Vec<u8>>,
@@ -155,11 +160,16 @@ impl Record for Backup {
             return Err(Unreadable::LaterField);
         }
         let tails = &mut tails.into_iter();
-        let members = head.members.into_iter().map(|it| Member::load((it, None, None), ()));
+        let members = head.members.into_iter().map(|it| Member::load((it, None, None), Default::default()));
         let members = members.collect::<Result<_, _>>()?;
         let models = head.models.into_iter().map(|(name, it)| Ok((valid(name.parse())?, next(it, tails)?)));
         Ok(Self {
-            census: Census { cluster: ClusterId(head.cluster), initial_hosts: head.initial_hosts, members },
+            census: Census {
+                cluster: ClusterId(head.cluster),
+                initial_hosts: head.initial_hosts,
+                max_owners,
+                members,
+            },
             rules: head.rules.map(Bytes::from),
             models: models.collect::<Result<_, _>>()?,
             uploads: head.uploads.into_iter().map(|it| next(it, tails)).collect::<Result<_, _>>()?,
@@ -219,15 +229,16 @@ impl Catalog {
     ) -> Result<ClusterId> {
         let key = self.keys.cluster();
         let before = self.get(key.clone()).await?;
-        let present = before.as_ref().and_then(|record| decode_plain::<Founding>(record).ok());
+        let present = before.as_ref().and_then(|record| decode::<Founding>(record).ok());
         let discarded = present.as_ref().map(|it| it.id);
         let known = present.map_or(0, |it| it.id.generation()).max(backup.census.cluster.generation());
         let latest = backup.census.cluster.in_generation(known.max(after_generation));
         let id = latest.in_next_era(rand::random()).ok_or_else(|| {
             CatalogError::Invalid(format!("there is no generation after {}", latest.generation()))
         })?;
+        let max_owners = backup.census.max_owners.or(Some(DEFAULT_MAX_OWNERS));
         let [marker, founding] =
-            [RESTORING, FORMAT].map(|format| encode_plain(&Founding { format, id, initial_hosts }));
+            [RESTORING, FORMAT].map(|format| encode(&Founding { format, id, initial_hosts, max_owners }));
 
         let unchanged = Compare::modified_at(key.clone(), before.map_or(0, |record| record.mod_revision));
         let clear = self.keys.contents().map(Op::delete_prefix);
@@ -271,9 +282,9 @@ impl Catalog {
         if decode_plain::<u16>(record)? == RESTORING {
             return Ok(None);
         }
-        let Founding { id: cluster, initial_hosts, .. } = Founding::read(record)?;
+        let Founding { id: cluster, initial_hosts, max_owners, .. } = Founding::find(record)?;
         let members = under(records, self.keys.members()).map(decode).collect::<Result<_>>()?;
-        Ok(Some(Census { cluster, initial_hosts, members }))
+        Ok(Some(Census { cluster, initial_hosts, max_owners, members }))
     }
 
     fn records_of(&self, backup: &Backup) -> impl Iterator<Item = (Bytes, Bytes)> {
@@ -303,7 +314,8 @@ mod tests {
 
     #[test]
     fn a_file_that_is_cut_short_or_has_any_byte_changed_is_refused() {
-        let census = Census { cluster: ClusterId::first(7), initial_hosts: 3, members: Vec::new() };
+        let census =
+            Census { cluster: ClusterId::first(7), initial_hosts: 3, max_owners: None, members: Vec::new() };
         let (models, uploads, placement_groups) = Default::default();
         let backup = Backup { census, rules: Some("rules".into()), models, uploads, placement_groups };
         let file = backup.encode();
@@ -318,7 +330,8 @@ mod tests {
 
     #[test]
     fn a_file_with_a_later_field_in_any_record_is_refused_as_later_and_not_as_damaged() {
-        let census = Census { cluster: ClusterId::first(7), initial_hosts: 3, members: Vec::new() };
+        let census =
+            Census { cluster: ClusterId::first(7), initial_hosts: 3, max_owners: None, members: Vec::new() };
         let models = [("model".parse().unwrap(), Model::default())].into();
         let backup =
             Backup { census, rules: None, models, uploads: Vec::new(), placement_groups: Vec::new() };
@@ -327,7 +340,7 @@ mod tests {
 
         for body in [
             [backup.write(), field.clone()].concat(),
-            stored::write(&backup.store().0, &stored::BackupTail { tails: vec![field] }),
+            stored::write(&backup.store().0, &stored::BackupTail { max_owners: None, tails: vec![field] }),
             Backup { rules, ..backup }.write(),
         ] {
             let file = [MAGIC, &FORMAT.to_le_bytes(), &Digest::of(&body).0, &body].concat();

@@ -15,7 +15,7 @@ use crate::model_record::decode_model;
 pub fn read_record(bytes: &[u8]) {
     let (keys, value) = (Keys::new(DEFAULT_PREFIX), Bytes::copy_from_slice(bytes));
     let record = KeyValue { key: [&keys.models(), bytes].concat().into(), mod_revision: 1, value };
-    let _ = (keys.parse(&[&keys.map(), bytes].concat()), keys.model_name(&record), Founding::read(&record));
+    let _ = (keys.parse(&[&keys.map(), bytes].concat()), keys.model_name(&record), Founding::find(&record));
     let _ = (decode::<Member>(&record), decode::<ShardConfig>(&record), decode::<Rules>(&record));
     let _ = (decode_model(&record), decode::<Upload>(&record), decode::<PlacementGroup>(&record));
 }

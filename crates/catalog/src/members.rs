@@ -1,12 +1,16 @@
 //! Founding a cluster, joining it and leaving it.
 
-use serde::{Deserialize, Serialize};
 use tensorkeel_core::{ClusterId, Incarnation, Member, Name, NodeId, NodeKey, Protocols};
+use tensorkeel_stored::Unreadable;
+use tensorkeel_stored::catalog::FoundingTail;
 
 use crate::etcd::kv::{Compare, KeyValue, Op, Txn};
-use crate::keys::{decode, decode_plain, encode, encode_plain};
+use crate::keys::{decode, decode_plain, encode};
+use crate::records::Record;
 use crate::{Catalog, CatalogError, Result, Watermark};
 
+/// How many members own shards at most, unless the first node says otherwise: see `journal/choice-of-owners.md`.
+pub const DEFAULT_MAX_OWNERS: u32 = 128;
 /// Raised whenever a key or a record changes its meaning.
 pub(crate) const FORMAT: u16 = 1;
 /// In place of the format, while a restore is under way.
@@ -27,6 +31,8 @@ pub struct Applicant {
     pub address: String,
     /// Recorded if this node is the first of its cluster, and otherwise ignored.
     pub initial_hosts: u32,
+    /// So is this.
+    pub max_owners: u32,
     /// What the node's earlier lives saw of the store.
     pub remembered: Option<Watermark>,
 }
@@ -40,20 +46,39 @@ pub struct Joined {
     pub cluster: ClusterId,
     /// Shards are founded once this many hosts have joined. Every node gets the same figure.
     pub initial_hosts: u32,
+    /// For how many owners those shards are made. That fixes their ranges, so it is the same everywhere too.
+    pub first_owners: u32,
+    /// How many members own shards at most.
+    pub max_owners: u32,
 }
 
 /// Written once for each generation. The format comes first, so that every version can read it.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Founding {
     pub(crate) format: u16,
     pub(crate) id: ClusterId,
     pub(crate) initial_hosts: u32,
+    /// `None` in a cluster from before there was such a limit.
+    pub(crate) max_owners: Option<u32>,
+}
+
+impl Record for Founding {
+    type Head = (u16, u64, u32);
+    type Tail = FoundingTail;
+
+    fn store(&self) -> (Self::Head, Self::Tail) {
+        let Self { format, id, initial_hosts, max_owners } = *self;
+        ((format, id.0, initial_hosts), FoundingTail { max_owners })
+    }
+
+    fn load((format, id, initial_hosts): Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
+        Ok(Self { format, id: ClusterId(id), initial_hosts, max_owners: tail.max_owners })
+    }
 }
 
 impl Founding {
-    pub(crate) fn read(record: &KeyValue) -> Result<Self> {
+    pub(crate) fn find(record: &KeyValue) -> Result<Self> {
         match decode_plain(record)? {
-            FORMAT => decode_plain(record),
+            FORMAT => decode(record),
             RESTORING => {
                 Err(CatalogError::Unavailable("`tensorkeel metadata restore` has not finished".into()))
             }
@@ -82,10 +107,14 @@ impl Catalog {
                 stopping: false,
                 rack: applicant.rack.clone(),
                 protocols: Some(Protocols::OURS),
+                silent: false,
             })
         });
         let member = member.await?.expect("joining writes a record");
-        Ok(Joined { member, cluster: founding.id, initial_hosts: founding.initial_hosts })
+        let Founding { id: cluster, initial_hosts, max_owners, .. } = founding;
+        let first_owners = initial_hosts.min(max_owners.unwrap_or(u32::MAX));
+        let max_owners = max_owners.unwrap_or(DEFAULT_MAX_OWNERS);
+        Ok(Joined { member, cluster, initial_hosts, first_owners, max_owners })
     }
 
     /// The member called `name`.
@@ -118,19 +147,31 @@ impl Catalog {
         self.change_member(&me.name, change).await.map(drop)
     }
 
+    /// Says whether the process of `member` is silent. A later life's record stays as it is.
+    pub async fn set_silent(&self, member: &Member, silent: bool) -> Result<()> {
+        let change = |now: Option<&Member>, _| {
+            now.map(|now| Member {
+                silent: if now.id == member.id { silent } else { now.silent },
+                ..now.clone()
+            })
+        };
+        self.change_member(&member.name, change).await.map(drop)
+    }
+
     async fn find_or_found(&self, applicant: &Applicant) -> Result<Founding> {
         let key = self.keys.cluster();
         let mut record = self.get(key.clone()).await?;
         if record.is_none() && applicant.remembered.is_none() {
             let id = ClusterId::first(rand::random());
-            let founding = Founding { format: FORMAT, id, initial_hosts: applicant.initial_hosts };
-            let put = Op::put(key.clone(), encode_plain(&founding));
+            let (initial_hosts, max_owners) = (applicant.initial_hosts, Some(applicant.max_owners));
+            let founding = Founding { format: FORMAT, id, initial_hosts, max_owners };
+            let put = Op::put(key.clone(), encode(&founding));
             let create = Txn::when([Compare::modified_at(key.clone(), 0)], [put], []);
             record = self.transact(vec![create.into(), Op::get(key)]).await?.records.pop();
         }
         let record = record.ok_or_else(|| self.guard.refuse("it holds no cluster".into()))?;
 
-        let founding = Founding::read(&record)?;
+        let founding = Founding::find(&record)?;
         match &applicant.remembered {
             Some(mark) if mark.cluster == founding.id => {
                 self.guard.bind(founding.id, &record.value);
@@ -199,11 +240,12 @@ fn member_in(record: Option<&KeyValue>, name: &Name) -> Result<Option<Member>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::keys::encode_plain;
 
     #[test]
     fn a_store_of_another_format_is_refused_by_both_numbers_and_one_being_restored_is_waited_for() {
         let read = |format: u16| {
-            Founding::read(&KeyValue { value: encode_plain(&format), ..KeyValue::default() }).err()
+            Founding::find(&KeyValue { value: encode_plain(&format), ..KeyValue::default() }).err()
         };
 
         let refusal = read(FORMAT + 1).unwrap();

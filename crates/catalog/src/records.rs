@@ -39,10 +39,10 @@ pub(crate) trait Record: Sized {
 
 impl Record for Member {
     type Head = stored::MemberInEtcd;
-    type Tail = ();
+    type Tail = stored::MemberTail;
 
     fn store(&self) -> (Self::Head, Self::Tail) {
-        let Self { id, name, host, address, draining, stopping, rack, protocols } = self;
+        let Self { id, name, host, address, draining, stopping, rack, protocols, silent } = self;
         let member = stored::Member {
             id: store_node(id),
             name: name.to_string(),
@@ -51,10 +51,12 @@ impl Record for Member {
             is_draining: *draining,
             is_stopping: *stopping,
         };
-        ((member, rack.as_ref().map(Name::to_string), protocols.map(|it| (it.oldest.0, it.newest.0))), ())
+        let head =
+            (member, rack.as_ref().map(Name::to_string), protocols.map(|it| (it.oldest.0, it.newest.0)));
+        (head, stored::MemberTail { is_silent: *silent })
     }
 
-    fn load((member, rack, protocols): Self::Head, (): Self::Tail) -> Result<Self, Unreadable> {
+    fn load((member, rack, protocols): Self::Head, tail: Self::Tail) -> Result<Self, Unreadable> {
         Ok(Self {
             id: load_node(member.id),
             name: valid(Name::new(&member.name))?,
@@ -65,6 +67,7 @@ impl Record for Member {
             rack: valid(rack.as_deref().map(Name::new).transpose())?,
             protocols: protocols
                 .map(|(oldest, newest)| Protocols { oldest: Protocol(oldest), newest: Protocol(newest) }),
+            silent: tail.is_silent,
         })
     }
 

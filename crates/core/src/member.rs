@@ -28,6 +28,9 @@ pub struct Member {
     /// What its release speaks, unless that cannot negotiate. It too is only in the metadata store's record.
     #[serde(skip)]
     pub protocols: Option<Protocols>,
+    /// The owner that watches it does not hear it. That is a hint and no proof, and it too is only in that record.
+    #[serde(skip)]
+    pub silent: bool,
 }
 
 impl Member {
@@ -42,6 +45,7 @@ impl Member {
             stopping: false,
             rack: None,
             protocols: None,
+            silent: false,
         }
     }
 

@@ -31,6 +31,8 @@ pub struct NodeLoad {
     pub lookups_per_s: f64,
     /// It could take at least this much without evicting an only copy.
     pub available_bytes: u64,
+    /// Whether it should own shards. In a cluster with more members than `--max-owners`, only that many should.
+    pub has_seat: bool,
     /// The shards that it owns.
     pub shards: Vec<ShardLoad>,
     /// Its busiest sessions, except those that have only just begun or been moved there.

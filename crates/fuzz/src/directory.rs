@@ -98,6 +98,8 @@ impl Fleet {
                 lease: LEASE,
                 hedge: HEDGE,
                 initial_hosts: NODES as u32,
+                first_owners: NODES as u32,
+                max_owners: u32::MAX,
                 generation: 1,
             };
             let mut node = Directory::new(now, settings);

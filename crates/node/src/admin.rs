@@ -61,7 +61,9 @@ impl Admin {
         let name_of =
             |id: NodeId| Some(directory.topology().member(id.key).filter(|it| it.id == id)?.name.clone());
         NodeStatus {
-            ready: refusal.is_none() && directory.is_settled(self.clock.now()),
+            ready: refusal.is_none()
+                && directory.is_settled(self.clock.now())
+                && !self.directory.has_lost_touch(),
             refusal,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,

@@ -117,6 +117,8 @@ async fn serve(
         lease: config.lease,
         hedge: HEDGE,
         initial_hosts: joined.initial_hosts,
+        first_owners: joined.first_owners,
+        max_owners: joined.max_owners,
         generation: joined.cluster.generation(),
     };
     let directory = Directory::start(settings, clock, links.clone(), catalog.clone());

@@ -45,7 +45,8 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
     let remembered =
         Watermark::load(&config.data_dir).map_err(NodeError::doing("read the data directory"))?;
     let (name, host, rack) = (config.name.clone(), config.host.clone(), config.rack.clone());
-    let applicant = Applicant { name, host, rack, address, initial_hosts: config.initial_hosts, remembered };
+    let Config { initial_hosts, max_owners, .. } = *config;
+    let applicant = Applicant { name, host, rack, address, initial_hosts, max_owners, remembered };
     loop {
         match catalog.join(&applicant).await {
             Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for the metadata store"),

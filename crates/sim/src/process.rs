@@ -45,6 +45,8 @@ impl Sim {
             lease: self.lease,
             hedge: self.hedge,
             initial_hosts: self.nodes.len() as u32,
+            first_owners: self.nodes.len() as u32,
+            max_owners: u32::MAX,
             generation: 1,
         };
         let mut host = Host::new(settings, INQUIRIES);

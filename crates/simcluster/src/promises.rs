@@ -63,6 +63,8 @@ pub async fn check() -> Result<()> {
         ..Shape::in_memory(wanted.hosts)
     };
     shape.node_args.extend(wanted.disk_bytes_per_s.map(|rate| format!("--cache-disk-rate={rate}")));
+    shape.node_args.extend(rand::random_bool(0.3).then(|| "--max-owners=3".into()));
+    eprintln!("{shape:?}");
     let cluster = Simulated { sim: Sim::start(shape).await, faults: Mutex::default() };
     let report = judge(&run_on(Box::new(cluster), options).await?);
     println!("{report}");

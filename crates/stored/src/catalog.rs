@@ -139,6 +139,22 @@ pub struct Backup {
     pub placement_groups: Vec<PlacementGroup>,
 }
 
+/// The tail of a [`MemberInEtcd`].
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct MemberTail {
+    /// The owner that watches it does not hear it.
+    #[prost(bool, tag = "1")]
+    pub is_silent: bool,
+}
+
+/// The tail of the record that founds a cluster.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub struct FoundingTail {
+    /// How many members own shards at most. Without it, the first shards were made for all the initial hosts.
+    #[prost(uint32, optional, tag = "1")]
+    pub max_owners: Option<u32>,
+}
+
 /// The tail of a [`Model`]. Its columns have a row for each of its versions, deleted or not, in the order of their names.
 ///
 /// They are empty if no deletion is recorded.
@@ -158,6 +174,9 @@ pub struct BackupTail {
     /// The tails of its models, uploads and placement groups, in that order. Empty ones at the end are left out.
     #[prost(bytes, repeated, tag = "1")]
     pub tails: Vec<Vec<u8>>,
+    /// As in the [`FoundingTail`].
+    #[prost(uint32, optional, tag = "2")]
+    pub max_owners: Option<u32>,
 }
 
 /// The bytes of a record.

@@ -35,6 +35,7 @@ fn applicant(name: &str) -> Applicant {
         name,
         address: "127.0.0.1:1".into(),
         initial_hosts: 3,
+        max_owners: 3,
         remembered: None,
         rack: None,
     }

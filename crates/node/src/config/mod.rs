@@ -56,6 +56,8 @@ pub struct Config {
     pub etcd_prefix: String,
     /// Shards are founded once this many hosts have joined.
     pub initial_hosts: u32,
+    /// How many members own shards at most, if this node founds its cluster.
+    pub max_owners: u32,
     /// How long a silent owner keeps its shards.
     pub lease: Duration,
     /// The limit on traffic with peers, each way.

@@ -75,6 +75,11 @@ pub struct Settings {
     #[arg(long, env = "TENSORKEEL_INITIAL_HOSTS", value_name = "COUNT")]
     #[serde(deserialize_with = "text")]
     pub initial_hosts: Option<String>,
+    /// At most this many hosts keep the directory. Only the first node's value counts [default: 128]
+    #[arg(help_heading = "The cluster")]
+    #[arg(long, env = "TENSORKEEL_MAX_OWNERS", value_name = "COUNT")]
+    #[serde(deserialize_with = "text")]
+    pub max_owners: Option<String>,
     /// How long a silent owner keeps its shards. Up to ten times as long while live nodes are late. It affects speed, never answers [default: 300ms]
     #[arg(help_heading = "The cluster")]
     #[arg(long, env = "TENSORKEEL_LEASE", value_name = "DURATION")]
@@ -375,6 +380,10 @@ impl Settings {
                 text.parse().ok().filter(|&hosts| hosts > 0)
             })
             .unwrap_or(1),
+            max_owners: setting!(max_owners, "a whole number of at least 3", |text| {
+                text.parse().ok().filter(|&owners| owners >= 3)
+            })
+            .unwrap_or(tensorkeel_catalog::DEFAULT_MAX_OWNERS),
             lease: setting!(lease, "a duration from 10ms to 1h, such as 300ms", |text| {
                 let allowed = Duration::from_millis(10)..=Duration::from_secs(3600);
                 humantime::parse_duration(text).ok().filter(|lease| allowed.contains(lease))

@@ -30,6 +30,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 pub(crate) use self::checkpoint_file::{CheckpointFile, SavedDirectory};
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::peek::Peek;
+use self::silence::Silence;
 use self::timeouts::Refusals;
 pub(crate) use self::walk::walk;
 use crate::clock::Clock;
@@ -52,11 +53,15 @@ pub(crate) struct Directory {
     /// Somebody here needs to know of them.
     pub(crate) is_silence_wanted: Cell<bool>,
     round_trips: Cell<RoundTrips>,
+    silence: Silence,
     history: History,
     noted_takeovers: Cell<u64>,
     /// When a hedge is due, and word that this has changed.
     hedge_at: Cell<Option<Time>>,
     hedging_changed: Notify,
+    /// No tick is planned, and word that the machine needs them again.
+    is_asleep: Cell<bool>,
+    awake: Notify,
 }
 
 /// What the directory tells holders unasked.
@@ -84,10 +89,13 @@ impl Directory {
             silent: RefCell::default(),
             is_silence_wanted: Cell::new(false),
             round_trips: Cell::default(),
+            silence: Silence::default(),
             history: History::default(),
             noted_takeovers: Cell::new(0),
             hedge_at: Cell::new(None),
             hedging_changed: Notify::new(),
+            is_asleep: Cell::new(false),
+            awake: Notify::new(),
         });
         let directory = this.clone();
         this.links.subscribe(Channel::Directory, move |from, message| {
@@ -103,7 +111,7 @@ impl Directory {
         });
         spawn_local(this.clone().keep_time());
         spawn_local(this.clone().hedge());
-        spawn_local(this.clone().watch_silence());
+        this.watch_silence();
         this
     }
 
@@ -217,6 +225,9 @@ impl Directory {
                 Action::Swap(swaps) => drop(spawn_local(self.clone().swap(swaps))),
             }
         }
+        if self.is_asleep.get() && !self.machine().is_asleep() {
+            self.awake.notify_one();
+        }
         let hedge_at = self.machine().poll_hedge();
         if self.hedge_at.replace(hedge_at) != hedge_at {
             self.hedging_changed.notify_one();
@@ -229,6 +240,11 @@ impl Directory {
 
     async fn keep_time(self: Rc<Self>) {
         loop {
+            while self.machine().is_asleep() {
+                self.is_asleep.set(true);
+                self.awake.notified().await;
+            }
+            self.is_asleep.set(false);
             let due = self.machine().poll_timeout();
             sleep_until(self.clock.instant(due)).await;
             self.drive(machine::Directory::handle_timeout);

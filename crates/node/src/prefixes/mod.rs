@@ -172,7 +172,7 @@ impl Prefixes {
             // Pings take seconds to miss one that owns no shard. A dial that fails again is no news.
             let pulse = watched.upgrade().map_or(0, |links| links.pulse(peer));
             if pulses.borrow_mut().insert(peer.key, (peer, pulse)) != Some((peer, pulse))
-                && prefixes.directory.machine().topology().shards().all(|shard| shard.owner != peer)
+                && !prefixes.directory.machine().topology().is_owner(peer)
             {
                 prefixes.announcer.doubt(peer);
             }

@@ -45,7 +45,7 @@ pub(super) async fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>, peek: R
         })
         .await;
         let count = chains.values().map(|chains| chains.len()).sum();
-        let owners = directory.machine().topology().members().len().min(count);
+        let owners = directory.machine().topology().seats().min(count);
         let work = [(PAUSE_PER_OWNER, owners), (PAUSE_PER_CHAIN, count), (PAUSE_PER_HINT, index.len())];
         pause = work
             .map(|(each, count)| each * count as u32)

@@ -216,16 +216,17 @@ impl Drain {
         }
     }
 
-    /// Each goes to the node that has the fewest slots by then.
+    /// Each goes to the node that has the fewest slots by then, of those that should own shards if any will take it.
     async fn hand_over_shards(&self) -> Result<()> {
         let slots = |config: &ShardConfig| u64::from(config.last.0 - config.shard.0.0) + 1;
         let mut owned = BTreeMap::<_, u64>::new();
         for config in self.directory.machine().topology().shards() {
             *owned.entry(config.owner).or_default() += slots(config);
         }
+        let seated = self.directory.machine().topology().wanted_owners(|_| true);
         let handovers = self.owned().into_iter().map(|config| {
             let mut targets = self.survey.targets();
-            targets.sort_by_key(|target| owned.get(target).copied());
+            targets.sort_by_key(|target| (!seated.contains(&target.key), owned.get(target).copied()));
             // A dead member owns the least of all, so it may come first. The next are then tried.
             targets.first().inspect(|target| *owned.entry(**target).or_default() += slots(&config));
             self.offer(targets, move || Order::Adopt(config.clone()))

@@ -79,9 +79,14 @@ impl Orders {
     }
 
     async fn adopt(&self, config: &ShardConfig, deadline: Instant) -> Result<()> {
+        self.directory.drive(|machine, now| machine.stand_for_seat(now));
         // An owner that hears this node but is not heard by it would be sealed in vain.
         let silent = || Error::Unavailable(format!("the owner of shard {} does not answer", config.shard));
         self.give(config.owner, Order::Answer, deadline).await.ok_or_else(silent)??;
+        let chosen_by = deadline.min(Instant::now() + HANDOVER_TIMEOUT);
+        while self.directory.machine().is_choosing_backups(self.clock.now()) && Instant::now() < chosen_by {
+            sleep(POLL).await;
+        }
         self.check(config)?;
         self.prefixes.copy_hints(config).await?;
         self.check(config)?;

@@ -182,7 +182,7 @@ impl Shutdown {
     }
 
     fn owners(&self) -> BTreeSet<NodeId> {
-        self.directory.machine().topology().shards().map(|config| config.owner).collect()
+        self.directory.machine().topology().owners().collect()
     }
 
     /// The members whose records say nothing of leaving. Some may be dead.

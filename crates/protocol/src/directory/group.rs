@@ -5,6 +5,9 @@
 //!
 //! Nodes in other racks come first. A shard can be sealed through its owner or through both backups, so it then
 //! outlasts the loss of any one rack, even if there are only two.
+//!
+//! In a large cluster the ring is that of the owners, so that other members come and go without changing any group.
+//! Those stand in only where too few owners answer.
 
 use std::time::Duration;
 
@@ -40,18 +43,23 @@ pub(super) struct Group {
 }
 
 impl Group {
-    pub(super) fn choose(now: Time, me: NodeId, topology: &Topology, leases: &Leases) -> Self {
-        let mut group = Self {
+    /// That of a node which has no part in the directory, and so asks nobody.
+    pub(super) fn unsought() -> Self {
+        Self {
             backups: SmallVec::new(),
             probed: Vec::new(),
-            decided: true,
+            decided: false,
             steady_for: Duration::MAX,
             others_silent_for: Duration::MAX,
             is_cut_off: false,
-        };
+        }
+    }
+
+    pub(super) fn choose(now: Time, me: NodeId, topology: &Topology, leases: &Leases) -> Self {
         let Some(myself) = topology.member(me.key) else {
-            return Self { decided: false, is_cut_off: true, ..group };
+            return Self { is_cut_off: true, ..Self::unsought() };
         };
+        let mut group = Self { decided: true, ..Self::unsought() };
         let mut hosts: SmallVec<[&Name; BACKUPS + 1]> = SmallVec::from_slice(&[&myself.host]);
         for candidate in candidates(myself, topology) {
             if hosts.len() > BACKUPS || group.probed.len() == MAX_PROBED {
@@ -113,7 +121,9 @@ fn may_be_alone(me: &Member, topology: &Topology) -> bool {
 
 /// The nearest in other racks, and then the whole ring. Probes are left for the latter, in case those racks are dead.
 fn candidates<'a>(me: &'a Member, topology: &'a Topology) -> impl Iterator<Item = &'a Member> {
-    let ring = || topology.successors(me.id.key).filter(|member| !member.draining);
+    let staying = || topology.successors(me.id.key).filter(|member| !member.draining);
+    let ring = move || staying().filter(|member| topology.has_seat(member.id.key));
+    let others = staying().filter(|member| !topology.has_seat(member.id.key) && !member.silent);
     let nearby = ring().take(if me.rack.is_some() { RACK_HORIZON } else { 0 });
-    nearby.filter(|member| member.rack != me.rack).take(MAX_PROBED / 2).chain(ring())
+    nearby.filter(|member| member.rack != me.rack).take(MAX_PROBED / 2).chain(ring()).chain(others)
 }

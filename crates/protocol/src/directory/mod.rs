@@ -15,6 +15,7 @@ mod recovery;
 mod replica;
 mod replicas;
 mod requester;
+mod seats;
 mod succession;
 mod tail;
 mod topology;
@@ -49,6 +50,8 @@ use crate::{Safeguard, Time};
 /// The [`Settings::hedge`] of a node: many round trips in a data centre, and little for a turn to lose.
 pub const HEDGE: Duration = Duration::from_millis(2);
 const TICKS_PER_TERM: u32 = 5;
+/// Terms for which a node without a seat keeps its backups ready, once it has been told of a shard to come.
+const CANDIDACY_TERMS: u32 = 100;
 
 /// The directory on one node. After any call, carry out what [`Directory::poll_action`] yields.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -62,6 +65,9 @@ pub struct Directory {
     requester: Requester,
     out: Outbox,
     next_tick: Time,
+    /// It has no part in the directory and no open request, and needs no tick until that changes.
+    is_asleep: bool,
+    candidate_until: Time,
 }
 
 /// What a directory needs to know of its node and its cluster.
@@ -75,6 +81,10 @@ pub struct Settings {
     pub hedge: Duration,
     /// The first shards are founded once this many members have joined. It is the same on all nodes.
     pub initial_hosts: u32,
+    /// For how many owners they are made. It is the same on all nodes.
+    pub first_owners: u32,
+    /// How many members own shards at most. It is the same on all nodes.
+    pub max_owners: u32,
     /// The generation of those shards.
     pub generation: u32,
 }
@@ -117,7 +127,7 @@ macro_rules! situation {
             leases: &$directory.leases,
             replicas: &$directory.replicas,
             checkpoints: &$directory.checkpoints,
-            group: Group::choose($now, $directory.settings.me, &$directory.topology, &$directory.leases),
+            group: $directory.group($now),
         }
     };
 }
@@ -127,7 +137,7 @@ impl Directory {
     pub fn new(now: Time, settings: Settings) -> Self {
         Self {
             settings,
-            topology: Topology::default(),
+            topology: Topology::with_max_owners(settings.max_owners),
             leases: Leases::new(settings.lease),
             replicas: Replicas::new(&settings),
             checkpoints: Checkpoints::default(),
@@ -135,6 +145,8 @@ impl Directory {
             requester: Requester::new(settings.lease),
             out: Outbox::new(settings.me),
             next_tick: now,
+            is_asleep: false,
+            candidate_until: now,
         }
     }
 
@@ -182,6 +194,20 @@ impl Directory {
         self.requester.give_up(id)
     }
 
+    /// Begins to look for backups, if this node has no seat, because it is about to be given a shard.
+    pub fn stand_for_seat(&mut self, now: Time) {
+        let takes_part = self.takes_part(now);
+        self.candidate_until = now + self.settings.lease * CANDIDACY_TERMS;
+        if !takes_part {
+            self.handle_timeout(now);
+        }
+    }
+
+    /// Whether it has yet to hear from a node that it would choose as a backup.
+    pub fn is_choosing_backups(&self, now: Time) -> bool {
+        !self.group(now).decided
+    }
+
     /// Tries once to become the owner of `shard`.
     pub fn adopt(&mut self, shard: ShardId) {
         self.succession.wish(shard, Plan::Replace);
@@ -208,6 +234,7 @@ impl Directory {
         self.replicas.tick(now, &self.leases, &self.topology, &mut self.out);
         self.requester.tick(now, &self.topology, &mut self.out);
         self.succession.tick(situation!(self, now), &mut self.out);
+        self.is_asleep = self.may_sleep(now);
         self.deliver_to_self(now);
     }
 
@@ -243,6 +270,7 @@ impl Directory {
         forgotten: &[NodeKey],
         shards: &[ShardConfig],
     ) {
+        let have_members_changed = !members.is_empty() || !forgotten.is_empty();
         forgotten.iter().for_each(|key| self.topology.forget_member(*key));
         members.into_iter().for_each(|member| self.topology.learn_member(member));
         self.succession.members_changed();
@@ -251,6 +279,9 @@ impl Directory {
             self.topology.infer_forgotten(config, strangers.copied());
         }
         self.learn(now, shards);
+        if have_members_changed && self.topology.members().len() >= self.settings.initial_hosts as usize {
+            self.topology.review_founders();
+        }
         self.deliver_to_self(now);
     }
 
@@ -277,6 +308,11 @@ impl Directory {
     /// When to call [`Directory::handle_timeout`].
     pub fn poll_timeout(&self) -> Time {
         self.next_tick
+    }
+
+    /// Whether that call can be left out. Any other input may end this.
+    pub fn is_asleep(&self) -> bool {
+        self.is_asleep
     }
 
     /// When to call [`Directory::handle_hedge`]. Nearly always a backup answers first, and this is withdrawn.
@@ -307,6 +343,11 @@ impl Directory {
             && !situation.is_awaited_as_backup()
             && self.checkpoints.issued(&self.topology).next().is_none()
             && self.succession.is_idle(situation)
+    }
+
+    /// Whether this node hears no other host, although it needs one.
+    pub fn is_isolated(&self, now: Time) -> bool {
+        situation!(self, now).is_isolated()
     }
 
     /// Whether a shard has dropped a request because it knows of another life of this node. Only a restart mends that.
@@ -576,9 +617,32 @@ impl Directory {
         }
     }
 
+    /// Whether this node keeps any of the directory, or may be about to. Only then does it exchange beats.
+    fn takes_part(&self, now: Time) -> bool {
+        self.topology.has_seat(self.settings.me.key)
+            || now < self.candidate_until
+            || self.replicas.iter().next().is_some()
+            || self.checkpoints.iter().next().is_some()
+            || self.succession.is_engaged()
+    }
+
+    fn may_sleep(&self, now: Time) -> bool {
+        !self.takes_part(now)
+            && !self.succession.has_news()
+            && self.requester.is_idle()
+            && self.out.transfers.is_idle()
+    }
+
+    fn group(&self, now: Time) -> Group {
+        match self.takes_part(now) {
+            true => Group::choose(now, self.settings.me, &self.topology, &self.leases),
+            false => Group::unsought(),
+        }
+    }
+
     fn renew_leases(&mut self, now: Time) {
         let me = self.settings.me;
-        let mut backups = Group::choose(now, me, &self.topology, &self.leases).probed;
+        let mut backups = self.group(now).probed;
         backups.extend(self.succession.veterans());
         let mut owners = Vec::new();
         for config in self.replicas.issued(&self.topology).map(|replica| &replica.config) {
@@ -591,7 +655,7 @@ impl Directory {
     /// A tick that is long overdue means that this process was paused or starved.
     fn notice_own_pause(&mut self, now: Time) {
         let late = now.since(self.next_tick);
-        if late > self.tick_interval() {
+        if late > self.tick_interval() && !self.is_asleep {
             self.leases.excuse(now, late);
             self.next_tick = now;
         }
@@ -600,6 +664,9 @@ impl Directory {
     fn deliver_to_self(&mut self, now: Time) {
         while let Some(message) = self.out.to_self.pop_front() {
             self.route(now, self.settings.me, message);
+        }
+        if self.is_asleep && !self.may_sleep(now) {
+            (self.is_asleep, self.next_tick) = (false, now + self.tick_interval());
         }
     }
 

@@ -31,7 +31,7 @@ const OWNERS_START_TERMS: u32 = 8;
 /// Terms that a takeover is put off for each whole share of shards that this node has beyond its own, up to so many shares.
 const RELUCTANT_TERMS: u32 = 2;
 const MAX_EXTRA_SHARES: usize = 2;
-const SHARDS_PER_HOST: u64 = 4;
+const SHARDS_PER_OWNER: u64 = 4;
 
 /// Everything that the judgement rests on.
 pub(super) struct Situation<'a> {
@@ -70,8 +70,13 @@ impl Vacancies {
                 .then_some((config.shard, due))
         };
         self.lost = topology.shards().filter(|it| has_lost_its_group(it, topology)).filter_map(due).collect();
-        let founding = topology.members().len() >= settings.initial_hosts as usize && !topology.is_complete();
+        let founding = topology.members().len() >= settings.initial_hosts as usize && !topology.is_founded();
         self.founding_since = founding.then(|| self.founding_since.unwrap_or(now));
+    }
+
+    /// Whether this node may have to see to a shard that has lost its group.
+    pub(super) fn has_lost_shards(&self) -> bool {
+        !self.lost.is_empty()
     }
 }
 
@@ -106,7 +111,7 @@ impl Situation<'_> {
 
     /// Whether this node hears no other host although it needs one, or has no shard and hears none of the owners that it asks.
     pub(super) fn is_isolated(&self) -> bool {
-        let owners = || self.topology.shards().map(|config| config.owner);
+        let owners = || self.topology.owners();
         let asked = || owners().filter(|owner| self.group.probed.contains(owner));
         self.group.is_cut_off
             || !owners().any(|owner| owner == self.settings.me)
@@ -177,7 +182,7 @@ impl Situation<'_> {
     fn reluctance(&self) -> u32 {
         let is_owned = |it: &&Replica| it.config.owner == self.settings.me;
         let owned = self.replicas.issued(self.topology).filter(is_owned).count();
-        let share = self.topology.shards().len().div_ceil(self.topology.members().len().max(1));
+        let share = self.topology.shards().len().div_ceil(self.topology.seats().max(1));
         RELUCTANT_TERMS * (owned / share.max(1)).saturating_sub(1).min(MAX_EXTRA_SHARES) as u32
     }
 
@@ -205,15 +210,14 @@ impl Situation<'_> {
 
     /// The first shards are equal ranges, dealt around the ring.
     fn shards_to_found(&self, since: Time) -> impl Iterator<Item = (ShardId, Plan)> {
-        let members = self.topology.members().len() as u64;
-        let rank =
-            self.topology.members().take_while(|member| member.id.key < self.settings.me.key).count() as u64;
+        let founders = self.topology.founders().count() as u64;
+        let rank = self.topology.founders().position(|key| key == self.settings.me.key);
         let round =
             (self.now.since(since).as_millis() / self.terms(FOUNDING_TERMS).as_millis().max(1)) as u64;
-        let count = SHARDS_PER_HOST * u64::from(self.settings.initial_hosts);
+        let count = SHARDS_PER_OWNER * u64::from(self.settings.first_owners);
         let start = move |i: u64| (i << u32::BITS) / count;
-        ((rank + round) % members..count)
-            .step_by(members as usize)
+        rank.into_iter()
+            .flat_map(move |rank| ((rank as u64 + round) % founders..count).step_by(founders as usize))
             .map(move |i| {
                 (
                     ShardId(Slot(start(i) as u32)),

@@ -97,6 +97,10 @@ impl Requester {
         id
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub(super) fn give_up(&mut self, id: RequestId) -> Doubt {
         match self.open.get_mut(&id) {
             Some(request) if request.ever_sent && !request.command.is_read() => {

@@ -64,6 +64,16 @@ impl Succession {
         self.handovers.is_empty() && situation.needs(&self.vacancies).is_empty()
     }
 
+    /// Whether this node is taking a shard, or may have to.
+    pub(super) fn is_engaged(&self) -> bool {
+        self.sought().next().is_some() || self.intent.is_some() || self.vacancies.has_lost_shards()
+    }
+
+    /// Whether the topology has changed since the last tick that looked at it.
+    pub(super) fn has_news(&self) -> bool {
+        self.topology_changed
+    }
+
     /// The shards that this node has been asked to take, or is taking.
     pub(super) fn sought(&self) -> impl Iterator<Item = ShardId> {
         self.wishes.keys().chain(self.handovers.keys()).copied()

@@ -1,6 +1,6 @@
 //! What a node knows of members and issued configurations. It may be out of date, but it never goes back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tensorkeel_core::{Incarnation, Member, NodeId, NodeKey, ShardConfig, ShardId, Slot};
@@ -16,9 +16,74 @@ pub struct Topology {
     shards: BTreeMap<ShardId, ShardConfig>,
     /// The last life of each node that was seen to lose a shard.
     former_owners: BTreeMap<NodeKey, Incarnation>,
+    /// `None` sets no limit.
+    max_owners: Option<usize>,
+    /// How many shards each process owns.
+    owners: BTreeMap<NodeId, usize>,
+    /// Every slot has had a shard.
+    is_founded: bool,
+    /// Until then, who makes them in a large cluster.
+    founders: BTreeSet<NodeKey>,
 }
 
 impl Topology {
+    /// Of a cluster in which so many members own shards at most.
+    pub fn with_max_owners(max_owners: u32) -> Self {
+        Self { max_owners: Some(max_owners as usize), ..Self::default() }
+    }
+
+    /// Whether there are more members than may own shards. Owning none then says nothing about a member.
+    pub fn is_large(&self) -> bool {
+        self.members.len() > self.max_owners()
+    }
+
+    /// How many members should own shards, were all of them running.
+    pub fn seats(&self) -> usize {
+        self.members.len().min(self.max_owners())
+    }
+
+    pub(super) fn max_owners(&self) -> usize {
+        self.max_owners.unwrap_or(usize::MAX)
+    }
+
+    /// The processes that own shards, in the order of the ring.
+    pub fn owners(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.owners.keys().copied()
+    }
+
+    /// Whether this process owns a shard.
+    pub fn is_owner(&self, node: NodeId) -> bool {
+        self.owners.contains_key(&node)
+    }
+
+    /// Whether some life of this node owns a shard, or it is to found some. In a cluster that is not large, all count.
+    pub(super) fn has_seat(&self, key: NodeKey) -> bool {
+        let first = self.owners.range(NodeId { key, incarnation: Incarnation(0) }..).next();
+        !self.is_large() || first.is_some_and(|(owner, _)| owner.key == key) || self.founders.contains(&key)
+    }
+
+    /// The members that make the first shards, in the order of the ring.
+    pub(super) fn founders(&self) -> impl Iterator<Item = NodeKey> {
+        self.members.keys().copied().filter(|key| !self.is_large() || self.founders.contains(key))
+    }
+
+    /// Whether every slot has had a shard.
+    pub(super) fn is_founded(&self) -> bool {
+        self.is_founded
+    }
+
+    /// Call it when the members have changed, if there are enough of them to begin.
+    pub(super) fn review_founders(&mut self) {
+        if !self.is_founded && self.is_large() {
+            self.founders = self.choose_founders();
+        }
+    }
+
+    /// The owner that watches `node` in a large cluster, if that has no shard.
+    pub fn watcher_of(&self, node: NodeKey) -> Option<NodeId> {
+        self.shard_near(Slot(node.0 as u32)).map(|config| config.owner)
+    }
+
     /// Every member, running or not.
     pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> {
         self.members.values()
@@ -46,10 +111,15 @@ impl Topology {
     /// Whether others seem to have found `node` silent: it has lost all of its shards. That is a hint and no proof.
     ///
     /// One that has yet to be given any, or that drains, owns none either, and may have the only copy of a session.
+    /// In a large cluster one that returns gets no shards back, so there its record must say that it is silent.
     pub fn is_deposed(&self, node: NodeId) -> bool {
-        self.former_owners.get(&node.key) == Some(&node.incarnation)
-            && self.member(node.key).is_none_or(|member| member.id != node || !member.draining)
-            && self.shards().all(|config| config.owner != node)
+        let member = self.member(node.key).filter(|member| member.id == node);
+        let has_lost_shards = self.former_owners.get(&node.key) == Some(&node.incarnation);
+        !self.is_owner(node)
+            && match member {
+                Some(member) if self.is_large() => member.silent,
+                member => has_lost_shards && member.is_none_or(|member| !member.draining),
+            }
     }
 
     /// Every shard, in order. While only one half of a split is known, they leave a gap or overlap: see [`Self::spans`].
@@ -141,14 +211,24 @@ impl Topology {
     /// Returns whether `config` is news.
     pub(crate) fn learn_config(&mut self, config: &ShardConfig) -> bool {
         let is_news = self.shard(config.shard).is_none_or(|known| known.token.epoch < config.token.epoch);
-        if is_news
-            && let Some(ShardConfig { owner, .. }) = self.shards.insert(config.shard, config.clone())
-            && owner != config.owner
-        {
-            let last = self.former_owners.entry(owner.key).or_insert(owner.incarnation);
-            *last = owner.incarnation.max(*last);
+        if !is_news {
+            return false;
         }
-        is_news
+        *self.owners.entry(config.owner).or_default() += 1;
+        if let Some(ShardConfig { owner, .. }) = self.shards.insert(config.shard, config.clone()) {
+            self.owners.entry(owner).and_modify(|shards| *shards -= 1);
+            if self.owners[&owner] == 0 {
+                self.owners.remove(&owner);
+            }
+            if owner != config.owner {
+                let last = self.former_owners.entry(owner.key).or_insert(owner.incarnation);
+                *last = owner.incarnation.max(*last);
+            }
+        }
+        if !self.is_founded && self.is_complete() {
+            (self.is_founded, self.founders) = (true, BTreeSet::new());
+        }
+        true
     }
 }
 

@@ -67,6 +67,7 @@ impl Observer {
             now < *expires && (report.shards.is_empty() || report.shards.iter().any(is_kept))
         });
 
+        let seated = topology.wanted_owners(|member| self.reports.contains_key(&member.id));
         let members = topology.members().filter(|member| !member.draining);
         let mut nodes: BTreeMap<_, _> = members
             .filter_map(|member| {
@@ -77,6 +78,7 @@ impl Observer {
                     pulls_per_s: report.pulls_per_s,
                     lookups_per_s: report.lookups_per_s,
                     available_bytes: report.available_bytes,
+                    has_seat: seated.contains(&member.id.key),
                     shards: Vec::new(),
                     sessions: report.sessions.clone(),
                 };

@@ -1,9 +1,10 @@
 //! Evens out the owners of shards: by measured requests where those are clearly uneven, and otherwise by range.
 //!
 //! Each rule starts far from the mean and stops close to it, so noise starts nothing. The rule for ranges never
-//! loads a node enough to wake the rule for requests, so the two do not undo each other.
+//! loads a node enough to wake the rule for requests, so the two do not undo each other. Both concern only the nodes with a
+//! seat in the directory, and wait until the others have handed over all that they own.
 
-use tensorkeel_core::policy::{Action, Load, Proposal, ShardLoad};
+use tensorkeel_core::policy::{Action, Load, NodeLoad, Proposal, ShardLoad};
 
 use super::{Policy, descending, least, mean};
 
@@ -57,6 +58,12 @@ impl Policy for SpreadShards {
     }
 
     fn propose(&self, load: &Load) -> Vec<Proposal> {
+        let (seated, others): (Vec<_>, Vec<_>) = load.nodes.iter().partition(|node| node.has_seat);
+        let load = &Load { nodes: seated.into_iter().cloned().collect(), ..*load };
+        let retirements = retire(&others, load);
+        if !retirements.is_empty() {
+            return retirements;
+        }
         let mut plan = Plan::new(load);
         for node in descending(&plan.requests) {
             if plan.requests[node] > plan.limit(OVERLOADED) {
@@ -200,6 +207,19 @@ impl<'a> Plan<'a> {
     fn size(&self, shard: &ShardLoad) -> f64 {
         (shard.range() / self.fair_range * 1e3).round() / 1e3
     }
+}
+
+/// Gives each shard of those that have no seat to the seated node that has the least range by then.
+fn retire(unseated: &[&NodeLoad], seated: &Load) -> Vec<Proposal> {
+    let mut ranges = Vec::from_iter(seated.nodes.iter().map(NodeLoad::range));
+    let shards = unseated.iter().flat_map(|node| node.shards.iter().map(|shard| (&node.name, shard)));
+    let give = |(owner, shard): (_, &ShardLoad)| {
+        let to = least(ranges.iter().copied().enumerate())?;
+        ranges[to] += shard.range();
+        let action = Action::MoveShard { shard: shard.shard, to: seated.nodes[to].name.clone() };
+        Some(Proposal { action, reason: format!("{owner} has no seat in the directory") })
+    };
+    shards.take(MAX_PROPOSALS).filter_map(give).collect()
 }
 
 fn rate(shard: &ShardLoad) -> f64 {

@@ -15,6 +15,7 @@ fn node(number: usize) -> NodeLoad {
         turns_per_s: 0.0,
         pulls_per_s: 0.0,
         lookups_per_s: 0.0,
+        has_seat: true,
         available_bytes: 1 << 30,
         shards: Vec::new(),
         sessions: Vec::new(),

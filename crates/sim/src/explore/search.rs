@@ -109,6 +109,8 @@ impl Search {
                 lease: LEASE,
                 hedge: Duration::ZERO,
                 initial_hosts: NODES as u32,
+                first_owners: NODES as u32,
+                max_owners: u32::MAX,
                 generation: 1,
             };
             let mut host = Host::new(settings, INQUIRIES);

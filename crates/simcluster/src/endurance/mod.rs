@@ -48,6 +48,9 @@ pub async fn endure() -> Result<()> {
     if random_bool(0.6) {
         shape = shape.arg("--lease=2s");
     }
+    if hosts > 3 && random_bool(0.4) {
+        shape = shape.arg(&format!("--max-owners={}", random_range(3..hosts)));
+    }
     eprintln!("{shape:?}");
     let (sim, calls) = (Sim::start(shape).await, broadcast::Sender::new(1));
     let stage =

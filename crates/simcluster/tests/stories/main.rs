@@ -7,5 +7,6 @@ mod drives;
 mod idle;
 mod marks;
 mod overload;
+mod seats;
 mod simulator;
 mod weights;

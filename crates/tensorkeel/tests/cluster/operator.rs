@@ -40,6 +40,7 @@ async fn a_node_is_forgotten_only_once_its_port_is_closed() -> Result<()> {
             host,
             address,
             initial_hosts: 1,
+            max_owners: 3,
             remembered: None,
             rack: None,
         })

@@ -44,7 +44,7 @@ impl Sessions {
                 })
                 .await;
             }
-            let owners = self.directory.machine().topology().members().len().min(by_session.len());
+            let owners = self.directory.machine().topology().seats().min(by_session.len());
             pause =
                 (PAUSE_PER_RECORD * records + PAUSE_PER_OWNER * owners as u32).clamp(MIN_PAUSE, MAX_PAUSE);
             waiting = self.compare(by_session.into_iter().collect(), waiting).await;

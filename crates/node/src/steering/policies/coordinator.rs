@@ -163,7 +163,7 @@ impl Coordinator {
     /// The new shards count against the limit for as long as the result lives.
     fn admit_split(&self, config: &ShardConfig, parts: u32) -> Result<Rc<usize>> {
         let (directory, mut splits) = (self.directory.machine(), self.splits.borrow_mut());
-        let (shards, members) = (directory.topology().shards().len(), directory.topology().members().len());
+        let (shards, members) = (directory.topology().shards().len(), directory.topology().seats());
         splits.retain(|split| split.strong_count() > 0);
         let pending: usize = splits.iter().filter_map(Weak::upgrade).map(|added| *added).sum();
         let added = Rc::new(parts.clamp(1, Action::MAX_PARTS) as usize - 1);
@@ -171,7 +171,7 @@ impl Coordinator {
         let is_large = u64::from(config.last.0 - config.shard.0.0) * 2 * members as u64 > u32::MAX.into();
         if !is_large && shards + pending + *added > MAX_SHARDS_PER_MEMBER * members {
             return Err(Error::Full(format!(
-                "a cluster has at most {MAX_SHARDS_PER_MEMBER} shards for each node"
+                "a cluster has at most {MAX_SHARDS_PER_MEMBER} shards for each node that may own any"
             )));
         }
         splits.push(Rc::downgrade(&added));

@@ -1,6 +1,7 @@
 //! Reports this node's load to the coordinator, and passes operators' questions on to it.
 //!
-//! The coordinator is the first member on the ring that answers. There is no election: two nodes may both act for a
+//! The coordinator is the first owner of a shard that answers, or else the first member. Owners come first
+//! because members that have left for good own none, and may be any number. There is no election: two nodes may both act for a
 //! while, each for those that report to it, and that costs at most some needless handovers.
 
 mod coordinator;
@@ -134,7 +135,11 @@ impl Policies {
     fn find_coordinator(&self) -> NodeId {
         let (mut silent, directory) = (self.silent.borrow_mut(), self.gauges.directory.machine());
         silent.retain(|_, until| Instant::now() < *until);
-        let mut members = directory.topology().members().map(|member| member.id);
-        members.find(|node| *node == self.me || !silent.contains_key(node)).unwrap_or(self.me)
+        let topology = directory.topology();
+        let owners = topology.owners().filter(|owner| !topology.is_proved_dead(*owner));
+        owners
+            .chain(topology.members().map(|member| member.id))
+            .find(|node| *node == self.me || !silent.contains_key(node))
+            .unwrap_or(self.me)
     }
 }

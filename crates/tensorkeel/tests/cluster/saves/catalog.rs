@@ -22,6 +22,7 @@ async fn join(catalog: &Catalog, node: usize) -> Result<Member> {
         name,
         address: "a:1".into(),
         initial_hosts: 1,
+        max_owners: 3,
         remembered: None,
         rack: None,
     };

@@ -45,6 +45,7 @@ async fn cluster_id(cluster: &Fixture) -> Result<ClusterId> {
             name,
             address,
             initial_hosts: 1,
+            max_owners: 3,
             remembered: None,
             rack: None,
         })

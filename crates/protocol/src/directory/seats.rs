@@ -1,0 +1,78 @@
+//! Who should own shards, once a cluster has more members than the directory has seats.
+//!
+//! There is no election and no record of its own: a member has a seat because the shards' records name it as an owner.
+//! So the choice is stable, and nodes that disagree about it cost at most a handover. See `journal/choice-of-owners.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tensorkeel_core::{Member, Name, NodeKey};
+
+use super::Topology;
+
+/// A seat changes racks once one has more than this many times the seats that another would then have.
+const RACK_SKEW: usize = 2;
+
+/// The members of one rack, each list with the next to change sides at its end.
+#[derive(Default)]
+struct Rack {
+    seated: Vec<NodeKey>,
+    waiting: Vec<NodeKey>,
+}
+
+impl Topology {
+    /// The members that should own shards: those that do and stay, with the free seats given to others that are `fit`.
+    ///
+    /// Seats are given in the racks that have the fewest. They are taken where there are the most, from those with the least range.
+    pub fn wanted_owners(&self, is_fit: impl Fn(&Member) -> bool) -> BTreeSet<NodeKey> {
+        let staying = || self.members().filter(|member| !member.draining);
+        if !self.is_large() {
+            return staying().map(|member| member.id.key).collect();
+        }
+        let mut ranges = BTreeMap::<NodeKey, u64>::new();
+        for config in self.shards() {
+            *ranges.entry(config.owner.key).or_default() += u64::from(config.last.0 - config.shard.0.0) + 1;
+        }
+        let mut racks = BTreeMap::<Option<&Name>, Rack>::new();
+        for member in staying() {
+            let rack = racks.entry(member.rack.as_ref()).or_default();
+            if ranges.contains_key(&member.id.key) {
+                rack.seated.push(member.id.key);
+            } else if !member.stopping && !member.silent && is_fit(member) {
+                rack.waiting.push(member.id.key);
+            }
+        }
+        let mut racks = Vec::from_iter(racks.into_values());
+        racks.iter_mut().for_each(|rack| rack.seated.sort_by_key(|key| std::cmp::Reverse(ranges[key])));
+        deal(racks, self.max_owners())
+    }
+
+    /// The members that found the first shards, were there none yet.
+    pub(super) fn choose_founders(&self) -> BTreeSet<NodeKey> {
+        let mut racks = BTreeMap::<Option<&Name>, Rack>::new();
+        for member in self.members().filter(|member| !member.draining) {
+            racks.entry(member.rack.as_ref()).or_default().waiting.push(member.id.key);
+        }
+        deal(racks.into_values().collect(), self.max_owners())
+    }
+}
+
+fn deal(mut racks: Vec<Rack>, seats: usize) -> BTreeSet<NodeKey> {
+    let mut taken: usize = racks.iter().map(|rack| rack.seated.len()).sum();
+    loop {
+        let count = |rack: &usize| racks[*rack].seated.len();
+        let emptiest = (0..racks.len()).filter(|rack| !racks[*rack].waiting.is_empty()).min_by_key(count);
+        let fullest = (0..racks.len()).max_by_key(count);
+        match (emptiest, fullest) {
+            (_, Some(from)) if taken > seats => {
+                racks[from].seated.pop();
+                taken -= 1;
+            }
+            (Some(to), Some(from)) if taken < seats || count(&from) > RACK_SKEW * (count(&to) + 1) => {
+                let Rack { seated, waiting } = &mut racks[to];
+                seated.extend(waiting.pop());
+                taken += 1;
+            }
+            _ => return racks.into_iter().flat_map(|rack| rack.seated).collect(),
+        }
+    }
+}
