@@ -142,7 +142,9 @@ impl Rounds {
                         let passed_over = passed_over.map(|it| it.id).filter(|_| !stripes.is_empty());
                         // Any member of a stripe may stand in, for one that is full or has no drives.
                         let within = all.flat_map(|stripe| members(topology, stripe)).map(|it| it.id);
-                        let nodes = within.chain(passed_over).collect();
+                        let nodes: BTreeSet<_> = within.chain(passed_over).collect();
+                        // Or every holder would keep a link to every host that has started after it.
+                        pings.starting.retain(|node, _| !topology.is_large() || nodes.contains(node));
                         pings.send(&locator, nodes);
                     }
                 }
