@@ -7,7 +7,7 @@ use futures::Stream;
 use tensorkeel_core::policy::Rules;
 use tensorkeel_core::{Member, NodeKey, ShardConfig, ShardId};
 
-use crate::etcd::kv::{KeyValue, Op};
+use crate::etcd::kv::{KeyValue, Op, Txn};
 use crate::etcd::{Changes, Watched};
 use crate::history::{NOTE_TIMEOUT, Signature};
 use crate::keys::{MapKey, decode};
@@ -15,6 +15,10 @@ use crate::{Catalog, CatalogError, Result};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LAST_RETRY: Duration = Duration::from_secs(2);
+/// Keeps a fleet that waits for its last hosts to about a thousand requests a second.
+const COUNT_PAUSE_PER_MEMBER: Duration = Duration::from_millis(1);
+/// After so many counts without a change, an operator may want to see who is missing.
+const STALLED_PAUSES: u32 = 3;
 /// A node can ask no other for a note before it has the first listing, so that waits no longer than this, and then
 /// passes without one. Its tokens are those of processes that joined earlier, which wait for notes themselves.
 const FIRST_NOTE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -38,7 +42,15 @@ impl Catalog {
     /// The stream never ends, and falls silent if the store is refused. After a long outage it may
     /// repeat records that have not changed.
     pub fn watch(&self) -> impl Stream<Item = Update> + Send + Unpin + use<> {
+        self.watch_from(0)
+    }
+
+    /// The same, but a cluster without shards has little news until it has so many `members`.
+    ///
+    /// Each of a thousand hosts that start together would otherwise be told of every other's arrival, one by one.
+    pub fn watch_from(&self, members: u32) -> impl Stream<Item = Update> + Send + Unpin + use<> {
         let follower = Follower {
+            awaited_members: members,
             catalog: self.clone(),
             has_listed: false,
             seen: None,
@@ -54,6 +66,8 @@ impl Catalog {
 struct Follower {
     catalog: Catalog,
     has_listed: bool,
+    /// Zero once they have joined, or there are shards.
+    awaited_members: u32,
     /// The revision up to which everything was delivered. `None` calls for a full listing.
     seen: Option<i64>,
     /// Kept to tell who is missing from a later listing.
@@ -85,6 +99,10 @@ impl Follower {
     }
 
     async fn step(&mut self) -> Result<Option<Update>> {
+        if self.has_listed && self.awaited_members > 0 {
+            self.await_members().await?;
+            self.seen = None;
+        }
         let Some(seen) = self.seen else { return self.list().await.map(Some) };
         let changes = match &mut self.changes {
             Some(changes) => changes,
@@ -111,12 +129,34 @@ impl Follower {
         Ok(Some(self.deliver(batch, revision).await))
     }
 
+    /// Returns once a listing is worth its cost: there are enough members or shards, or new members have stopped coming.
+    async fn await_members(&self) -> Result<()> {
+        let (mut last, mut pauses) = (0, 0);
+        loop {
+            let pause = LAST_RETRY.min(COUNT_PAUSE_PER_MEMBER * self.awaited_members);
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            let counts = [self.catalog.keys.members(), self.catalog.keys.shards()].map(Op::count_prefix);
+            let counts = Vec::from_iter(self.catalog.submit(Txn::when([], counts, [])).await?.counts());
+            let [members, 0] = counts[..] else { return Ok(()) };
+            pauses = if std::mem::replace(&mut last, members) == members { pauses + 1 } else { 0 };
+            let has_stalled = pauses >= STALLED_PAUSES && members as usize != self.members.len();
+            if has_stalled || members >= self.awaited_members.into() {
+                return Ok(());
+            }
+        }
+    }
+
     async fn list(&mut self) -> Result<Update> {
         let reply = self.catalog.transact(vec![Op::get_prefix(self.catalog.keys.map())]).await?;
         let members = self.members.iter().map(|&key| (key, None)).collect();
         let mut batch = Batch { members, ..Batch::default() };
         for record in &reply.records {
             batch.add(&self.catalog, record, false);
+        }
+        if !batch.shards.is_empty()
+            || batch.members.values().flatten().count() >= self.awaited_members as usize
+        {
+            self.awaited_members = 0;
         }
         Ok(self.deliver(batch, reply.revision).await)
     }

@@ -100,7 +100,7 @@ async fn serve(
     let limit_bytes = config.cache_disk.as_ref().map_or(0, CacheDisk::checkpoint_bytes);
     let checkpoint_file = CheckpointFile::new(&config.data_dir, joined.cluster, me.key, limit_bytes);
     let found = saved.checkpoints_for(&checkpoint_file);
-    let updates = membership::catch_up(&catalog).await;
+    let updates = membership::catch_up(&catalog, &joined).await;
 
     // No await comes between here and `follow`, so no message arrives unheard, and no call before the records.
     let rdma = cards.as_ref().and_then(|cards| cards.rdma.clone());

@@ -63,8 +63,12 @@ pub(crate) async fn join(catalog: &Catalog, config: &Config, address: String) ->
 
 /// Every record and then the changes. It returns once the records are at hand, so that a node which has just
 /// started does not answer as if it were alone.
-pub(crate) async fn catch_up(catalog: &Catalog) -> impl Stream<Item = Update> + Unpin + use<> {
-    let mut updates = catalog.watch();
+pub(crate) async fn catch_up(
+    catalog: &Catalog,
+    joined: &Joined,
+) -> impl Stream<Item = Update> + Unpin + use<> {
+    let is_large = joined.initial_hosts > joined.max_owners;
+    let mut updates = catalog.watch_from(if is_large { joined.initial_hosts } else { 0 });
     stream::iter(updates.next().await).chain(updates)
 }
 

@@ -113,6 +113,8 @@ struct Range {
     /// Empty for a single key.
     #[prost(bytes = "bytes", tag = "2")]
     end: Bytes,
+    #[prost(bool, tag = "9")]
+    count_only: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -125,11 +127,15 @@ struct Put {
 
 impl Op {
     pub(crate) fn get(key: Bytes) -> Self {
-        Self { step: Some(Step::Get(Range { key, end: Bytes::new() })) }
+        Self { step: Some(Step::Get(Range { key, end: Bytes::new(), count_only: false })) }
     }
 
     pub(crate) fn get_prefix(prefix: Bytes) -> Self {
-        Self { step: Some(Step::Get(Range { end: prefix_end(&prefix), key: prefix })) }
+        Self { step: Some(Step::Get(Range { end: prefix_end(&prefix), key: prefix, count_only: false })) }
+    }
+
+    pub(crate) fn count_prefix(prefix: Bytes) -> Self {
+        Self { step: Some(Step::Get(Range { end: prefix_end(&prefix), key: prefix, count_only: true })) }
     }
 
     pub(crate) fn put(key: Bytes, value: Bytes) -> Self {
@@ -137,11 +143,11 @@ impl Op {
     }
 
     pub(crate) fn delete_prefix(prefix: Bytes) -> Self {
-        Self { step: Some(Step::Delete(Range { end: prefix_end(&prefix), key: prefix })) }
+        Self { step: Some(Step::Delete(Range { end: prefix_end(&prefix), key: prefix, count_only: false })) }
     }
 
     pub(crate) fn delete(key: Bytes) -> Self {
-        Self { step: Some(Step::Delete(Range { key, end: Bytes::new() })) }
+        Self { step: Some(Step::Delete(Range { key, end: Bytes::new(), count_only: false })) }
     }
 
     /// Whether it may change a key that starts with `prefix`.
@@ -175,6 +181,11 @@ impl TxnResponse {
         self.header.as_ref().map_or(0, |header| header.revision)
     }
 
+    /// How many keys each read has matched.
+    pub(crate) fn counts(&self) -> impl Iterator<Item = i64> {
+        self.outcomes.iter().filter_map(|outcome| Some(outcome.read.as_ref()?.count))
+    }
+
     /// All that was read, nested transactions included, in order. An absent key leaves no trace.
     pub(crate) fn into_records(self) -> Vec<KeyValue> {
         let records = |outcome: Outcome| match (outcome.read, outcome.nested) {
@@ -203,6 +214,8 @@ struct Outcome {
 struct Read {
     #[prost(message, repeated, tag = "2")]
     records: Vec<KeyValue>,
+    #[prost(int64, tag = "4")]
+    count: i64,
 }
 
 #[derive(Clone, PartialEq, Message)]

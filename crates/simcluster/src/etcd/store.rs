@@ -90,8 +90,12 @@ impl Store {
                 _ => order != Ordering::Equal,
             })
         };
-        let records =
-            self.read(&Range { key: compare.key.clone(), end: compare.end.clone(), start_revision: 0 });
+        let records = self.read(&Range {
+            key: compare.key.clone(),
+            end: compare.end.clone(),
+            start_revision: 0,
+            count_only: false,
+        });
         if records.is_empty() { test(None) } else { records.iter().all(|record| test(Some(record))) }
     }
 
@@ -116,7 +120,13 @@ impl Store {
                     record: Record { mod_revision, value: Bytes::new(), ..record },
                 });
             }
-            let read = op.get.map(|range| Read { records: self.read(&range) });
+            let read = op.get.map(|range| {
+                let records = self.read(&range);
+                Read {
+                    count: records.len() as i64,
+                    records: if range.count_only { Vec::new() } else { records },
+                }
+            });
             outcomes.push(Outcome {
                 read,
                 nested: op.txn.map(|txn| self.carry_out(txn, verdicts, mod_revision)),

@@ -50,6 +50,8 @@ pub(super) struct Range {
     pub(super) end: Bytes,
     #[prost(int64, tag = "3")]
     pub(super) start_revision: i64,
+    #[prost(bool, tag = "9")]
+    pub(super) count_only: bool,
 }
 
 #[derive(Message)]
@@ -88,6 +90,8 @@ pub(super) struct Outcome {
 pub(super) struct Read {
     #[prost(message, repeated, tag = "2")]
     pub(super) records: Vec<Record>,
+    #[prost(int64, tag = "4")]
+    pub(super) count: i64,
 }
 
 #[derive(Clone, Message)]
