@@ -76,6 +76,11 @@ impl Record for Founding {
 }
 
 impl Founding {
+    /// An earlier release may have made some of the first shards, and the rest must fit between them.
+    fn first_owners(&self) -> u32 {
+        self.initial_hosts.min(self.max_owners.unwrap_or(u32::MAX))
+    }
+
     pub(crate) fn find(record: &KeyValue) -> Result<Self> {
         match decode_plain(record)? {
             FORMAT => decode(record),
@@ -112,9 +117,8 @@ impl Catalog {
         });
         let member = member.await?.expect("joining writes a record");
         let Founding { id: cluster, initial_hosts, max_owners, .. } = founding;
-        let first_owners = initial_hosts.min(max_owners.unwrap_or(u32::MAX));
         let max_owners = max_owners.unwrap_or(DEFAULT_MAX_OWNERS);
-        Ok(Joined { member, cluster, initial_hosts, first_owners, max_owners })
+        Ok(Joined { member, cluster, initial_hosts, first_owners: founding.first_owners(), max_owners })
     }
 
     /// The member called `name`.
@@ -251,6 +255,15 @@ mod tests {
         let refusal = read(FORMAT + 1).unwrap();
         assert!(refusal.to_string().contains("format 2, but this version of tensorkeel reads 1"));
         assert!(!refusal.is_retryable() && read(RESTORING).unwrap().is_retryable());
+    }
+
+    #[test]
+    fn a_cluster_from_before_the_limit_on_owners_keeps_the_ranges_of_its_first_shards() {
+        let read = |value| Founding::find(&KeyValue { value, ..KeyValue::default() }).unwrap();
+
+        let old = read(encode_plain(&(FORMAT, ClusterId::first(7), 400u32)));
+        assert_eq!((old.id, old.first_owners()), (ClusterId::first(7), 400));
+        assert_eq!(read(encode(&Founding { max_owners: Some(128), ..old })).first_owners(), 128);
     }
 
     #[test]

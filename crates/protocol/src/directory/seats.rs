@@ -76,3 +76,36 @@ fn deal(mut racks: Vec<Rack>, seats: usize) -> BTreeSet<NodeKey> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many seats each rack gets, of those that have so many seated and waiting members.
+    fn dealt(racks: &[(u64, u64)], seats: usize) -> Vec<usize> {
+        let keys = |rack: usize, from, count| {
+            (from..from + count).map(|it| NodeKey((rack as u64) << 32 | it)).collect()
+        };
+        let rack = |(at, &(seated, waiting))| Rack {
+            seated: keys(at, 0, seated),
+            waiting: keys(at, seated, waiting),
+        };
+        let chosen = deal(racks.iter().enumerate().map(rack).collect(), seats);
+        (0..racks.len() as u64).map(|rack| chosen.iter().filter(|key| key.0 >> 32 == rack).count()).collect()
+    }
+
+    #[test]
+    fn free_seats_go_to_the_emptiest_racks_and_surplus_ones_leave_the_fullest() {
+        assert_eq!(dealt(&[(0, 9), (0, 9), (0, 1)], 7), [3, 3, 1]);
+        assert_eq!(dealt(&[(3, 5), (1, 5), (2, 5)], 7), [3, 2, 2]);
+        assert_eq!(dealt(&[(9, 0), (2, 0), (5, 0)], 8), [3, 2, 3]);
+        assert_eq!(dealt(&[(1, 1), (0, 0)], 8), [2, 0]);
+    }
+
+    #[test]
+    fn a_seat_changes_racks_only_for_a_large_skew_and_then_stays() {
+        assert_eq!(dealt(&[(2, 9), (2, 9), (0, 9)], 4), [2, 2, 0]);
+        assert_eq!(dealt(&[(128, 9), (0, 500)], 128), [86, 42]);
+        assert_eq!(dealt(&[(86, 51), (42, 458)], 128), [86, 42]);
+    }
+}
