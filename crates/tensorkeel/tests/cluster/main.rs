@@ -37,6 +37,7 @@ mod rollouts;
 mod runbook;
 mod safeguards;
 mod saves;
+mod seats;
 mod security;
 mod session_keys;
 mod sessions;
