@@ -22,3 +22,6 @@ A folder that names no class, or one that does not fit its type, loads as `AutoM
 **A wrong guess.** That transformers takes every index that we took. It needs `metadata` there, as three older tests showed, so the hollow folder's index is given one.
 
 **Test.** `test_loaders.py` compares class, dtype, both configurations and logits with those from the folder. torchao and Qwen2.5-Omni themselves were not run.
+
+**An independent attempt.** Llama, Mixtral, LLaVA, T5, GPT-2 and an encoder with a decoder were each loaded under twelve sets of options: device maps, offloading, variants, subfolders and others.
+That found [one bug](bug-transformers-load-loses-offloaded-ties.md).

@@ -252,6 +252,14 @@ def test_options_change_the_configuration_as_they_do_for_a_folder(publish, tmp_p
     assert_loads_as_its_folder(published, tmp_path, config=AutoConfig.from_pretrained(TINY, rms_norm_eps=0.1))
 
 
+def test_tied_parameters_can_be_offloaded_to_disk(publish, tmp_path, tmp_path_factory):
+    configure(tmp_path, tie_word_embeddings=True)
+    tensors = {name: tensor for name, tensor in FINAL.items() if name != "lm_head.weight"}
+    options = {"device_map": {"": "disk"}, "offload_folder": tmp_path_factory.mktemp("offloaded")}
+
+    assert_loads_as_its_folder(publish({"model.safetensors": tensors}), tmp_path, **options)
+
+
 def test_a_model_finds_the_files_that_it_reads_by_itself(publish, tmp_path, monkeypatch):
     """As Qwen2.5-Omni does with its speakers."""
 

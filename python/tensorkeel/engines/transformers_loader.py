@@ -125,9 +125,13 @@ def _install() -> None:
         if (this := _under_way.get()) is None or state is not None:
             return read(model, state, files, *arguments, **options)
         # Without the files, since offloading to disk would go on reading them.
-        report, *rest = read(model, this.tensors_of(files), None, *arguments, **options)
+        report, offloaded = read(model, this.tensors_of(files), None, *arguments, **options)
         this.reports.append(report)
-        return report, *rest
+        # transformers says where tied parameters are on disk only if it has the files.
+        for name, source in model.all_tied_weights_keys.items():
+            if offloaded and source in offloaded:
+                offloaded.setdefault(name, offloaded[source])
+        return report, offloaded
 
     transformers.PreTrainedModel._load_pretrained_model = staticmethod(read_from_node)
 
