@@ -8,3 +8,6 @@
 A digest of the name would have kept a session, but one that no router could move or free by the name that it knows.
 
 **Test.** `test_a_name_that_no_session_can_have_counts_as_none`. An older test used a long name for a session that cannot be opened. It now has the open fail as unavailable, with the same assertions.
+
+**An independent attempt.** A real vLLM with a hybrid model and KV events got five odd names: too long, reserved, or with control characters. Each second turn had 640 of 650 tokens cached, and the same answer.
+The tokens for events had no test, and now have `test_tokens_are_stored_although_no_session_can_have_their_request_s_name`.

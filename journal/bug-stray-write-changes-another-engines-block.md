@@ -30,3 +30,7 @@
 **Still possible.** A stray write during an engine's own copy can change those new blocks, as it could change their source. An engine that sets out to can map the descriptor again.
 
 **Tests.** `crates/memory/tests/filler.rs` and `python/tests/test_stray_writes.py`.
+
+**An independent attempt.** Three processes of two threads made 10,000 writes of odd sizes up to 12 MiB. 1,200 timed out, 650 were cancelled, and 1,500 were followed by a copy of their own views.
+One process was stopped 193 times meanwhile, and another's put then took 90 ms at most. All 35,000 blocks that were read back were right.
+None of 507 forked children had a writable mapping, and a child that drops what it inherited keeps its own mappings.

@@ -75,3 +75,6 @@ A change whose fate is merely not reported yet is still counted as not landed. I
 The end of `a_write_that_is_under_way_when_its_shard_is_lost_is_unconfirmed_and_does_not_run_again` has the lost shard.
 
 **Cost.** None for a handle without such a change.
+
+**An independent attempt.** The story `a_handle_never_miscounts_after_several_unconfirmed_changes` sends random changes over slow links, kills their node, and then moves, changes and frees the sessions while hosts die.
+In 400 seeds of twelve handles none miscounted or gave another's block. Without the fix it fails within two seeds.

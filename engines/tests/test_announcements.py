@@ -152,3 +152,19 @@ def test_a_free_removes_the_tokens_of_its_session():
             return client.cache("tokens/model").prefix_len([b"key 0"]) == 0
 
         until(has_gone)
+
+
+@pytest.mark.parametrize("name", ["x" * 513, "\ud800", "~chain/" + "0" * 16], ids=range(3))
+def test_tokens_are_stored_although_no_session_can_have_their_request_s_name(name):
+    request = request_of(10, name)
+    with cluster_of(2) as cluster:
+        tokens = Tokens(Layer(cluster.socket(0)), "model", 2)
+        stored = cluster.connect(1).cache("tokens/model")
+
+        def is_stored():
+            tokens.begin(request)
+            tokens.end(request)
+            tokens.find()
+            return stored.prefix_len(request.block_hashes) == 10
+
+        until(is_stored)

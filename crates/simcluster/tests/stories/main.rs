@@ -4,6 +4,7 @@
 
 mod attachments;
 mod drives;
+mod handles;
 mod idle;
 mod marks;
 mod overload;
