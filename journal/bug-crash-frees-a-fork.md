@@ -12,5 +12,6 @@
 
 **Cost.** `Locate` has one more field, and such a fork takes one more search in each sweep.
 
-**Still open.** Two such forks each see the other's reference, so this fix keeps neither: `known_issues/crash-frees-twin-forks.py`. In 12 of 20 families both were freed. So may a fork be whose parent was freed seconds before it is judged.
-Asking about all inherited chunks would cure that, but keep every dead host's fork of a living prompt listed. That was not tried.
+**Twins.** Two such forks each saw the other's reference, so this fix kept neither: in 12 of 20 families both were freed.
+[The owner's collector](freeing-idle-records.md#forks) has replaced it. An inherited chunk keeps a fork unless another record goes on using it.
+Its test is `twin_forks_keep_what_they_share_after_a_crash_has_taken_their_own_blocks`.

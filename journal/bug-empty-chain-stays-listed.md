@@ -1,4 +1,4 @@
-# With drives, an empty chain stays in the directory for minutes (open)
+# With drives, an empty chain stayed in the directory for minutes
 
 **How it shows.** Chains are put and written to the drives. A quota of one byte then evicts them from memory and drives within seconds.
 Their entries were all still in the directory after 60 s, and gone after 120 s. `docs/semantics.md` says "seconds", which holds without drives.
@@ -13,8 +13,8 @@ Only the sweep asks about those. It runs once a minute, and skips copies that we
 a chain that is only on the drives is the usual state of an idle one, and each would cost a read of its shard and a search of the drives every 4 s for as long as it lives.
 That is at least fifteen times the present rate. This follows from the code, and was not measured.
 
-**Not tried.** A holder could tell a chain's home when it evicts a fragment. That takes a new message.
+**Fix.** Drives that evict send a hint to [the owner's collector](freeing-idle-records.md#when-to-look), which looks at that record alone. Idle chains are now asked about less often than before.
 
-**Test.** `known_issues/empty-chain-stays-listed.py`.
+**Test.** `a_chain_leaves_the_directory_seconds_after_the_drives_have_evicted_it`.
 
-**Cost.** None, since nothing was kept.
+**Cost.** Four bytes from each holder for each record that it evicts from, in one message a second to each owner concerned. If that is lost, the chain stays until its age has doubled, or reached ten minutes.

@@ -14,5 +14,6 @@
 
 **Cost.** A host's only fork of a parent elsewhere stays listed while the drives have the parent's blocks.
 
-**Still open.** Two forks that have both lost all their own blocks are freed together, with what only they share: `known_issues/twin-forks-are-freed.py`. No fix of that was tried.
-Neither can tell its twin from a parent that is in use. The case of a dead home [has been fixed](bug-crash-frees-a-fork.md). That of a home which never fetched the blocks could not be shown.
+**Twins.** Two forks that had both lost all their own blocks were still freed together, with what only they shared. Neither could tell its twin from a parent that is in use. That also happened without drives.
+[The owner's collector](freeing-idle-records.md#forks) has replaced this fix and its test, and tells them apart by their ages.
+Its tests are `twin_forks_keep_what_they_share_after_the_drives_have_evicted_their_own_blocks` and `…_after_memory_has_evicted_their_own_blocks`.

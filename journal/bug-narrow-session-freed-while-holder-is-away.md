@@ -14,3 +14,7 @@ The same went for a session that was written on one host, after a growth to thre
 **Cost.** While one such member is away, named sessions of which nothing is left stay listed, as they did for two. `tensorkeel forget` ends that.
 
 **Not chosen.** The same for chains of put blocks. Nobody frees those, so they would pile up in the directory for as long as any one host is down.
+
+**Put blocks.** That left the same bug for them, which was then shown. Ten puts were written whole on two hosts. One was paused, and the other came back with empty drives. The blocks were missed once the first had resumed.
+Chains now have the strict rule too. They do not pile up, because [a host is not waited for if the record is younger than its silence](freeing-idle-records.md#silence).
+The tests are `put_blocks_stay_listed_while_the_one_host_that_has_them_whole_is_away` and `the_directory_stays_bounded_under_endless_forks_and_puts_with_drives_and_a_dead_host`.

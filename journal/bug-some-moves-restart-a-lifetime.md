@@ -15,3 +15,5 @@ Only the former home's answer sets it back, and never beyond the last use of thi
 `a_new_home_counts_the_session_as_idle_only_for_as_long_as_both_it_and_the_former_have_seen`.
 
 **Cost.** Each copy has 4 more bytes. A prefetch no longer keeps a session alive, even if its target is the home.
+
+**Since then** a move carries nothing: [the record has the last use](freeing-idle-records.md). `only_an_engine_s_use_is_reported_and_an_append_makes_that_needless` has replaced the third test.

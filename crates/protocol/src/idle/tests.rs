@@ -75,6 +75,7 @@ fn twins_keep_what_they_share_although_their_parent_was_in_use_until_it_was_free
     let mut world = World::new();
     let parent = world.create(None);
     let twins = [(); 2].map(|()| world.create(Some(&parent)));
+    world.drives = std::mem::take(&mut world.memory);
     for _ in 0..1000 {
         world.touch(&parent);
         world.tick();
