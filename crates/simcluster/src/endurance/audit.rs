@@ -183,7 +183,9 @@ fn is_whole(stage: &Stage, what: &str, expected: &[Block], got: Result<Blocks, E
     };
     match expected.get(len) {
         Some(&block) if stage.ledger.is_owed(block) => {
-            bail!("{what} has {len} of {} blocks, and misses {}", expected.len(), block.number)
+            let has_some = |&host: &usize| stage.sim.blocks_on_drives(host).is_ok_and(|it| it.contains(&block.number));
+            let holders = Vec::from_iter(stage.sim.running().into_iter().filter(has_some));
+            bail!("{what} has {len} of {} blocks, and misses {}, of which {holders:?} have bytes", expected.len(), block.number)
         }
         _ => Ok(()),
     }
