@@ -15,15 +15,19 @@ use tensorkeel_catalog::Catalog;
 use tensorkeel_check::{Cluster, Disks, Memory, Options, judge, run_on};
 use tensorkeel_client::Client;
 use tensorkeel_cluster::{Disk, LocalCluster};
+use tokio::time::{Instant, sleep};
 
 use crate::{DriveFault, LinkFault, Shape, Sim, files};
 
 const FAULTS_FOR: Duration = Duration::from_secs(45);
+/// A node gives up a connection or an attempt at one after this long.
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
 const CALLS_A_SECOND: u32 = 200;
 
 struct Simulated {
     sim: Sim,
     faults: Mutex<Faults>,
+    changed_at: Mutex<Instant>,
 }
 
 #[derive(Default, PartialEq)]
@@ -38,16 +42,19 @@ struct Faults {
 
 /// One run, whose kind, load and faults follow from its seed.
 pub async fn check() -> Result<()> {
+    let memory =
+        [Memory::Tight, Memory::Tight, Memory::Roomy, Memory::Roomy, Memory::Snug][random_range(0..5)];
+    // Snug memory owes every hit, which drives that are full or behind cannot give.
+    let kinds = [None, None, Some(Disks::Large), Some(Disks::Large), Some(Disks::Full), Some(Disks::Slow)];
+    let disks = kinds[random_range(0..if memory == Memory::Snug { 4 } else { kinds.len() })];
     let options = Options {
         binary: PathBuf::new(),
         seed: tensorkeel_simkernel::seed(),
         duration: FAULTS_FOR,
         rate: CALLS_A_SECOND,
         scale: 1,
-        memory: [Memory::Tight, Memory::Tight, Memory::Roomy, Memory::Roomy, Memory::Snug]
-            [random_range(0..5)],
-        disks: [None, None, Some(Disks::Large), Some(Disks::Large), Some(Disks::Full), Some(Disks::Slow)]
-            [random_range(0..6)],
+        memory,
+        disks,
         migrates: true,
         secure: false,
         node_args: Vec::new(),
@@ -65,7 +72,11 @@ pub async fn check() -> Result<()> {
     shape.node_args.extend(wanted.disk_bytes_per_s.map(|rate| format!("--cache-disk-rate={rate}")));
     shape.node_args.extend(rand::random_bool(0.3).then(|| "--max-owners=3".into()));
     eprintln!("{shape:?}");
-    let cluster = Simulated { sim: Sim::start(shape).await, faults: Mutex::default() };
+    let cluster = Simulated {
+        sim: Sim::start(shape).await,
+        faults: Mutex::default(),
+        changed_at: Instant::now().into(),
+    };
     let report = judge(&run_on(Box::new(cluster), options).await?);
     println!("{report}");
     report.explanations.first().map_or(Ok(()), |first| bail!("{:?}: {}", first.promise, first.summary))
@@ -75,10 +86,19 @@ impl Simulated {
     fn change(&self, change: impl FnOnce(&mut Faults)) -> Result<()> {
         let (sim, mut faults) = (&self.sim, self.faults.lock());
         change(&mut faults);
+        *self.changed_at.lock() = Instant::now();
         sim.heal();
         faults.isolated.iter().for_each(|&host| sim.isolate(host));
         faults.cuts.iter().for_each(|(from, to)| sim.harm_links(from, to, LinkFault::Cut));
         (0..sim.shape().hosts).filter(|_| faults.is_etcd_cut_off).for_each(|host| sim.cut_off_etcd(host));
+        Ok(())
+    }
+
+    /// The judge takes a fault to be over when this returns, but TCP may have backed off for as long as it lasted.
+    async fn mend(&self, change: impl FnOnce(&mut Faults)) -> Result<()> {
+        let lasted = self.changed_at.lock().elapsed();
+        self.change(change)?;
+        sleep(lasted.min(MAX_BACKOFF)).await;
         Ok(())
     }
 
@@ -194,7 +214,7 @@ impl Cluster for Simulated {
     }
 
     async fn rejoin(&self, host: usize) -> Result<()> {
-        self.change(|faults| _ = faults.isolated.remove(&host))
+        self.mend(|faults| _ = faults.isolated.remove(&host)).await
     }
 
     async fn partition(&self, sides: &[Vec<usize>], one_way: bool) -> Result<()> {
@@ -207,7 +227,7 @@ impl Cluster for Simulated {
     }
 
     async fn heal(&self) -> Result<()> {
-        self.change(|it| (it.isolated, it.cuts, it.is_etcd_cut_off) = Default::default())
+        self.mend(|it| (it.isolated, it.cuts, it.is_etcd_cut_off) = Default::default()).await
     }
 
     async fn set_metadata_isolated(&self, is_isolated: bool) -> Result<()> {

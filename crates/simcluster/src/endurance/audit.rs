@@ -140,7 +140,9 @@ async fn keys_are_found(stage: &Stage, agents: &[Agent]) -> Result<()> {
             find("a key that was put", &chain[random_range(0..chain.len())..][..1]).await?;
             find("a chain", chain).await?;
         }
-        for session in &agent.sessions {
+        // Fewer of a fork's blocks may be found once its parent is freed.
+        let stands = |name: &String| agent.sessions.iter().any(|it| it.name == *name);
+        for session in agent.sessions.iter().filter(|it| it.ancestors.iter().all(stands)) {
             find(&session.name, &session.blocks).await?;
         }
     }
@@ -183,9 +185,14 @@ fn is_whole(stage: &Stage, what: &str, expected: &[Block], got: Result<Blocks, E
     };
     match expected.get(len) {
         Some(&block) if stage.ledger.is_owed(block) => {
-            let has_some = |&host: &usize| stage.sim.blocks_on_drives(host).is_ok_and(|it| it.contains(&block.number));
+            let has_some =
+                |&host: &usize| stage.sim.blocks_on_drives(host).is_ok_and(|it| it.contains(&block.number));
             let holders = Vec::from_iter(stage.sim.running().into_iter().filter(has_some));
-            bail!("{what} has {len} of {} blocks, and misses {}, of which {holders:?} have bytes", expected.len(), block.number)
+            bail!(
+                "{what} has {len} of {} blocks, and misses {}, of which {holders:?} have bytes",
+                expected.len(),
+                block.number
+            )
         }
         _ => Ok(()),
     }

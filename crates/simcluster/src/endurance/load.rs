@@ -19,6 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct Conversation {
     pub(super) name: String,
     pub(super) blocks: Vec<Block>,
+    /// The sessions from which it descends.
+    pub(super) ancestors: Vec<String>,
     host: usize,
 }
 
@@ -53,7 +55,12 @@ impl Agent {
             0..3 => self.put(stage).await,
             choice if choice < 5 || count == 0 => {
                 let name = self.new_name();
-                self.sessions.push(Conversation { name, blocks: Vec::new(), host: stage.any_host() });
+                self.sessions.push(Conversation {
+                    name,
+                    blocks: Vec::new(),
+                    ancestors: Vec::new(),
+                    host: stage.any_host(),
+                });
                 self.sessions[count].change(stage, 0).await
             }
             5 => self.free(stage, index).await,
@@ -108,7 +115,8 @@ impl Agent {
         stage.ledger.cut(parent.cut_batch(kept));
         let Some(handle) = handle else { return Ok(()) };
         eprintln!("{name} is forked from {kept} blocks of {} on host-{host}", parent.name);
-        let mut child = Conversation { name, blocks: parent.blocks[..kept].into(), host };
+        let ancestors = [&parent.ancestors[..], std::slice::from_ref(&parent.name)].concat();
+        let mut child = Conversation { name, ancestors, blocks: parent.blocks[..kept].into(), host };
         child.adopt_len(stage, handle.len())?;
         if child.blocks.is_empty() || random_bool(0.5) {
             child.change(stage, child.blocks.len()).await?;

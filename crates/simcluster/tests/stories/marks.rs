@@ -1,9 +1,10 @@
 //! What the drives keep follows from the directory, whoever has heard of what.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Result;
-use tensorkeel_simcluster::{Shape, Sim, block, blocks, story};
+use tensorkeel_simcluster::{DriveFault, Shape, Sim, block, blocks, story};
 
 async fn fragments(sim: &Sim) -> Result<u64> {
     let mut count = 0;
@@ -99,6 +100,37 @@ fn blocks_that_are_cut_off_while_memory_is_full_leave_the_drives_once_it_has_roo
             [sim.cache(1).read("truncated").await?.len(), sim.cache(1).read("child").await?.len()],
             [6, 2]
         );
+        Ok(())
+    });
+}
+
+#[test]
+fn chunks_that_pass_from_fork_to_fork_during_a_repair_are_repaired() {
+    const AGENTS: u64 = 30;
+    const HOPS: u64 = 12;
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5)).await;
+        for agent in 0..AGENTS {
+            sim.cache(1).open(&format!("{agent}-0")).await?.append(blocks(agent..agent + 1)).await?;
+        }
+        sim.rest(10).await;
+        (0..5).for_each(|host| sim.set_drive(host, 0, Some(DriveFault::Slow(Duration::from_millis(200)))));
+
+        sim.kill(0);
+        sim.forget(0).await?;
+        let hop = async |agent| {
+            for hop in 0..HOPS {
+                let (parent, child) = (format!("{agent}-{hop}"), format!("{agent}-{}", hop + 1));
+                sim.eventually(async || Ok(sim.cache(1).fork(&parent, &child, None).await?)).await?;
+                sim.eventually(async || Ok(sim.cache(1).free(&parent).await?)).await?;
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+            anyhow::Ok(())
+        };
+        futures::future::try_join_all((0..AGENTS).map(hop)).await?;
+        sim.rest(60).await;
+
+        assert_eq!(fragments(&sim).await?, 4 * AGENTS);
         Ok(())
     });
 }

@@ -7,6 +7,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
+use std::iter::successors;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -146,10 +147,14 @@ impl Repair {
         let (was_leaving, goes_on, seen) =
             (self.is_leaving(), Cell::new(true), RefCell::new(BTreeSet::new()));
         self.marks.refresh().await;
-        let witnesses = stream::iter(self.holder.look(Inventory::witnesses)).take_while(|_| {
-            goes_on.set(self.is_leaving() == was_leaving);
-            ready(goes_on.get())
+        let rest = successors(self.holder.look(|it| it.witness_after(None)), |last| {
+            self.holder.look(|it| it.witness_after(Some(last)))
         });
+        let witnesses = stream::iter(self.holder.look(Inventory::witnesses).into_iter().chain(rest))
+            .take_while(|_| {
+                goes_on.set(self.is_leaving() == was_leaving);
+                ready(goes_on.get())
+            });
         let visit = async |witness| {
             let mut kept = self.holder.look(|inventory| inventory.kept_for(&witness));
             kept.retain(|(stored, _)| wanted(stored.stripe) && seen.borrow_mut().insert(stored.id));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tensorkeel_core::{NodeId, NodeKey, Stripe};
 use tensorkeel_protocol::directory::Topology;
-use tensorkeel_protocol::disk::{Layout, Narrowing, Outages, Siblings, members};
+use tensorkeel_protocol::disk::{Inventory, Layout, Narrowing, Outages, Siblings, members};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
@@ -151,6 +151,7 @@ impl Rounds {
                 // Nothing says what an earlier life has left undone.
                 rounds.add(holder.take_found(), true);
                 rounds.add(holder.take_arrivals(), false);
+                rounds.add(holder.change(Inventory::take_revived), false);
                 rounds.add(placer.take_mendable(), false);
                 if last_round.elapsed() >= longest_pause {
                     last_round = Instant::now();

@@ -42,6 +42,7 @@ pub struct Inventory {
     freed_at: Time,
     released: Vec<FragmentId>,
     evicted: BTreeSet<Slot>,
+    revived: BTreeSet<Stripe>,
 }
 
 /// A holder's own time in nanoseconds, which goes on from one of its lives to the next. It orders uses across restarts.
@@ -81,7 +82,7 @@ pub struct Witness(Grounds);
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Grounds {
     Record(RecordKey),
-    Doubts(Vec<Fingerprint>),
+    Chunks(Vec<Fingerprint>),
 }
 
 /// A census that has ended.
@@ -167,6 +168,7 @@ impl Inventory {
             let is_outranked =
                 !claim.is_pinned && self.doubts.get(&chunk.into()).is_some_and(Doubt::is_pinned);
             if !is_outranked && self.of_chunk(chunk).next().is_some() {
+                self.note_if_missed(chunk.into());
                 self.doubts.insert(chunk.into(), doubt);
             }
         }
@@ -302,8 +304,23 @@ impl Inventory {
         records.sort_unstable_by(|a, b| b.cmp(a));
         let unlisted =
             Vec::from_iter(self.doubts.keys().filter(|it| self.mirror.listed(**it).is_none()).copied());
-        let doubts = unlisted.chunks(DOUBTS_AT_ONCE).map(|some| Grounds::Doubts(some.into()));
+        let doubts = unlisted.chunks(DOUBTS_AT_ONCE).map(|some| Grounds::Chunks(some.into()));
         records.into_iter().map(|(.., key)| Grounds::Record(key)).chain(doubts).map(Witness).collect()
+    }
+
+    /// The next few chunks after those of `last`, whatever they are kept for.
+    ///
+    /// Chunks pass from record to record, so a walk through the [witnesses](Self::witnesses) can miss some. This one cannot.
+    pub fn witness_after(&self, last: Option<&Witness>) -> Option<Witness> {
+        let last = match last {
+            Some(Witness(Grounds::Chunks(chunks))) => chunks.last().copied(),
+            _ => None,
+        };
+        let ids =
+            self.fragments.range((last.map_or(Unbounded, |it| Excluded(it.first_fragment())), Unbounded));
+        let chunks = ids.map(|(id, _)| Fingerprint::from(id.chunk)).filter(|&chunk| Some(chunk) != last);
+        let chunks = Vec::from_iter(chunks.take(DOUBTS_AT_ONCE));
+        (!chunks.is_empty()).then_some(Witness(Grounds::Chunks(chunks)))
     }
 
     /// The fragments that are kept for `witness`, each with a record that lists it. None is about to be erased.
@@ -313,7 +330,7 @@ impl Inventory {
                 let record = self.mirror.records.get(key);
                 record.iter().flat_map(|record| &record.chunks).map(|chunk| (*chunk, *key)).collect()
             }
-            Grounds::Doubts(chunks) => {
+            Grounds::Chunks(chunks) => {
                 let alive = |chunk: &Fingerprint| match self.doubts.get(chunk) {
                     Some(doubt) => (!doubt.is_missed()).then_some((*chunk, doubt.witness)),
                     // A mark has named it meanwhile. Any record serves, since a census asks all shards.
@@ -361,6 +378,19 @@ impl Inventory {
         std::mem::take(&mut self.evicted)
     }
 
+    /// The stripes of chunks that seemed about to be erased, and are listed after all. Repairs have passed them over.
+    pub fn take_revived(&mut self) -> BTreeSet<Stripe> {
+        std::mem::take(&mut self.revived)
+    }
+
+    /// `chunk` has just been named by a mark or a claim.
+    fn note_if_missed(&mut self, chunk: Fingerprint) {
+        if self.doubts.get(&chunk).is_some_and(Doubt::is_missed) {
+            let stripes = Vec::from_iter(self.of_fingerprint(chunk).map(|(_, held)| held.stripe));
+            self.revived.extend(stripes);
+        }
+    }
+
     /// Those of which marks are wanted, sorted.
     pub(super) fn listed_stripes(&self) -> Vec<Stripe> {
         let aliases = self.aliases.iter().copied().filter(|_| !self.fragments.is_empty());
@@ -376,6 +406,7 @@ impl Inventory {
             let (key, reported) = (mark.record, self.age(now).before(mark.idle));
             for chunk in &mark.chunks {
                 if self.doubts.get(chunk).is_some_and(|it| it.is_found || !it.is_claimed()) {
+                    self.note_if_missed(*chunk);
                     self.doubts.remove(chunk);
                 }
             }

@@ -347,6 +347,51 @@ fn repairs_see_each_chunk_that_is_alive_and_none_that_a_census_has_missed() {
 }
 
 #[test]
+fn a_chunk_that_a_census_has_missed_calls_for_a_repair_once_it_is_marked_or_claimed() {
+    for is_claimed in [false, true] {
+        let mut world = World::new();
+        world.append(0, [0]);
+        world.rounds(1);
+        world.fork(0, 1, 1);
+        world.free(0);
+        world.health[1] = Health::Silent;
+        world.rounds(2);
+        assert!(world.holder.witnesses().iter().all(|it| world.holder.kept_for(it).is_empty()));
+        assert_eq!(world.holder.take_revived(), [].into());
+
+        world.health[1] = Health::Up;
+        if is_claimed {
+            world.claim(1)
+        } else {
+            _ = world.rounds(1)
+        }
+
+        assert_eq!(world.holder.take_revived(), [stored(0).stripe].into());
+    }
+}
+
+#[test]
+fn a_walk_by_chunks_sees_those_that_have_changed_records_meanwhile() {
+    let mut world = World::new();
+    world.append(0, 0..3000);
+    world.rounds(1);
+    let mut next = world.holder.witness_after(None);
+    world.fork(0, 1, 3000);
+    world.free(0);
+    world.claim(1);
+    world.rounds(2);
+
+    let mut seen = Vec::new();
+    while let Some(witness) = next {
+        seen.extend(world.holder.kept_for(&witness).into_iter().map(|(stored, _)| stored.position));
+        next = world.holder.witness_after(Some(&witness));
+    }
+
+    seen.sort_unstable();
+    assert_eq!(seen, Vec::from_iter(0..3000));
+}
+
+#[test]
 fn a_chunk_counts_as_used_by_others_only_while_the_record_that_used_it_lists_it() {
     let mut world = World::new();
     world.append(0, [0]);
