@@ -36,3 +36,7 @@ An explicit `true` with `--rdma` stays on TCP with a warning, as before.
 `a_node_without_certificates_stays_off_the_network_unless_told_otherwise` has the refusal. The transport's tests already covered mixed settings, relays and RDMA.
 
 **Cost.** The 0.8 CPU s/GB above, which was not measured again. An encrypted stream copies each byte through two buffers of 64 KiB, and opening records in place would save some of that.
+
+**An independent attempt.** Four real nodes with certificates ran in a network namespace whose loopback was captured. Markers were in names, keys, blocks and weights.
+They went by small and large fetches, moves, prefetches, forks, puts, spares, fragments, a drain and a partition of two hosts. No marker was seen in two runs with the defaults, or in three with one node in clear.
+With all nodes in clear, every payload's marker was seen. Each capture had about 27,000 packets, and missed under 5% of them. RDMA was not tried.

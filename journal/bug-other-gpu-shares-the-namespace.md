@@ -42,3 +42,6 @@ One within the model's own folder, as for MTP, was covered already and changes n
 
 **What remains.** A list of settings is only as good as its reading, which must be repeated for each version of vLLM. Blocks that an engine with one of the new settings stored earlier lie under the ordinary name until they are evicted.
 With EAGLE, the draft's last entry in a block depends on the token after it. That too costs only guesses.
+
+**An independent attempt.** With a real vLLM on the CPU whose worker had its own process, LMCache's scheduler and worker agreed on the name with a draft model, and with an fp8 cache: each loaded 512 tokens and gave the same answer.
+So did our own connector with a draft. Three pipeline stages could not be tried, since vLLM hangs with them on the CPU even without a connector.

@@ -67,3 +67,21 @@ both forms, or a migration that can be killed halfway. A frozen head with a tail
 `protocol::state::stored` has one record with every field, as each format wrote it. The fuzzer's target `stored` changes those, and labels.
 
 The rehearsal of an upgrade used a patch of twelve files, which any edit near a message broke. It now adds one attribute to each of four messages, and touches none of their users.
+
+## An independent attempt
+
+The released binary wrote 16 clusters of one to six hosts by 260 to 700 random operations each: appends, forks, twins of freed parents, truncates, chains, attachments, pins and weights.
+The new build opened each, wrote more, and was stopped three times, with two hosts killed in turn. Every byte was read up to five times over six minutes. Three of the clusters were opened after seats had been added.
+
+| the cluster had | outcome |
+|---|---|
+| three drives a host, racks, certificates, two hosts, or a drained or stopped host | Nothing was lost |
+| three of five directories unreadable or of a later format, for 150 s | Those nodes stopped, and nothing was lost once the files were mended |
+| two truncated directories, or one truncated drive | Nothing was lost |
+| six starts that got SIGTERM within 0.2 s | Nothing was lost |
+| a dead host | Every session was read by name. A few were missed by key until that host returned, as the documents allow for a home that is down |
+| full drives | The upgrade lost nothing. The two crashes then shortened 29 sessions and chains, and 26 in a control on the released binary |
+| `forget_lost_after` of 5 s | Sessions without a block were freed, with what had been put for them |
+
+No wrong byte was read. A cluster of more than 128 hosts was not tried. The released Python tests, which run its documents' examples, pass on the new build but for two.
+One expected a long name to save nothing. The other fails with an extension from `cargo build --workspace`: `test_a_child_that_closes_what_it_inherited_can_connect`.
