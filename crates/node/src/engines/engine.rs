@@ -283,14 +283,15 @@ impl Engine {
         // First, so that nothing is evicted for an engine that may not have the room.
         let bytes = lens.iter().copied().map(u64::from).sum();
         let charge = self.permit.charge(bytes)?;
+        let refusal = |error| if session.is_none() { self.memory.shed_if_overloaded(error) } else { error };
         let ticket = match session {
-            None => Box::pin(self.memory.admit_put(bytes, deadline)).await?,
+            None => Box::pin(self.memory.admit_put(bytes, deadline)).await.map_err(refusal)?,
             Some(_) => None,
         };
         if let Some(namespace) = namespace {
             self.memory.allow(namespace, bytes, &Need::of_call(session, deadline)).await?;
         }
-        let draft = self.new_draft(lens, session, deadline).await?;
+        let draft = self.new_draft(lens, session, deadline).await.map_err(refusal)?;
         let (id, offsets) = (DraftId(self.next_id()), draft.offsets().collect());
         self.grants.borrow_mut().drafts.insert(id, (draft, charge));
         if let Some(ticket) = ticket {

@@ -189,7 +189,10 @@ impl Prefixes {
     ) -> Result<Response> {
         let turn = |limit| Purpose::of_call(limit, deadline);
         Ok(match request {
-            KeyRequest::Put(put) => Response::Versions(self.put(engine, put, deadline).await?),
+            KeyRequest::Put(put) => {
+                let versions = self.put(engine, put, deadline).await;
+                Response::Versions(versions.map_err(|error| self.store.memory().shed_if_overloaded(error))?)
+            }
             KeyRequest::Resolve(query, limit) => {
                 Response::View(self.resolve(engine, &query, turn(limit), deadline).await?)
             }

@@ -3,7 +3,7 @@
 //! It takes what is in memory here, which asks nobody. At the first key that is not, it looks for chains (`follow`)
 //! and then for named sessions (`matching`) that go on, and starts again from there. Whatever cannot be had is a
 //! miss and ends the prefix. It is marked as shed if the block may exist: for a silent shard, a timeout or overload. Memory that others have pinned is no
-//! miss: the search waits for it, and then fails as `Full`.
+//! miss: the search waits for it, and then fails as `Full`, unless that too is overload.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -129,7 +129,8 @@ impl Prefixes {
         let chunks = || parts.iter().map(|(chunk, _)| chunk.id());
         memory.touch_read(chunks());
         chunks().next_back().into_iter().for_each(|last| self.sessions.note_hit(last));
-        if is_full && len < query.keys.len() {
+        let is_shed = is_shed || is_full && memory.is_overloaded();
+        if is_full && !is_shed && len < query.keys.len() {
             return Err(Error::Full(format!("there is no room here for more than {len} of these blocks")));
         }
         if let Some((missed, (_, last))) = query.keys.get(len).zip(parts.last()) {

@@ -58,6 +58,8 @@ pub struct Admission {
     views: BTreeMap<u64, (Time, u64)>,
     last_id: u64,
     last_departure: Time,
+    /// When a turn last ended while another was waiting.
+    overloaded: Option<Time>,
     /// What the last poll gave, unless something has changed since. Every waiter polls, and only the first has to work.
     polled: Option<Option<Time>>,
     /// When a turn's reservation last waited or was refused, or the fetches that wait would not have fitted.
@@ -107,6 +109,7 @@ impl Admission {
             views: BTreeMap::new(),
             last_id: 0,
             last_departure,
+            overloaded: None,
             polled: None,
             last_shortage,
         }
@@ -256,12 +259,20 @@ impl Admission {
         }
         if let Some(Admitted { demand, .. }) = self.admitted.remove(&id) {
             (self.admitted_bytes, self.last_departure) = (self.admitted_bytes - demand.bytes, now);
+            self.overloaded = self.has_waiters().then_some(now).or(self.overloaded);
         }
     }
 
     /// Whether any turn waits.
     pub fn has_waiters(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// Whether there are more turns than memory: some have lately had to wait, while others kept ending.
+    ///
+    /// Releasing a view would not mend that.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.overloaded.is_some_and(|at| now.since(at) < LONGEST_HOLD)
     }
 
     /// Lets in all who can be. Returns when to call it again at the latest, unless only another call can change anything.
@@ -486,6 +497,17 @@ mod tests {
         admission.poll(START);
 
         assert_eq!([small, large].map(|id| admission.is_waiting(id)), [false, true]);
+    }
+
+    #[test]
+    fn memory_is_overloaded_only_while_some_turns_wait_and_others_end() {
+        let (mut admission, now) = (Admission::new(80), START + LAPSE);
+        let [first, ..] = [60, 60, 60].map(|bytes| enter(&mut admission, local(bytes)));
+        assert!(!admission.is_overloaded(now));
+
+        admission.leave(now, first);
+
+        assert!(admission.is_overloaded(now) && !admission.is_overloaded(now + LONGEST_HOLD));
     }
 
     #[test]

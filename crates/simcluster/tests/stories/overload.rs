@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use tensorkeel_core::{Error, Key, KeyId, Namespace};
 use tensorkeel_simcluster::{LinkFault, Shape, Sim, block, blocks, key, story};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -158,6 +158,39 @@ fn lasting_overload_sheds_whole_calls_and_says_so_until_it_ends() {
                 }
             }
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn conversations_that_far_outrun_the_links_are_shed_and_never_refused_as_full() {
+    const BLOCK_BYTES: usize = 32 << 10;
+    story(async || {
+        let shape = Shape { memory_bytes: 6 << 20, ..Shape::in_memory(5) }.arg("--link-rate=1MB");
+        let (sim, began) = (Sim::start(shape).await, Instant::now());
+        let converse = async |conversation: u64| {
+            let (first, mut shed_calls) = (conversation * 100, 0);
+            for len in (20..40).step_by(2).take_while(|_| began.elapsed() < 40_000 * MS) {
+                let cache = sim.cache((conversation + len) as usize % 5).with_timeout(8000 * MS);
+                let found = cache.resolve(&keys(first..first + len)).await?;
+                let (rest, is_shed) = (first + u64::from(found.len())..first + len, found.shed());
+                sleep(100 * MS).await;
+                drop(found);
+                let outcome = match is_shed {
+                    true => Err(Error::shed()),
+                    false => cache.put(rest.map(|number| block(number, BLOCK_BYTES)).collect()).await,
+                };
+                match outcome {
+                    Err(error) if error.is_shed() => shed_calls += 1,
+                    outcome => drop(outcome?),
+                }
+            }
+            Ok::<_, Error>(shed_calls)
+        };
+
+        let shed_calls: u32 = join_all((0..180).map(converse)).await.into_iter().sum::<Result<_, _>>()?;
+
+        assert!(shed_calls > 0);
         Ok(())
     });
 }

@@ -50,6 +50,16 @@ impl Memory {
         Ok(Some(ticket))
     }
 
+    /// See [`Admission::is_overloaded`].
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.residency.borrow().admission.is_overloaded(self.clock.now())
+    }
+
+    /// What to tell a put that has found no room. `Full` would have its caller try again, and so add to the overload.
+    pub(crate) fn shed_if_overloaded(&self, error: Error) -> Error {
+        if matches!(error, Error::Full(_)) && self.is_overloaded() { Error::shed() } else { error }
+    }
+
     /// See [`Admission::keeps_puts_waiting`].
     pub(crate) fn keeps_puts_waiting(&self) -> bool {
         self.residency.borrow().admission.keeps_puts_waiting(self.clock.now())
