@@ -1,6 +1,6 @@
 # The set-up of `harbor --by-keys` stops without a fault
 
-**Open.** It has been traced, and no fix has been tried.
+**Open until it has been run at full size.** The cause below is fixed: the lease [now stretches](adaptive-lease.md), and simulated stalls cost 4 takeovers instead of 1,300.
 
 **How it showed.** In one of two runs on a quiet machine, the set-up ended with "no answer from shard".
 
@@ -18,8 +18,6 @@ In the last minute one host had 30 shards where 4 is its share, and 56 hosts had
 
 The run on the quiet machine left no logs, so it is not known to have had the same cause.
 
-**What might fix it.** A lease that grows while deposed owners turn out to be alive. That would change how soon every failover begins. Until then, give `--lease` more where processors are short.
+**Test.** `lasting_stalls_start_no_cascade_of_takeovers`. `known_issues` has `harbor-by-keys-stops-in-set-up`.
 
-**Test.** `known_issues` has `harbor-by-keys-stops-in-set-up`.
-
-**Cost.** None, since nothing was changed.
+**Cost.** A silent death just after starvation takes up to ten leases to mend.

@@ -37,7 +37,7 @@ With 96 conversations the script, or a copy that counts failures, failed in 3 of
 **Cost.** Queued puts are slowed less by drives that are behind. On a node of under about 256 MiB whose turns are waiting, fewer chunks are written at once, and those that stay in the queue can be evicted as any there can.
 A search on a node whose turns are waiting misses what would have come in the last sixteenth of its timeout.
 
-## What remains
+## What remained then
 
 A put holds its share through several round trips to the directory. On starved processors each takes up to seconds, and puts then come faster than a quarter of memory sees them through.
 At load averages of up to 536 on 32 cores, the outside check's profile `overload` still had 34 failed calls in 5,361. At about 140 it had none in 7,929. The script now has 240 conversations, and still fails. A draft of this fix failed 4 of 3,855 such turns.
@@ -55,3 +55,15 @@ These runs of `workday --load 2 --by-keys` shared 32 cores with other work, each
 | | after | 249 | 410 | 13% |
 
 **Another way, seen once** in seven runs of an independent check, at a load of 178. A put that had been admitted got `Full` after 1.8 s. By reading, its reservation was refused because other puts and writes to disk do not count as pins that will soon end.
+
+## The rest: shed, and not full
+
+No order of admission makes room for more turns than the links can carry, so some calls must go without. The fault was what they were told. A search that ran out of time gave its prefix as a plain miss, so its caller put the whole context again.
+One that found no room, and a put that found none, got `Full`, whose answer is to try again. The replayer did so until the turn's 30 s were up.
+
+**Fix.** A search that runs out of time is [marked `shed`](unknown-is-not-absent.md), and nothing is put after it. For 5 s after a turn has ended while another waited, memory counts as overloaded.
+A search without room then gives its prefix, marked `shed`, and a put raises `Shed`. Memory that only views hold is still `Full`, since releasing them helps.
+
+This stores no more than before. It ends the repeats, and the turn goes on. At first only a queue at that very moment counted, but admitted puts were also refused between two queues.
+
+**Test.** `conversations_that_far_outrun_the_links_are_shed_and_never_refused_as_full` replaces the script, which took every error for a failure. It failed with `Full` before the fix.

@@ -1,0 +1,87 @@
+# Shedding conversations when processors are short
+
+**Problem.** By keys, goodput fell to nothing a little above capacity, and stayed there after the load had gone. Late puts make later turns miss, and those put the same keys again.
+With sessions the queue only grew, until turns failed. A turn is *good* if it takes at most 500 ms, misses nothing and is not shed.
+
+`bench/overload.py` shows it: 25 nodes on one core, with Harbor's agents, whose clock runs faster for 12 s. On a busy machine 765fa00e gave:
+
+| | offered a second | good | failed turns | normal afterwards |
+|---|---|---|---|---|
+| by keys | 1,939 | 1,938 | 0 | at once |
+| | 2,942 | 613 | 0 | not in 8 s |
+| | 5,927 | 173 | 6,036 | not in 8 s |
+| sessions | 7,928 | 4,148 | 0 | after 6 s |
+| | 19,955 | 1,011 | 4,156 | not in 8 s |
+
+**The goal was 90% of the peak's goodput at three times capacity. It is missed.** There is no collapse and no failed turn, but see "What limits it".
+
+## The design, and why
+
+**Shed conversations, not calls.** If a third of all puts is kept at random, a turn is good only if it and the one before were both kept, which is a ninth. So each conversation has a rank, and the same ones are shed throughout.
+For that reason puts are not shed ahead of resolves as a class: that would leave a hole in every conversation. A conversation that is shed does lose its puts and its fetches, and keeps its local answers.
+
+A session's rank is a hash of its name. By keys nothing names a conversation, so three things were weighed, on paper:
+
+| rank by | why not |
+|---|---|
+| whether this node has shed it before | A tenth of turns change host, and each of those would come in as new, at three times the cost |
+| length | The longest first is dearest for each turn. The shortest first flatters the figure, and sheds the hits that save most |
+| the key at the largest power of two below its length | Chosen. It needs no state, and changes about five times in 80 turns |
+
+**Order first, shed later.** Two seconds of overload and a burst look alike, and a burst must be served. But waiting two seconds with no limit would have started the collapse.
+So a window closes at once, and calls beyond it wait by rank. That already serves the same conversations as shedding would, and loses nothing if the load ends. The mean rank that it serves then gives the first cutoff.
+
+**The signal** is the round trip to shards' owners, together with the node's own late timers.
+
+| signal | why not alone |
+|---|---|
+| A call's duration | Fetches, drives and dead hosts make it long |
+| How long a call lies in the socket | The reader takes calls faster than they end, so on a core of its own the pile is elsewhere |
+| Round trips | A slow or lossy network would narrow the window, and so cause the very overload |
+| Late timers | Any loaded machine has them |
+
+**The window opens again when the pile stops growing.** A node works far more cheaply in batches, so a narrow window would slow callers that wait for their answers, and tests on loaded machines, for no gain.
+
+**Where to refuse.** Refusing at the shard's owner was not built. By then the call has paid for its wake-ups, which are most of its cost, and a put may be half done.
+Even refusing at the engine's node was too dear, so the node tells the engine its cutoff. The engine refuses those calls itself, and lets their resolves wait up to 50 ms for another call to carry them.
+
+**Sessions' resolves are never shed.** The documented answer to a miss is a truncate, so a shed one would destroy blocks in programs that follow the documents. Their `open` is shed instead.
+
+## Each change by itself
+
+One run each, eight at a time on a machine of 32 cores, with the nodes on one core. That slowed them all: these loads are over four times what a core then bore. The default ran twice with sessions, which shows the noise.
+The variants are in the commit "Shed whole conversations in lasting overload".
+
+| 20,000 turns a second, with sessions | good | failed turns | normal after |
+|---|---|---|---|
+| no window | 872, and none from the tenth second | 7,749 | never |
+| window and ranks, but no shedding | 750 | 92,542 | never |
+| shedding, with the queue in order of arrival | 233 | 0 | 7.5 s |
+| shedding by rank, refused at the node | 913 | 0 | 4 s |
+| **the same, refused in the engine** | 1,148, 1,236 | 0 | 3.5 s, 2.5 s |
+| with a fixed window of 4, of 16 | 1,187, 1,319 | 0 | 3 s, 4 s |
+| with a least window of 8, of 16, instead of 4 | 1,293, 1,074 | 0 | 4.5 s |
+| with a round trip slow from 20 ms, from 80 ms, instead of 40 | 918, 999 | 0 | 4.5 s, 5 s |
+| with a cutoff that moves three times as fast | 1,288 | 0 | 2 s |
+
+By keys at 6,000, neither "no window" nor "no shedding" ended within a minute. The default had 190 good turns a second and no failed one, and a fixed window of 4 had 298.
+A rank drawn anew for each turn was in a round in which the replayers starved, so that comparison is missing.
+
+A fixed window is as good in overload, or better. It lost because it also binds when nothing is wrong: sixteen calls that wait for a drive would hold up all others. The least window is now 6, and the cutoff moves at about the faster rate.
+
+## What limits it
+
+- **The local answer by keys costs about 55 µs**, of about 650 for a whole turn: reading, decoding and comparing 700 keys. A third of all cycles went there at 6,000 turns a second.
+  At three times capacity that alone caps goodput at 81%, and at twelve times nothing is left. Queries that send only their new keys would mend it.
+  Answering with nothing would too, and was not chosen: it would trade a second of an accelerator for 55 µs.
+- **Prompt turns are dearer than queued ones.** With a few calls under way on each node, hardly any messages share a wake-up.
+- **The cutoff starts too low**, and takes some seconds to come back. Each rise lets in conversations that first miss.
+- **A session's turns wait for each other.** The busiest agents come every 50 ms at these loads, so they are late although they are served.
+- **Each conversation that was shed misses once afterwards**, and its put is large. So "normal" means prompt and not shed. Good turns come back only as fast as agents do.
+
+## Wrong turns
+
+- The first window had at least 16 seats. With 25 nodes on a core each call then took 200 ms, and a third of the served turns were late.
+- Growth first had to be by eight calls each time. With sessions the backlog lies in the engine, and the pile only creeps up to the number of sessions. Two runs never shed, and one failed 9,682 turns.
+  Now any new height counts. If all sessions of an engine are waiting within two seconds, it still looks like callers that wait for their answers, and is not shed.
+- Tuning on a machine with a load average of 100 was useless: a core's capacity varied threefold from one minute to the next.
