@@ -168,9 +168,11 @@ fn conversations_that_far_outrun_the_links_are_shed_and_never_refused_as_full() 
     story(async || {
         let shape = Shape { memory_bytes: 6 << 20, ..Shape::in_memory(5) }.arg("--link-rate=1MB");
         let (sim, began) = (Sim::start(shape).await, Instant::now());
+        // A put keeps its share of memory through its round trips.
+        sim.harm_links(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], LinkFault::Slow(60 * MS));
         let converse = async |conversation: u64| {
             let (first, mut shed_calls) = (conversation * 100, 0);
-            for len in (20..40).step_by(2).take_while(|_| began.elapsed() < 40_000 * MS) {
+            for len in (20..40).step_by(2).take_while(|_| began.elapsed() < 15_000 * MS) {
                 let cache = sim.cache((conversation + len) as usize % 5).with_timeout(8000 * MS);
                 let found = cache.resolve(&keys(first..first + len)).await?;
                 let (rest, is_shed) = (first + u64::from(found.len())..first + len, found.shed());
@@ -188,7 +190,7 @@ fn conversations_that_far_outrun_the_links_are_shed_and_never_refused_as_full() 
             Ok::<_, Error>(shed_calls)
         };
 
-        let shed_calls: u32 = join_all((0..180).map(converse)).await.into_iter().sum::<Result<_, _>>()?;
+        let shed_calls: u32 = join_all((0..300).map(converse)).await.into_iter().sum::<Result<_, _>>()?;
 
         assert!(shed_calls > 0);
         Ok(())
