@@ -24,13 +24,12 @@ use super::forwarding::Forwarding;
 use super::key_index::KeyIndex;
 use super::key_ranges::KeyRanges;
 use super::message::{Place, Question};
-use super::peers::Peers;
+use super::peers::{Peers, Unanswered};
 use crate::directory::{Directory, walk};
 use crate::store::Store;
 
 /// A node's shards are taken over together, but by several others.
 const DELAY: Duration = Duration::from_millis(400);
-/// A node that is silent for longer loses its shards, and their next owners read all of their chains.
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNKS_AT_ONCE: usize = 128;
 /// After each batch it rests this long, or this many times as long as the batch took.
@@ -162,9 +161,9 @@ impl DiskKeys {
         self.should_retry.notify_one();
     }
 
-    fn pass_on(&self, owner: NodeId, chains: RangeInclusive<KeyId>) {
-        let peers = self.peers.clone();
-        spawn_local(async move { peers.ask(owner, Question::ChainsUnread(chains), NOTICE_TIMEOUT).await });
+    fn pass_on(self: &Rc<Self>, owner: NodeId, chains: RangeInclusive<KeyId>) {
+        let this = self.clone();
+        spawn_local(async move { this.tell(owner, Question::ChainsUnread(chains)).await });
     }
 
     fn begin_reading(self: &Rc<Self>) {
@@ -177,8 +176,16 @@ impl DiskKeys {
         sleep(DELAY).await;
         let keys = self.untold.take();
         let members = Vec::from_iter(self.directory.machine().topology().members().map(|member| member.id));
-        let tell = |node| self.peers.ask(node, Question::HintsLost(keys.clone()), NOTICE_TIMEOUT);
-        join_all(members.into_iter().map(tell)).await;
+        join_all(members.into_iter().map(|node| self.tell(node, Question::HintsLost(keys.clone())))).await;
+    }
+
+    /// Repeats `notice` until `node` has heard it, or has lost its shards. Their next owners read all of their chains.
+    async fn tell(&self, node: NodeId, notice: Question) {
+        while matches!(self.peers.ask(node, notice.clone(), NOTICE_TIMEOUT).await, Err(Unanswered::Silent))
+            && !self.directory.seems_dead(node)
+        {
+            sleep(NOTICE_TIMEOUT).await;
+        }
     }
 
     async fn read_rounds(self: Rc<Self>) {

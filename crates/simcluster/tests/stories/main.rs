@@ -6,6 +6,7 @@ mod attachments;
 mod drives;
 mod handles;
 mod idle;
+mod keys;
 mod marks;
 mod overload;
 mod seats;
