@@ -4,6 +4,7 @@
 
 The promises are about coincidences that real processes meet once in millions of operations, and then cannot repeat. So `crates/sim` runs the
 production `Directory` and `Copies` in virtual time, where a seed fixes everything. What it found is in `bugs-found-by-simulation.md`.
+The node's own code runs in [a second simulator](whole-node-simulator.md), which has replaced the drives that are described here.
 
     cargo run --release -p tensorkeel-sim -- campaign     # 100,000 seeds; about 45 minutes of one core
     cargo run --release -p tensorkeel-sim -- campaign --memory   # residency on real arenas

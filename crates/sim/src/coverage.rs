@@ -120,20 +120,6 @@ interleavings! {
     ChainBranches,
     /// The sweep removes a link.
     SweepRemovesLink,
-    /// A session is truncated or freed while its fragments are being written.
-    CutDuringWrite,
-    /// The same while one is being rebuilt.
-    CutDuringRebuild,
-    /// A holder that has restarted finds fragments of a session that is gone.
-    FreedWhileHolderAway,
-    /// A fork writes a chunk that its parent has not.
-    ForkWritesForItsParent,
-    /// A holder makes a lost fragment again.
-    FragmentRebuilt,
-    /// A chunk is restored with its parity.
-    ReadThroughParity,
-    /// A holder evicts fragments.
-    DriveIsFull,
     /// A reservation is granted after it has waited.
     GrantedAfterWait,
     /// The caller of a reservation leaves while that waits.

@@ -48,9 +48,6 @@ impl Sim {
         self.checks.crashed(&process.host);
         self.survival.is_away(node, Duration::MAX);
         self.nodes[node].is_dark = how == Crash::PowerLoss;
-        if how == Crash::PowerLoss {
-            self.cut_drives_power(node);
-        }
         for peer in self.network.peers_of(node) {
             if let Some(other) = self.nodes[peer]
                 .process
@@ -171,7 +168,6 @@ impl Sim {
     pub fn heal(&mut self) {
         self.note(format_args!("all is healed"));
         self.traps.clear();
-        self.frees_during_rebuild = false;
         self.network.weather = Weather::default();
         self.network.barriers.clear();
         self.store_is_down = false;

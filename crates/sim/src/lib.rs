@@ -2,13 +2,12 @@
 //!
 //! One seed gives one trace. Payloads are tokens, the metadata store is a model, and a small driver stands in for
 //! the node's tasks: it carries out the steps that `tensorkeel_protocol` decides. Residency runs apart from them, on real
-//! arenas. Sockets and files are left to the tests on real processes.
+//! arenas. Drives, and the node's own tasks, are left to `tensorkeel-simcluster`.
 
 mod chains;
 mod check;
 mod clocks;
 mod coverage;
-mod disks;
 mod drain;
 mod event;
 mod explore;
@@ -30,7 +29,6 @@ mod trap;
 pub use chains::key;
 pub use check::{Promise, Violation};
 pub use coverage::{Coverage, Interleaving};
-pub use disks::Disks;
 pub use explore::{Counterexample, Model};
 pub use faults::{Clock, Crash};
 pub use flaw::Flaw;
@@ -38,9 +36,7 @@ pub use host::{Call, Outcome};
 pub use leases::{failover_time, needless_takeovers};
 pub use memory::run_memory_seed;
 pub use network::{Barrier, Weather};
-pub use scenario::{
-    Summary, campaign, has_disks, is_by_key, run_harsh_seed, run_large_seed, run_seed, run_seed_with,
-};
+pub use scenario::{Summary, campaign, is_by_key, run_harsh_seed, run_large_seed, run_seed, run_seed_with};
 pub use shutdown::Disk;
 pub use sim::{LEASE, Sim, session};
 pub use trap::{Blow, Step, Trap, Victim};

@@ -8,10 +8,8 @@ use tensorkeel_core::NodeId;
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::Settings;
 
-use crate::disks::{Context, Tier};
 use crate::event::Event;
 use crate::host::{Effect, Host, Input, Report};
-use crate::sim::Node;
 use crate::store::index_of;
 use crate::{Outcome, Sim};
 
@@ -20,7 +18,6 @@ const INQUIRIES: usize = 2;
 
 pub(crate) struct Process {
     pub(crate) host: Host,
-    pub(crate) tier: Option<Tier>,
     /// The virtual time at which its clock read zero, moved on by the time for which that stood still.
     pub(crate) clock_origin: Duration,
     /// How far its clock has jumped ahead.
@@ -54,10 +51,8 @@ impl Sim {
         self.piece_size.into_iter().for_each(|size| host.directory.set_piece_size(size));
         self.survival.started(self.now, me);
         self.nodes[node].is_dark = false;
-        let tier = self.disks.map(|disks| Tier::start(me, disks, &self.nodes[node].drive));
         self.nodes[node].process = Some(Process {
             host,
-            tier,
             clock_origin: self.now,
             clock_lead: Duration::ZERO,
             paused_since: None,
@@ -127,20 +122,10 @@ impl Sim {
         if !input.is_routine() {
             self.note(format_args!("{node} <- {input:?}"));
         }
-        let confirmations = self.confirmations(node, &input);
-        let Node { process: Some(process), drive, .. } = &mut self.nodes[node] else {
-            unreachable!("it is running")
-        };
+        let process = self.nodes[node].process.as_mut().expect("it is running");
         self.lookout.before(&process.host, &input, &self.store);
         let now = Time(self.now - process.clock_origin + process.clock_lead);
-        let for_tier = process.tier.as_mut().map(|tier| (tier, input.clone()));
-        let mut output = process.host.handle(now, input);
-        if let Some((tier, input)) = for_tier {
-            tier.handle(
-                input,
-                &mut Context { now, host: &process.host, drive, out: &mut output, confirmations },
-            );
-        }
+        let output = process.host.handle(now, input);
         self.checks.keep(self.backups.check(&process.host));
         let id = process.host.id;
         process.outbox.extend(output.effects);
@@ -150,7 +135,6 @@ impl Sim {
             }
             self.lookout.reported(id, &report, &self.store);
             self.checks.reported(id, &report);
-            self.judge_disks(&report);
             self.spring_traps_on(id, &report);
             if let Report::Finished(ticket, outcome) = report {
                 self.calls_done += u64::from(matches!(outcome, Outcome::Done(_)));

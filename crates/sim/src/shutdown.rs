@@ -25,8 +25,6 @@ pub enum Disk {
     Empty,
     /// As it was at some earlier time.
     Old,
-    /// It has another node's fragments.
-    Foreign,
 }
 
 /// The steps of a stop.
@@ -54,7 +52,6 @@ impl Sim {
             let files = &mut self.nodes[node].files;
             let earlier = files[..files.len().saturating_sub(1)].choose(&mut self.rng);
             files.push(earlier.filter(|_| disk == Disk::Old).cloned().unwrap_or_default());
-            self.change_drive(node, disk);
             self.survival.lost_disk(NodeKey(node as u64));
         }
     }

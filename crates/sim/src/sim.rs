@@ -16,13 +16,12 @@ use twox_hash::XxHash3_64;
 use crate::check::{Backups, Checks, Survival};
 use crate::clocks::WallClock;
 use crate::coverage::Lookout;
-use crate::disks::Drive;
 use crate::event::Event;
 use crate::host::{Effect, Host, Input, Packet, Ticket};
 use crate::network::Network;
 use crate::process::Process;
 use crate::store::{Store, index_of};
-use crate::{Call, Coverage, Disks, Flaw, Outcome, Trap, Violation};
+use crate::{Call, Coverage, Flaw, Outcome, Trap, Violation};
 
 /// The term of a lease, as a node has it by default.
 pub const LEASE: Duration = Duration::from_millis(300);
@@ -41,17 +40,12 @@ pub struct Sim {
     pub(crate) network: Network,
     pub(crate) store: Store,
     pub(crate) store_is_down: bool,
-    pub(crate) disks: Option<Disks>,
-    /// How many requests have brought each chunk to each session, if there are disks.
-    pub(crate) listings: BTreeMap<(SessionId, ChunkId), u32>,
     pub(crate) checks: Checks,
     pub(crate) survival: Survival,
     pub(crate) backups: Backups,
     pub(crate) lookout: Lookout,
     /// Each with the node that it waits for, if it is not for any.
     pub(crate) traps: Vec<(Trap, Option<usize>)>,
-    /// The next holder that rebuilds a fragment frees its session meanwhile.
-    pub(crate) frees_during_rebuild: bool,
     pub(crate) flaw: Option<Flaw>,
     /// Of the calls that somebody waits for.
     pub(crate) outcomes: BTreeMap<Ticket, Option<Outcome>>,
@@ -73,8 +67,6 @@ pub(crate) struct Node {
     pub(crate) clock: WallClock,
     /// Each file of checkpoints that it has ever had. It has the last now, since none is removed when used.
     pub(crate) files: Vec<Vec<Checkpoint>>,
-    pub(crate) drive: Drive,
-    pub(crate) earlier_drives: Vec<Drive>,
 }
 
 /// The session with this number.
@@ -134,21 +126,16 @@ impl Sim {
                     is_dark: false,
                     clock: WallClock::default(),
                     files: Vec::new(),
-                    drive: Drive::default(),
-                    earlier_drives: Vec::new(),
                 })
                 .collect(),
             network: Network::default(),
             store: Store::with_racks(racks),
             store_is_down: false,
-            disks: None,
-            listings: BTreeMap::new(),
             checks: Checks::default(),
             survival: Survival::default(),
             backups: Backups::default(),
             lookout: Lookout::default(),
             traps: Vec::new(),
-            frees_during_rebuild: false,
             flaw: None,
             outcomes: BTreeMap::new(),
             calls_done: 0,
@@ -214,7 +201,7 @@ impl Sim {
     /// A chunk that has never been seen.
     pub fn new_chunk(&mut self, blocks: u32) -> ChunkRef {
         let id = ChunkId(Digest::of(&self.next_number().to_le_bytes()));
-        ChunkRef { stripe: self.disks.map(|_| crate::disks::stripe()), ..ChunkRef::bare(id, blocks, blocks) }
+        ChunkRef::bare(id, blocks, blocks)
     }
 
     /// The record in the store of the shard that `session` falls in.
@@ -249,6 +236,13 @@ impl Sim {
         let config = self.config_of(session);
         let owner = self.hosts().find(|host| host.id == config.owner)?;
         Some(owner.directory.state_of(&config)?.sessions().find(|(id, _)| *id == session)?.1)
+    }
+
+    /// Whether `node` would tell a sweep that `session` has been freed.
+    pub fn calls_freed(&self, node: usize, session: &SessionId) -> bool {
+        let state =
+            self.nodes[node].process.as_ref().and_then(|it| it.host.directory.state_at(session.slot()));
+        state.is_some_and(|state| state.session(session).is_none())
     }
 
     /// Whether that owner knows the home of `session` to be dead, and so would free it in time.

@@ -8,9 +8,9 @@ use tensorkeel_protocol::directory::Message;
 use tensorkeel_protocol::state::{Command, SessionOp};
 
 use crate::event::{Event, Mend};
-use crate::host::{Effect, Input, Packet, Report, Ticket};
+use crate::host::{Effect, Packet, Report};
 use crate::store::index_of;
-use crate::{Call, Clock, Crash, Interleaving, Sim};
+use crate::{Clock, Crash, Interleaving, Sim};
 
 const OUTAGE: Duration = Duration::from_secs(20);
 
@@ -138,13 +138,6 @@ impl Sim {
     }
 
     pub(crate) fn spring_traps_on(&mut self, actor: NodeId, report: &Report) {
-        if let Report::Rebuilding(session) = report
-            && session.as_chain().is_none()
-            && std::mem::take(&mut self.frees_during_rebuild)
-        {
-            let free = Input::Call(Ticket(0), session.clone(), Call::Free);
-            self.schedule(Duration::ZERO, Event::Input(actor, free));
-        }
         let Report::Asked(_, session, op) = report else { return };
         let step = match op {
             SessionOp::BeginMove => Step::BeginMove,

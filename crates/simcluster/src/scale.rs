@@ -14,11 +14,12 @@ const SETTLING_S: u64 = 45;
 const SESSIONS_A_HOST: u64 = 4;
 const BLOCKS: u64 = 4;
 
-/// The work during one [`WINDOW`] at rest, and during the next, at whose start a host loses power.
+/// The work during one [`WINDOW`] at rest, and during the next, at whose start the owner of a shard loses power.
 ///
 /// Each host has the same few sessions and put blocks, whatever the size of the cluster.
-pub async fn measure(hosts: usize) -> Result<[Work; 2]> {
-    let sim = &Sim::start(Shape { memory_bytes: 4 << 20, ..Shape::with_drives(hosts) }).await;
+pub async fn measure(hosts: usize, node_args: &[&str]) -> Result<[Work; 2]> {
+    let shape = node_args.iter().fold(Shape::with_drives(hosts), |shape, flag| shape.arg(flag));
+    let sim = &Sim::start(shape).await;
     let fill = async |host: usize| {
         for number in (0..SESSIONS_A_HOST).map(|index| host as u64 * SESSIONS_A_HOST + index) {
             let (name, first) = (format!("agent-{number}"), 2 * number * BLOCKS);
@@ -34,8 +35,9 @@ pub async fn measure(hosts: usize) -> Result<[Work; 2]> {
     sim.rest(SETTLING_S).await;
 
     let idle = sim.work_during(tokio::time::sleep(WINDOW)).await;
+    let owner = sim.owner_of("agent-0", 0).await?;
     let death = async {
-        sim.lose_power(hosts / 2);
+        sim.lose_power(owner);
         tokio::time::sleep(WINDOW).await;
     };
     Ok([idle, sim.work_during(death).await])
@@ -44,7 +46,7 @@ pub async fn measure(hosts: usize) -> Result<[Work; 2]> {
 /// Prints what [`measure`] finds for as many hosts as the run's seed says.
 pub(crate) async fn report() -> Result<()> {
     let hosts = tensorkeel_simkernel::seed() as usize;
-    let [idle, death] = measure(hosts).await?;
+    let [idle, death] = measure(hosts, &[]).await?;
     let host_seconds = hosts as f64 * WINDOW.as_secs_f64();
     println!(
         "{:24} {:>21} {:>25}",

@@ -44,7 +44,7 @@ pub enum Promise {
     Moved,
     /// Without the metadata store, calls are still answered.
     StillServing,
-    /// No request that begins after a free lists what was freed, and no old disk brings it back.
+    /// No request that begins after a free lists what was freed.
     Freed,
     /// Each request takes effect at most once, at one moment before its answer, and within a generation none is lost.
     Linearizable,
@@ -60,8 +60,6 @@ pub enum Promise {
     FirstWins,
     /// An acknowledged put is found from its first key, for as long as it can be had.
     Reachable,
-    /// A sweep erases nothing that is listed, and what the drives have enough of is read back.
-    OnDisk,
     /// What is pinned stays in memory, and what is being read stays in its place.
     Pinned,
     /// An only copy is evicted only for a caller that waits and is then served, and only if it could not have moved.
@@ -103,7 +101,7 @@ impl Checks {
             Report::Cut(replica, cut) => return self.fencing.offered(*replica, *cut),
             Report::Putting(ticket, chunks) => return self.puts.begun(*ticket, chunks),
             Report::Shaken(chunks) => return self.puts.excuse(|chunk| chunks.contains(&chunk)),
-            Report::Reached(_) | Report::Erased(..) | Report::Rebuilding(_) | Report::Restored(..) => return,
+            Report::Reached(_) => return,
             Report::Finished(ticket, outcome) => self.puts.finished(*ticket, outcome),
             Report::Answered(id, reply) => self.history.answered(node, *id, reply),
             Report::Exposed(replica, index) => self.fencing.exposed(*replica, *index),

@@ -10,7 +10,6 @@ mod sessions;
 mod sweep;
 mod upkeep;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) use call::{Block, Ticket, blocks_of};
@@ -21,10 +20,9 @@ use sweep::{Sweeper, Swept};
 use tensorkeel_core::{ChunkId, ChunkRef, Member, NodeId, NodeKey, SessionId, ShardConfig, ShardId, Swap};
 use tensorkeel_protocol::Time;
 use tensorkeel_protocol::directory::{Action, Directory, Message, ReplicaId, Settings};
-use tensorkeel_protocol::disk::Fragment;
 use tensorkeel_protocol::state::{Reply, RequestId, SessionOp};
 
-use crate::{Interleaving, disks};
+use crate::Interleaving;
 
 #[derive(Debug, Clone, Hash)]
 pub(crate) struct Host {
@@ -56,8 +54,6 @@ pub(crate) enum Input {
     Unpin,
     /// Ask about every copy and every link, as a node's sweeps do in time.
     Audit,
-    /// Read these from the drives. A host leaves that to its disk tier.
-    ReadBack(Vec<ChunkRef>),
     /// The process is about to end, and takes its checkpoints.
     Stop,
 }
@@ -85,7 +81,6 @@ pub(crate) enum Packet {
     /// Have the chains of these links ended?
     Peek(Vec<Swept>),
     Dangling(Vec<Swept>),
-    Disk(disks::Message),
 }
 
 /// What a host does to the world.
@@ -119,12 +114,6 @@ pub(crate) enum Report {
     Putting(Ticket, Vec<ChunkRef>),
     /// A host that answered for these chunks of chains has evicted them, or has been silent when asked for them.
     Shaken(Vec<ChunkId>),
-    /// A census has erased a fragment of this chunk, which this session had claimed.
-    Erased(SessionId, ChunkId),
-    /// A holder has begun to make a fragment of this session again.
-    Rebuilding(SessionId),
-    /// A chunk has been put together from these.
-    Restored(ChunkId, BTreeSet<Fragment>),
     /// An owner has made this many entries visible.
     Exposed(ReplicaId, u64),
     /// A configuration that is about to be swapped in begins with this many entries.
@@ -181,7 +170,6 @@ impl Host {
             Input::Packet(from, Packet::Found(number, chunks)) => sessions.found(from, number, &chunks),
             Input::Packet(from, Packet::Peek(links)) => Sweeper::answer(from, links, directory, &mut out),
             Input::Packet(_, Packet::Dangling(links)) => self.sweeper.remove(now, links, directory, &mut out),
-            Input::Packet(_, Packet::Disk(_)) | Input::ReadBack(_) => {}
             Input::Evict(chunk) => sessions.evict(chunk, &mut out),
             Input::Tick => {
                 directory.handle_timeout(now);

@@ -12,17 +12,16 @@ use std::time::Duration;
 
 use puts::Conversation;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tensorkeel_core::SessionId;
 use tensorkeel_core::engine::Retention;
 use tensorkeel_protocol::directory::HEDGE;
 
 use crate::event::{Event, Mend};
-use crate::host::Input;
 use crate::store::index_of;
 use crate::{
-    Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Disks, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
+    Barrier, Blow, Call, Clock, Coverage, Crash, Disk, Flaw, LEASE, Promise, Sim, Step, Trap, Victim,
     Violation, Weather, key, session,
 };
 
@@ -72,8 +71,6 @@ enum Fault {
     Trap,
     StopAll,
     CutAllPower,
-    ChangeDisk,
-    Rot,
     CutThenCrash,
     Reject,
     StallDrain,
@@ -103,11 +100,6 @@ struct Scenario {
 /// Whether most calls of this seed are by key.
 pub fn is_by_key(seed: u64) -> bool {
     seed % 13 >= 9
-}
-
-/// Whether the nodes of this seed have drives.
-pub fn has_disks(seed: u64) -> bool {
-    seed % 17 >= 14 && seed % 200 != 199
 }
 
 /// Runs one seed, and prints its events if `verbose`.
@@ -252,18 +244,6 @@ impl Scenario {
         if seed % 11 < 2 && nodes < 100 && kinds != [StopStore] {
             kinds.extend([StopAll, StopAll, CutAllPower]);
         }
-        if has_disks(seed) {
-            let layout =
-                ["3+1", "3+1", "2+1", "1+1", "2+0"][rng.random_range(0..5)].parse().expect("it is valid");
-            sim.mount(Disks { layout, capacity: [6, 1000, 1000][rng.random_range(0..3)] });
-            if kinds != [StopStore] {
-                kinds.extend(
-                    [ChangeDisk, Rot, Crash, StopAll, CutAllPower]
-                        .into_iter()
-                        .filter(|_| rng.random_bool(0.6)),
-                );
-            }
-        }
         Self {
             sim,
             conversation: is_by_key(seed).then(|| Conversation::draw(&mut rng)),
@@ -308,7 +288,6 @@ impl Scenario {
                 self.sim.run_for(gap);
             }
             self.sim.take_stock(&self.sessions)?;
-            self.use_disks();
             let gap = self.span(Duration::from_millis(1200), 4);
             self.sim.run_for(gap);
         }
@@ -421,18 +400,6 @@ impl Scenario {
         self.sim.begin(node, &session, call);
     }
 
-    /// Has some node read its copy of a session back, while the calls go on.
-    fn use_disks(&mut self) {
-        if self.sim.disks.is_some() {
-            self.sim.photograph_drives();
-            let node = self.rng.random_range(0..self.sim.nodes.len());
-            let copies = self.sim.nodes[node].process.iter().flat_map(|it| it.host.sessions.copies.iter());
-            if let Some((_, copy)) = copies.choose(&mut self.rng) {
-                self.sim.input(node, Input::ReadBack(copy.prefix(u32::MAX).collect()));
-            }
-        }
-    }
-
     fn new_chunks(&mut self, at_least: u32) -> Vec<tensorkeel_core::ChunkRef> {
         (0..self.rng.random_range(at_least..=2))
             .map(|_| self.sim.new_chunk(self.rng.random_range(1..=3)))
@@ -470,13 +437,6 @@ impl Scenario {
                 self.sim.crash(node, if self.rng.random() { Crash::Kill } else { Crash::PowerLoss });
                 self.sim.schedule(span, Event::Mend(Mend::Restart(node)));
             }
-            Fault::ChangeDisk => {
-                self.sim.frees_during_rebuild = true;
-                self.sim.crash(node, Crash::Kill);
-                self.sim
-                    .change_disk(node, [Disk::Empty, Disk::Old, Disk::Foreign][self.rng.random_range(0..3)]);
-                self.sim.schedule(span, Event::Mend(Mend::Restart(node)));
-            }
             Fault::CutThenCrash => {
                 let (owner, cut) = (*group.first().unwrap_or(&node), LEASE + self.span(LEASE * 4, 1));
                 self.cut_from_peers(owner, cut);
@@ -495,7 +455,6 @@ impl Scenario {
                 self.sim.pause(if self.rng.random() { node } else { other }, span, Clock::Running);
             }
             Fault::Grow => self.newcomers.next().into_iter().for_each(|node| self.sim.restart(node)),
-            Fault::Rot => self.sim.rot(node),
             Fault::Forget => self.sim.forget(node),
             Fault::Pause => {
                 self.sim.pause(node, span, if self.rng.random() { Clock::Running } else { Clock::Frozen })

@@ -31,11 +31,6 @@ fn a_session_that_was_passed_over_while_it_grew_migrates_once_it_has_its_memory(
     assert_eq!(run_memory_seed(38_220_263, false).failures, []);
 }
 
-#[test]
-fn a_drive_is_empty_once_a_node_that_restarted_after_the_last_free_has_swept() {
-    assert_eq!(run_seed(71_066_714, false).failures, []);
-}
-
 /// About one seed in 750 breaks a promise if chains never migrate, and these were the first.
 #[test]
 fn chains_migrate_to_a_peer_that_is_far_from_full() {

@@ -2,7 +2,7 @@
 
 mod campaign;
 mod chains;
-mod disks;
+mod frees;
 mod handovers;
 mod hedging;
 mod large_shards;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tensorkeel_protocol::Safeguard;
 use tensorkeel_sim::{
-    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Sim, Summary, has_disks, is_by_key, key, run_seed,
+    Barrier, Call, Crash, Flaw, LEASE, Outcome, Promise, Sim, Summary, is_by_key, key, run_seed,
     run_seed_with,
 };
 
@@ -15,7 +15,7 @@ use crate::story::{LONG, Story};
 const SEEDS: u64 = 5_000;
 
 fn is_plain(seed: u64) -> bool {
-    !is_by_key(seed) && !has_disks(seed)
+    !is_by_key(seed)
 }
 
 fn assert_some_seed_breaks(promise: Promise, is_suited: fn(u64) -> bool, run: impl Fn(u64) -> Summary) {
@@ -78,14 +78,6 @@ without! {
     replacing_a_chunk_that_was_lost_a_moment_ago: RecoverBeforeReplace breaks FirstWins,
     cutting_a_chain_at_a_lost_chunk: KeepWhatFollows breaks Reachable,
     replacing_a_chunk_under_its_old_link: ClaimsRenewLinks breaks Reachable,
-}
-
-without! {
-    where has_disks:
-    trusting_an_old_disk: ConfirmFoundFragments breaks Freed,
-    sweeping_without_erasing: SweepsEraseUnlisted breaks NoLeak,
-    erasing_on_the_word_of_an_old_state: ClaimsAwaitTheirShard breaks OnDisk,
-    erasing_what_a_fork_still_lists: CountListers breaks OnDisk,
 }
 
 /// About one random seed in 100,000 gets there, so this races the two puts on purpose.

@@ -408,3 +408,15 @@ fn a_chunk_counts_as_used_by_others_only_while_the_record_that_used_it_lists_it(
 
     assert!(!is_used(&world));
 }
+
+#[cfg(feature = "safeguard-switches")]
+#[test]
+fn what_was_freed_while_a_holder_was_away_is_shown_to_no_reader() {
+    let shown = || {
+        let mut world = World::new();
+        world.restart(&[(0, 0)]);
+        world.shown()
+    };
+    assert_eq!(shown(), []);
+    assert_eq!(crate::Safeguard::ConfirmFoundFragments.turned_off(shown), [0]);
+}
