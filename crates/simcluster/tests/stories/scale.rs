@@ -22,7 +22,8 @@ static SMALL_AND_LARGE: LazyLock<[Counts; 2]> = LazyLock::new(|| {
 });
 
 async fn count(hosts: usize) -> Result<()> {
-    let [idle, death] = scale::measure(hosts, &["--max-owners=8"]).await?;
+    // What a repair moves depends on which host dies, so there is none.
+    let [idle, death] = scale::measure(hosts, &["--max-owners=8", "--repair-after=1day"]).await?;
     println!("{} {}", idle.total().messages / hosts as u64, death.sent["stream"].bytes);
     Ok(())
 }
