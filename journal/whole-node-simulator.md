@@ -94,6 +94,9 @@ The six misses had about 8 core-minutes each, where ten minutes of 32 cores are 
 It also found what nobody knew: [two ways for a repair to pass over a fork](bug-repair-passes-over-a-fork.md), in the first two minutes on 32 cores, [keys that stay without hints](bug-deaf-owner-leaves-keys-unhinted.md),
 and [the cost of one death](bug-one-death-reads-every-chain.md).
 
+One failure is not explained. In 110 seeds after the repair's fix, one lost a fork whose parent had been freed before it was written. The forker's drive hung, and it was killed 0.3 s later.
+It may have died in the middle of writing the chunk, which the audit would wrongly take for written. No campaign of an hour has been run yet.
+
 ## Speed
 
 All figures are for one core, in the profile of the tests (`opt-level = 1`). A release build was not measured.
