@@ -111,8 +111,8 @@ class Watched(TensorkeelConnector):
 class Inspected(TensorkeelConnector):
     """Shares although prefix caching is off, and logs a digest of each page that a rank computes or loads."""
 
-    def _may_share(self):
-        return True
+    def _obstacle(self):
+        return None
 
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)

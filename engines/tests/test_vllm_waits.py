@@ -20,6 +20,7 @@ def connect(backend="mp", ranks=1):
         cache_config=SimpleNamespace(enable_prefix_caching=True),
         parallel_config=SimpleNamespace(distributed_executor_backend=backend, world_size=ranks),
         kv_events_config=None,
+        aux_output_config=SimpleNamespace(enabled=False),
     )
     made = connector.TensorkeelConnector(config, KVConnectorRole.SCHEDULER, None)
     made.bind_kv_cache_manager(SimpleNamespace(block_pool=None))
