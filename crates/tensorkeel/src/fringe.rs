@@ -18,6 +18,8 @@ use tensorkeel_node::live_bytes;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Once the body is this large, a huge page is little beside it, and mimalloc is left alone for good.
 const MAX_BODY_BYTES: usize = 32 << 20;
+/// Each thread takes pages of its own, so a node with drives spreads far beyond a small body.
+const FRINGE_END_BYTES: usize = 256 << 20;
 /// What even a small heap takes beyond its live bytes: the allocator's records, and a begun page in each size class.
 const OVERHEAD_BYTES: usize = 1 << 20;
 /// What is live at both ends of this is no burst.
@@ -54,12 +56,13 @@ pub(crate) fn tend() -> io::Result<()> {
     let work = move || {
         let mut body = Body::default();
         while let edge @ ..MAX_BODY_BYTES = body.follow(live_bytes() as usize) {
-            advise(mapping + edge..mapping + MAX_BODY_BYTES, libc::MADV_NOHUGEPAGE);
+            advise(mapping + edge..mapping + FRINGE_END_BYTES, libc::MADV_NOHUGEPAGE);
             return_free_pages();
             // That has also split any huge page of the body in which something was free.
             make_huge(mapping..mapping + edge);
             thread::sleep(PERIOD);
         }
+        advise(mapping..mapping + FRINGE_END_BYTES, libc::MADV_HUGEPAGE);
         make_huge(mapping..mapping + MAX_BODY_BYTES);
     };
     thread::Builder::new().name("fringe".into()).spawn(work).map(drop)

@@ -11,7 +11,8 @@ use std::{io, thread};
 use crossbeam_channel::{Sender, bounded};
 use parking_lot::Mutex;
 
-const KEEP: Duration = Duration::from_secs(30);
+/// An idle thread holds about a megabyte of the heap, and a new one costs only microseconds.
+const KEEP: Duration = Duration::from_secs(3);
 /// Room for buffers of payload, but less than a huge page.
 const STACK_BYTES: usize = 1536 << 10;
 /// Further jobs wait until a thread is free.

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::hash_map::Entry;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,8 @@ use crate::store::{Cached, Memory};
 
 /// How often a batch is cut anew, for the holders that are left, if too few of its fragments were taken.
 const MAX_ATTEMPTS: usize = 3;
+/// The control thread checks and cuts a batch of this size itself.
+const MAX_INLINE_BYTES: u64 = 64 << 10;
 /// No append waits longer for the drives.
 const MAX_THROTTLE: Duration = Duration::from_secs(1);
 
@@ -262,7 +265,7 @@ impl Writer {
         let batch = self.without_rotten(batch).await;
         if let Some(stripe) = stripe.filter(|_| !batch.is_empty()) {
             for _ in 0..MAX_ATTEMPTS {
-                let outcome = self.attempt(stripe, batch.clone()).await;
+                let outcome = self.attempt(stripe, &batch).await;
                 if outcome != Outcome::Unreadable {
                     unwritten = bytes - batch.iter().map(|(_, chunk, _)| size(chunk)).sum::<u64>();
                 }
@@ -295,13 +298,13 @@ impl Writer {
         let chunks = Vec::from_iter(batch.iter().map(|(chunk, ..)| chunk.clone()));
         let fails = |chunk: &Chunk| !chunk.is_damaged() && !chunk.verify();
         let rotten =
-            spawn_blocking(move || Vec::from_iter(chunks.into_iter().filter(fails).map(|it| it.id())));
+            pass_over(&batch, move || Vec::from_iter(chunks.into_iter().filter(fails).map(|it| it.id())));
         rotten.await.into_iter().flatten().for_each(|chunk| self.memory.note_damaged(chunk));
         batch.retain(|(chunk, ..)| !chunk.is_damaged());
         batch
     }
 
-    async fn attempt(&self, stripe: Stripe, batch: Vec<(Chunk, ChunkRef, Reference)>) -> Outcome {
+    async fn attempt(&self, stripe: Stripe, batch: &[(Chunk, ChunkRef, Reference)]) -> Outcome {
         let mut holders = self.placer.candidates(stripe, &[]);
         if holders.is_empty() {
             holders.extend(self.placer.last_resort(stripe));
@@ -318,7 +321,9 @@ impl Writer {
         note(layout.has_parity());
         let is_exposed = self.layout.has_parity() && !layout.has_parity() && self.placer.backs_off();
         let encode = move |(bytes, chunk, reference)| (Encoded::new(bytes, layout), chunk, reference);
-        let Ok(batch) = spawn_blocking(move || Arc::new(Vec::from_iter(batch.into_iter().map(encode)))).await
+        let chunks = batch.to_vec();
+        let Ok(batch) =
+            pass_over(batch, move || Arc::new(Vec::from_iter(chunks.into_iter().map(encode)))).await
         else {
             return Outcome::Unreadable;
         };
@@ -396,6 +401,17 @@ impl Writer {
             tried.push(stand_in);
         }
         give(holder, Reason::New).await.is_ok()
+    }
+}
+
+/// Runs `job`, which reads all of `batch`. For a small one, the way to another thread and back would take longer.
+async fn pass_over<T: Send + 'static>(
+    batch: &[(Chunk, ChunkRef, Reference)],
+    job: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    match batch.iter().map(|(chunk, ..)| u64::from(chunk.bytes())).sum::<u64>() {
+        ..=MAX_INLINE_BYTES => Ok(job()),
+        _ => spawn_blocking(job).await,
     }
 }
 
