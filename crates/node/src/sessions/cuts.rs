@@ -89,17 +89,18 @@ impl Sessions {
         let find = |copy: &SessionCopy<Cached>| {
             let index = copy.chunks().iter().position(|it| it.chunk.id == id && copy.role() == Role::Home)?;
             let at = copy.chunks()[..index].iter().map(|held| held.chunk.blocks).sum::<u32>();
-            Some((index, at, copy.chunks()[index].chunk.blocks))
+            Some((index, at, copy.chunks()[index].chunk))
         };
         // The call that has noted it may still be under way.
         let lock = self.lock(session, deadline).await.ok()?;
-        let Some(place @ (index, at, blocks)) = self.holdings.with_copy(session, find).flatten() else {
+        let Some(place @ (index, at, part)) = self.holdings.with_copy(session, find).flatten() else {
             return Some(());
         };
         drop(lock);
-        let Some((kept, chunk)) = self.fetch_and_copy(session, at + blocks, index, deadline).await? else {
-            return Some(());
+        let Some(kept) = self.fetch_and_copy(session, at + part.blocks, index, deadline).await else {
+            return (!self.holdings.store.disks().may_have_any(&[part]).await).then_some(());
         };
+        let Some((kept, chunk)) = kept else { return Some(()) };
         // The drives have the part, so they get the copy before it is listed.
         let (store, stamp) =
             (&self.holdings.store, self.holdings.with_copy(session, SessionCopy::last_reply)?);

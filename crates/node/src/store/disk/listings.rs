@@ -14,7 +14,7 @@ use tensorkeel_protocol::state::{Command, SessionOp, ShardTime};
 use tensorkeel_transport::{Channel, Links};
 use tokio::sync::Mutex;
 use tokio::task::{spawn_local, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::wire::MAX_ITEMS;
 use crate::clock::Clock;
@@ -23,6 +23,8 @@ use crate::peer_calls::Calls;
 
 /// A shard that takes longer answers without a backup's confirmation.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(1);
+/// However many holders want the latest state, the rest after a pass is this many times as long as that.
+const REST_FACTOR: u32 = 8;
 /// How many records and chunks are looked at before other tasks get their turn.
 const ITEMS_AT_ONCE: usize = 8192;
 
@@ -37,6 +39,8 @@ struct Pass {
     /// The shard's time, when its state was `taken`.
     time: ShardTime,
     taken: Instant,
+    /// No other begins before this.
+    rested: Instant,
     /// A census has asked for it, whether or not a backup has then confirmed its state.
     is_for_census: bool,
     listings: Listings,
@@ -85,6 +89,9 @@ impl Owner {
         {
             return Some(pass.clone());
         }
+        if let Some(before) = last.as_ref().filter(|it| Instant::now() < it.rested) {
+            sleep_until(before.rested).await;
+        }
         *last = self.make_pass(first, question.is_census).await.map(Rc::new);
         spawn_local(self.clone().forget(first, last.as_ref()?.began));
         last.clone()
@@ -111,7 +118,8 @@ impl Owner {
                 yield_now().await;
             }
         }
-        Some(Pass { began, time, taken, is_for_census, listings })
+        let rested = Instant::now() + (REST_FACTOR * taken.elapsed()).min(CONFIRMATION_TIME);
+        Some(Pass { began, time, taken, rested, is_for_census, listings })
     }
 
     /// The stamp of a logged read, which follows all that the shard has committed so far.

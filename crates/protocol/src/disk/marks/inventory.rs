@@ -397,8 +397,9 @@ impl Inventory {
         Vec::from_iter(BTreeSet::from_iter(self.stripes().chain(aliases)))
     }
 
-    pub(super) fn tags(&self, span: Span) -> impl Iterator<Item = (RecordKey, u64)> {
-        self.mirror.records.range(span.keys()).map(|(key, record)| (*key, record.tag))
+    /// That of each mark, with the number of its chunks.
+    pub(super) fn tags(&self, span: Span) -> impl Iterator<Item = (RecordKey, u64, usize)> {
+        self.mirror.records.range(span.keys()).map(|(key, record)| (*key, record.tag, record.chunks.len()))
     }
 
     pub(super) fn apply(&mut self, now: Time, Changes { marks, gone, .. }: Changes) {

@@ -11,7 +11,7 @@ use crate::state::{Session, ShardTime};
 /// A reply covers no more records.
 const MAX_RECORDS: usize = 2 * MAX_KNOWN;
 /// A reply ends with the record that brings it to this many chunks.
-const MAX_CHUNKS: usize = 1 << 13;
+const MAX_CHUNKS: usize = 1 << 12;
 
 /// What one state of a shard lists of each stripe. One pass over the state serves all holders that ask at about that time.
 #[derive(Debug, Clone)]

@@ -12,8 +12,11 @@ use crate::{Safeguard, Time};
 
 /// So few marks take hardly more room than their sum, which may need a second question.
 const FEW_MARKS: usize = 4;
-/// Bounds an owner's work for one question.
-const MAX_ASKS: usize = 64;
+/// A census follows changes, so its sums mostly differ. A message costs as much as this many marks.
+const FEW_MARKS_IN_CENSUS: usize = 64;
+/// These bound the work for one question and its answer: its shards, and the chunks of the marks that it names.
+const MAX_ASKS: usize = 16;
+const MAX_LOAD: usize = 1 << 14;
 
 /// Ask each of its [owners](Self::owners) until it has no more [questions](Self::question), and then [sweep](Self::sweep).
 #[derive(Debug, Clone)]
@@ -22,7 +25,7 @@ pub struct Round {
     as_of: Time,
     is_census: bool,
     stripes: Vec<Stripe>,
-    /// Each with whether its sum is known or likely to differ.
+    /// Each with whether its sum is known to differ.
     due: BTreeMap<NodeId, Vec<(Span, bool)>>,
     unanswered: usize,
     silent: Vec<Span>,
@@ -81,18 +84,23 @@ impl Round {
 
     /// The next for `owner`. Say how it was [answered](Self::answered).
     pub fn question(&mut self, now: Time, owner: NodeId, inventory: &Inventory) -> Option<Question> {
-        let (mut due, mut asks, mut marks) = (self.due.remove(&owner)?, Vec::new(), 0);
-        while marks < MAX_KNOWN
+        let (mut due, mut asks, mut load) = (self.due.remove(&owner)?, Vec::new(), 0);
+        let few = if self.is_census { FEW_MARKS_IN_CENSUS } else { FEW_MARKS };
+        while load < MAX_LOAD
             && asks.len() < MAX_ASKS
             && let Some((mut span, differs)) = due.pop()
         {
-            let tags = Vec::from_iter(inventory.tags(span).take(MAX_KNOWN));
-            if let Some((last, _)) = tags.get(MAX_KNOWN - 1) {
-                due.extend(span.after(*last).map(|rest| (rest, false)));
-                span.last = *last;
+            let mut tags = Vec::new();
+            for (key, tag, chunks) in inventory.tags(span) {
+                tags.push((key, tag));
+                load += chunks.max(MAX_LOAD / MAX_KNOWN);
+                if load >= MAX_LOAD {
+                    due.extend(span.after(key).map(|rest| (rest, false)));
+                    span.last = key;
+                    break;
+                }
             }
-            marks += tags.len();
-            let known = match differs || tags.len() <= FEW_MARKS {
+            let known = match differs || tags.len() <= few {
                 true => Known::Each(tags),
                 false => Known::Sum(tags.iter().map(|(_, tag)| *tag).fold(0, u64::wrapping_add)),
             };

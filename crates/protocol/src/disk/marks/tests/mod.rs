@@ -420,3 +420,14 @@ fn what_was_freed_while_a_holder_was_away_is_shown_to_no_reader() {
     assert_eq!(shown(), []);
     assert_eq!(crate::Safeguard::ConfirmFoundFragments.turned_off(shown), [0]);
 }
+
+#[test]
+fn the_free_of_many_long_records_comes_in_several_answers() {
+    let mut world = World::new();
+    (0..8).for_each(|record| world.append(record * SHARDS, (0..8192).map(|it| 8192 * record as u32 + it)));
+    world.rounds(1);
+
+    world.records.clear();
+
+    assert!(world.rounds(1).0 >= 4 && world.holder.mark_count() == 0);
+}
