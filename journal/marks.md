@@ -45,7 +45,7 @@ Two ways to lose a fragment are accepted, and each costs at worst a miss. Its ch
 
 ## What it gained
 
-Three seeds each, alternately, on a quiet machine of 32 cores. "After" has other changes of the same days too, and lacks the last row of the next table.
+Three seeds each, alternately, on a quiet machine of 32 cores. "After" has other changes of the same days too.
 
 | | before | after | goal |
 |---|---|---|---|
@@ -67,16 +67,18 @@ Each of some twenty threads that move fragments holds pages of its own, and past
 | idle threads end after 3 s, and small batches are cut on the control thread | 34 | 359 |
 | both | 24 | 294 |
 | both, and free pages go back every second: not kept | 24 | 305 |
-| a census names up to 64 marks at once, instead of their sum first | see below | |
 
 Without huge pages and with no delay before a purge, 16 hosts had 253 B, of which 186 are there without disks. The rest needs fewer threads: small fragments could go over the control links, as small fetches do.
 
 **Nor were they the processor time.** What is left is a write a second to each of four holders, on threads of their own, and the repair's pings to 16 members or more each second.
 Nearly full drives also call for a census with each 64th that is written, which in `harbor` is every few seconds. Its logged reads and second questions are probably the two further messages a turn.
+Since those runs a census names up to 64 marks at once, instead of their sum first. On 16 hosts that took a turn from 10.0 messages to 9.8, in one run.
 
 ## Mistakes on the way
 
 - A chunk's last use first stayed when the record that made it was freed. Idle twins of a parent that had just been freed would then both have gone, as "in use by others".
+- A chunk kept only its latest claim. A second fork of a prompt then erased the word of a first, whose shard was silent, and that one lost its blocks although no message was lost. An independent test found it.
+  The campaign had excused every fork without a mark. A chunk with several claimants now waits for every shard. Keeping each claim would take 200 MB for a prompt with 1,300 forks a second.
 - A fragment is stored once, although two hosts may list its chunk with different stripes. The second stripe now gets a label of its own. Drives of format 9 have none, so there it takes another fragment of that stripe on the holder.
 - A test of `drain --evict` handed over the idlest session and expected all of it to stay. Its later fragments evicted an earlier one, which is the right order. Its session is now not the idlest.
 

@@ -134,3 +134,38 @@ fn chunks_that_pass_from_fork_to_fork_during_a_repair_are_repaired() {
         Ok(())
     });
 }
+
+#[test]
+fn a_fork_in_a_silent_shard_outlasts_its_parent_and_a_later_fork() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(5).arg("--spare-copies=never")).await;
+        let owned = async |prefix: &str, host: usize| {
+            for name in (0..).map(|number| format!("{prefix}-{number}")) {
+                if sim.owner_of(&name, 0).await? == host {
+                    return anyhow::Ok(name);
+                }
+            }
+            unreachable!()
+        };
+        let (parent, kept, brief) =
+            (owned("parent", 0).await?, owned("kept", 1).await?, owned("brief", 0).await?);
+        sim.cache(0).open(&parent).await?.append(blocks(0..10)).await?;
+        sim.rest(100).await;
+        sim.flush_memory().await?;
+        sim.rest(100).await;
+        sim.etcd().pause();
+        sim.cache(0).fork(&parent, &kept, None).await?;
+        sim.isolate(1);
+        sim.cache(0).fork(&parent, &brief, None).await?;
+        sim.rest(60).await;
+        sim.cache(0).free(&brief).await?;
+        sim.cache(0).free(&parent).await?;
+        sim.rest(200).await;
+        sim.heal();
+        sim.etcd().resume();
+        sim.rest(30).await;
+        sim.flush_memory().await?;
+        assert_eq!(sim.cache(2).read(&kept).await?.len(), 10);
+        Ok(())
+    });
+}

@@ -118,7 +118,12 @@ struct Doubt {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum State {
     /// The shard of the witness has not answered a census since.
-    Claimed { is_pinned: bool },
+    Claimed {
+        /// When a pinned record last claimed it, unless a census has checked that.
+        pinned_at: Option<Time>,
+        /// Other records may list it than the witness, so every shard must answer.
+        awaits_all: bool,
+    },
     /// No mark lists it. So many censuses have seen that, and so many of those had an answer from every shard.
     Unlisted { misses: u8, sure_misses: u8 },
 }
@@ -161,16 +166,22 @@ impl Inventory {
             let age = self.age(now);
             self.mirror.records.entry(claim.record).and_modify(|record| record.used = age);
         }
-        let state = State::Claimed { is_pinned: claim.is_pinned };
-        let doubt = Doubt { witness: claim.record, since: now, state, is_found: false };
         for &chunk in chunks {
-            // Forks of a pinned session must not keep its claim from ever being checked.
-            let is_outranked =
-                !claim.is_pinned && self.doubts.get(&chunk.into()).is_some_and(Doubt::is_pinned);
-            if !is_outranked && self.of_chunk(chunk).next().is_some() {
-                self.note_if_missed(chunk.into());
-                self.doubts.insert(chunk.into(), doubt);
+            if self.of_chunk(chunk).next().is_none() {
+                continue;
             }
+            self.note_if_missed(chunk.into());
+            // It takes over what an earlier claim, or an earlier life, has left unchecked.
+            let (pinned_at, awaits_all) = match self.doubts.get(&chunk.into()) {
+                Some(earlier @ Doubt { state: State::Claimed { pinned_at, awaits_all }, .. }) => {
+                    (*pinned_at, *awaits_all || earlier.is_found || earlier.witness != claim.record)
+                }
+                earlier => (None, earlier.is_some_and(Doubt::is_unheard)),
+            };
+            let state =
+                State::Claimed { pinned_at: claim.is_pinned.then_some(now).or(pinned_at), awaits_all };
+            self.doubts
+                .insert(chunk.into(), Doubt { witness: claim.record, since: now, state, is_found: false });
         }
     }
 
@@ -184,7 +195,7 @@ impl Inventory {
     pub fn found(&mut self, now: Time, stored: &Stored, witness: RecordKey, used: Age) {
         self.inherited_age = self.inherited_age.max(used.before(now.0));
         self.insert(stored, used);
-        let (chunk, state) = (stored.id.chunk.into(), State::Claimed { is_pinned: false });
+        let (chunk, state) = (stored.id.chunk.into(), State::Claimed { pinned_at: None, awaits_all: false });
         if self.mirror.listed(chunk).is_none() {
             let is_found = Safeguard::ConfirmFoundFragments.is_on();
             self.doubts.entry(chunk).or_insert(Doubt { witness, since: now, state, is_found });
@@ -437,7 +448,13 @@ impl Inventory {
         let doubts = Vec::from_iter(doubts.map(|(chunk, doubt)| (*chunk, *doubt)));
         for &(chunk, mut doubt) in &doubts {
             let (misses, sure_misses) = match doubt.state {
-                State::Claimed { .. } if !census.has_checked(&doubt) => continue,
+                State::Claimed { pinned_at, awaits_all } if !census.has_checked(&doubt, doubt.since) => {
+                    // The forks of a busy prompt must not keep a pin from ever being checked.
+                    let pinned_at = pinned_at.filter(|at| !census.has_checked(&doubt, *at));
+                    self.doubts
+                        .insert(chunk, Doubt { state: State::Claimed { pinned_at, awaits_all }, ..doubt });
+                    continue;
+                }
                 State::Claimed { .. } if self.mirror.listed(chunk).is_some() => {
                     self.doubts.remove(&chunk);
                     continue;
@@ -547,7 +564,7 @@ impl Doubt {
     }
 
     fn is_pinned(&self) -> bool {
-        self.state == State::Claimed { is_pinned: true }
+        matches!(self.state, State::Claimed { pinned_at: Some(_), .. })
     }
 
     /// Whether it was found, and a shard that has not answered since may list it.
@@ -568,11 +585,14 @@ impl Doubt {
 }
 
 impl Census<'_> {
-    /// Whether it has had an answer from the shard of the witness that is no older than the claim.
-    fn has_checked(&self, doubt: &Doubt) -> bool {
+    /// Whether it has had an answer from the shards of all who have claimed a chunk, that is no older than `since`.
+    fn has_checked(&self, doubt: &Doubt, since: Time) -> bool {
         let later = self.silent.partition_point(|span| span.last < doubt.witness);
-        let is_silent = self.silent.get(later).is_some_and(|span| span.first <= doubt.witness);
-        doubt.since < self.as_of && !is_silent || !Safeguard::ClaimsAwaitTheirShard.is_on()
+        let is_silent = match doubt.state {
+            State::Claimed { awaits_all: true, .. } => !self.silent.is_empty(),
+            _ => self.silent.get(later).is_some_and(|span| span.first <= doubt.witness),
+        };
+        since < self.as_of && !is_silent || !Safeguard::ClaimsAwaitTheirShard.is_on()
     }
 }
 

@@ -179,3 +179,18 @@ fn a_stop_keeps_the_order_of_reads_that_the_owners_do_not_know() {
 
     assert_eq!(world.evictions(None), [1, 2, 0]);
 }
+
+#[test]
+fn a_pin_ends_although_forks_claim_its_chunk_during_every_census() {
+    let mut world = World::new();
+    world.pin(0, true);
+    world.append(0, [0]);
+    world.pin(0, false);
+
+    let round = world.begin();
+    world.fork(0, 1, 1);
+    world.claim(1);
+    world.end(round);
+
+    assert_eq!(world.evictions(None), [0]);
+}

@@ -431,3 +431,24 @@ fn the_free_of_many_long_records_comes_in_several_answers() {
 
     assert!(world.rounds(1).0 >= 4 && world.holder.mark_count() == 0);
 }
+
+#[test]
+fn a_later_claim_leaves_a_fork_in_a_silent_shard_its_chunks_also_after_a_restart() {
+    for is_restarted in [false, true] {
+        let mut world = World::new();
+        world.append(0, [0]);
+        world.rounds(1);
+        world.fork(0, 1, 1);
+        world.claim(1);
+        world.health[1] = Health::Silent;
+        is_restarted.then(|| world.restart(&[(0, 0)]));
+
+        world.fork(0, 2, 1);
+        world.claim(2);
+        world.rounds(2);
+        [0, 2].into_iter().for_each(|record| world.free(record));
+        world.rounds(100);
+
+        assert_eq!(world.shown(), [0]);
+    }
+}
