@@ -19,6 +19,10 @@ use crate::weights::Weights;
 use crate::{Config, NodeError};
 
 const JOIN_RETRY: Duration = Duration::from_millis(250);
+/// A host without shards takes a burst of changes together, since each batch costs it a pass over the members and a note
+/// on its disk. The shards that it calls tell it of their new owners sooner.
+const WARD_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
+const MAX_WARD_PAUSE: Duration = Duration::from_secs(1);
 
 /// Locks the data directory. A new incarnation is taken as proof that the old one is dead, so the two must
 /// never run at once, even if the old one is only paused.
@@ -91,6 +95,10 @@ pub(crate) async fn follow(
         weights.follow_topology();
         if directory.machine().topology().is_proved_dead(links.id()) {
             break;
+        }
+        if directory.is_ward() {
+            let members = directory.machine().topology().members().len() as u32;
+            sleep(MAX_WARD_PAUSE.min(WARD_PAUSE_PER_MEMBER * members)).await;
         }
     }
     NodeError::Expelled

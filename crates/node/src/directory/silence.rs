@@ -83,7 +83,8 @@ impl Directory {
         !self.silence.is_in_touch.get() && self.is_ward()
     }
 
-    fn is_ward(&self) -> bool {
+    /// Whether this node owns no shard, in a cluster where most do not.
+    pub(crate) fn is_ward(&self) -> bool {
         let machine = self.machine();
         machine.topology().is_large() && !machine.topology().is_owner(self.links.id())
     }

@@ -79,7 +79,7 @@ impl Orders {
     }
 
     async fn adopt(&self, config: &ShardConfig, deadline: Instant) -> Result<()> {
-        self.directory.drive(|machine, now| machine.stand_for_seat(now));
+        self.directory.drive(|machine, now| machine.stand_for_seat(now, config));
         // An owner that hears this node but is not heard by it would be sealed in vain.
         let silent = || Error::Unavailable(format!("the owner of shard {} does not answer", config.shard));
         self.give(config.owner, Order::Answer, deadline).await.ok_or_else(silent)??;

@@ -195,12 +195,16 @@ impl Directory {
     }
 
     /// Begins to look for backups, if this node has no seat, because it is about to be given a shard.
-    pub fn stand_for_seat(&mut self, now: Time) {
+    ///
+    /// That has been issued as `config`, which this node's watch may not have shown yet.
+    pub fn stand_for_seat(&mut self, now: Time, config: &ShardConfig) {
+        self.learn(now, std::slice::from_ref(config));
         let takes_part = self.takes_part(now);
         self.candidate_until = now + self.settings.lease * CANDIDACY_TERMS;
         if !takes_part {
             self.handle_timeout(now);
         }
+        self.deliver_to_self(now);
     }
 
     /// Whether it has yet to hear from a node that it would choose as a backup.
