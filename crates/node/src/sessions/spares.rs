@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::Sessions;
 use super::holdings::{Bytes, Tiers, covering, first_own_chunk, is_resident};
 use crate::Config;
+use crate::directory::News;
 use crate::store::{Cached, Purpose};
 
 /// A standby plans at most this often.
@@ -37,6 +38,8 @@ pub(crate) struct Spares {
     tracked_limit: Cell<usize>,
     replication: RefCell<Replication>,
     round_is_due: Cell<bool>,
+    /// Finding them takes a pass over all members, so they are kept until the topology changes.
+    candidates: RefCell<Option<Rc<[NodeId]>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +61,13 @@ impl Spares {
             placement: RefCell::default(),
             tracked_limit: Cell::new(MIN_TRACKED_SESSIONS),
             round_is_due: Cell::new(false),
+            candidates: RefCell::default(),
+        });
+        let spares = this.clone();
+        this.sessions.directory.listen(move |news| {
+            if !matches!(news, News::Notice(_)) {
+                spares.candidates.take();
+            }
         });
         let spares = this.clone();
         this.links.subscribe(Channel::Spares, move |from, message| spares.receive(from, message));
@@ -138,8 +148,9 @@ impl Spares {
         self.send(offer);
     }
 
-    fn candidates(&self) -> Vec<NodeId> {
-        candidates(self.sessions.directory.machine().topology(), self.sessions.me)
+    fn candidates(&self) -> Rc<[NodeId]> {
+        let find = || candidates(self.sessions.directory.machine().topology(), self.sessions.me).into();
+        self.candidates.borrow_mut().get_or_insert_with(find).clone()
     }
 
     fn send(&self, offers: impl IntoIterator<Item = (NodeId, Offer)>) {
