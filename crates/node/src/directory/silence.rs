@@ -11,10 +11,11 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tensorkeel_core::{Member, NodeId};
+use tensorkeel_protocol::Time;
 use tensorkeel_transport::{Channel, Down};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Directory, News};
 
@@ -87,6 +88,15 @@ impl Directory {
     pub(crate) fn is_ward(&self) -> bool {
         let machine = self.machine();
         machine.topology().is_large() && !machine.topology().is_owner(self.links.id())
+    }
+
+    /// The pause of a loop that runs as long as the node, for a `pause` of at least half a second.
+    ///
+    /// A ward rounds it to whole seconds of its clock, so that all its loops share one wake-up.
+    pub(crate) async fn rest(&self, pause: Duration) {
+        let until = self.clock.now() + pause;
+        let rounded = Time(Duration::from_secs((until.0 + INTERVAL / 2).as_secs()));
+        sleep_until(self.clock.instant(if self.is_ward() { rounded } else { until })).await;
     }
 
     async fn keep_in_touch(self: Rc<Self>) {

@@ -33,7 +33,7 @@ impl Prefixes {
 
     pub(super) async fn check_all_heirs(self: Rc<Self>) {
         loop {
-            sleep(ROUND_PAUSE).await;
+            self.directory.rest(ROUND_PAUSE).await;
             for chain in self.sessions.chains() {
                 match self.check_heir(&chain).await {
                     0 => tokio::task::consume_budget().await,

@@ -12,7 +12,7 @@ use futures::stream::{self, StreamExt};
 use tensorkeel_core::{KeyId, Namespace, SessionId, ShardId};
 use tensorkeel_protocol::state::{Command, Link, LinkOp, SessionOp};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::key_index::{Chains, KeyIndex};
 use crate::directory::{Directory, Peek, walk};
@@ -35,7 +35,7 @@ pub(super) async fn sweep(directory: Rc<Directory>, index: Rc<KeyIndex>, peek: R
     let mut pause = MIN_PAUSE;
     loop {
         // Nodes that started together should not all ask together.
-        sleep(pause.mul_f64(0.5 + rand::random::<f64>())).await;
+        directory.rest(pause.mul_f64(0.5 + rand::random::<f64>())).await;
         index.hand_over().await;
         let (mut chains, links) = (index.chains().await, owned_links(&directory).await);
         let mut linked = HashSet::<_>::default();

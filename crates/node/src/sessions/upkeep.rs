@@ -119,7 +119,7 @@ impl Sessions {
     pub(super) async fn review_copies(self: Rc<Self>) {
         let (holdings, mut count) = (&self.holdings, 0);
         loop {
-            sleep(MIN_SLACK.max(PAUSE_PER_COPY * std::mem::take(&mut count))).await;
+            self.directory.rest(MIN_SLACK.max(PAUSE_PER_COPY * std::mem::take(&mut count))).await;
             let (now, mut emptied) = (self.now(), Vec::new());
             let is_emptied = |id: &SessionId, copy: &SessionCopy<Cached>| {
                 (copy.owes_hint() || copy.role() != Role::Home && now.since(copy.used()) >= MIN_SLACK)

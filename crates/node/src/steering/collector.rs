@@ -169,7 +169,7 @@ impl Collector {
                 self.pass(shard, pause, &silent).await;
             }
             self.has_work.notify_one();
-            sleep(pause).await;
+            self.directory.rest(pause).await;
         }
     }
 

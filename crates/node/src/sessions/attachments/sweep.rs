@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use futures::stream::{self, StreamExt};
 use tensorkeel_core::{SessionId, Stamp};
 use tensorkeel_protocol::state::ended_until;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{AT_ONCE, Attached, LINK_TIMEOUT, Sessions};
 use crate::directory::walk;
@@ -30,7 +30,7 @@ impl Sessions {
     pub(in crate::sessions) async fn sweep_attachments(self: Rc<Self>) {
         let (mut pause, mut waiting) = (MIN_PAUSE, Waiting::default());
         loop {
-            sleep(pause).await;
+            self.directory.rest(pause).await;
             let (mut records, mut by_session) = (0, HashMap::<_, Vec<_>>::default());
             for (_, state) in self.directory.owned_states() {
                 walk(state.sessions(), |(chain, record)| {

@@ -102,7 +102,7 @@ impl Policies {
         // Nodes that started together should not all report in the same instant.
         sleep(REPORT_INTERVAL.mul_f64(rand::random())).await;
         loop {
-            sleep(REPORT_INTERVAL).await;
+            self.gauges.directory.rest(REPORT_INTERVAL).await;
             let (mut report, coordinator, now) =
                 (self.gauges.read(), self.find_coordinator(), Instant::now());
             self.coordinator.set_acting(coordinator == self.me);
