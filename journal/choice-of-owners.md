@@ -38,3 +38,50 @@ Small clusters keep the old rule, which needs no etcd.
 
 A ward that misses two pings asks three other owners before it says that it is not ready. Otherwise one dead owner, while etcd is down, would take all its wards out of service.
 My first version asked before any shard existed, so asked nobody, and was not ready two seconds later. A story caught that.
+
+## What was measured
+
+`crates/cluster/examples/idle_fleet.rs` starts idle nodes without drives, with three etcd members beside them. One run each, on a quiet machine of 32 cores, with 128 owners.
+The start's figures include the twelve seconds after it. Those of a join and a death are beyond the idle work.
+
+| | 1,152, seats alone | 1,152, all changes | 2,400, all changes | goal at 2,400 |
+|---|---|---|---|---|
+| ready after | 16.4 s | 6.4 s | 73.9 s | 60 s |
+| start: nodes' CPU-s | 287 | 68 | 596 | |
+| start: watch events; writes | 4.3 million; 2,955 | 0.52 million; 1,547 | 5.0 million; 4,456 | |
+| idle, ms a second on a node | 1.76 | 1.45 | 1.32 | 0.5 |
+| descriptors, median | 54 | 22 | 28 | |
+| a join, CPU-s | 2.8 | 3.9 | 7.2 | 2.6 |
+| a death without a seat, CPU-s | 2.6 | 4.2 | 8.2 | 4.7 |
+| an owner's death, CPU-s; writes | 29; 19 | 20; 21 | 38; 26 | 4.7 |
+
+With every host an owner, 400 took 29 to 76 s and 6.2 ms a second each, 800 took 136 s, and 1,152 did not start. That decides for seats.
+**It does not decide for 128.** I had no time to compare sizes under load, nor takeovers of large shards. 128 gives each of 64 racks two seats, keeps a host's links to owners at 128,
+and leaves clusters of the sizes that have been tested most as they were.
+
+The later changes were timed together. Each acts on another figure, so I attribute them as follows.
+
+| change | gain |
+|---|---|
+| Initial hosts count the members, instead of watching each arrive | The start's events, by a factor of eight |
+| A ward takes etcd's changes in batches | An owner's death, from 29 to 20 CPU-s. It also has a part in the start's time |
+| A ward's loops share one wake-up | Idle, from 1.76 to 1.45 ms a second |
+| Holders ping only the starting hosts near their stripes | Not measured alone. Descriptors with drives were 642 at 400 hosts |
+| Standbys' candidates are kept | Not measured: `estuary`'s blocks are too small for offers |
+
+A single join got dearer, from 2.8 to 3.9 CPU-s. One run each cannot tell whether that is noise, and I found no cause.
+
+`estuary` now starts and runs to its end: 1,038,753 turns, none failed or wrong, no takeover, and 5,181 blocks missed. But the machine is saturated, so **the tail is 7.2 s** against a goal of 50 ms, and the median is 34 ms.
+Nodes took 24.7 cores, which is 3.6 ms and 19.6 messages a turn.
+
+## What still stands in the way
+
+- **`estuary`'s processor time is unexplained.** There are three leads. etcd got 524 requests a second and should get none: starved wards may have been marked and cleared again and again, and each mark costs the fleet about 3 CPU-s.
+  Drives read 14.8 GiB and wrote 27 for 8.2 appended. And open sockets rose from 0.5 to 1.0 million, since a link stays once a session has moved over it.
+  A profile on a shared, busy machine showed only that machine's load.
+- **Every node still watches every change,** at about 3 ms each. It notes the change on its disk, saves its watermark, and passes over all members in `prefixes` and the drives' rounds.
+  An owner's death is twenty such changes, since the policy refills the seat by splits and moves. Wards should follow the owners instead of etcd.
+- **etcd is the limit at 2,400.** Nodes took 600 of 1,750 CPU-s in that run. Each lists all members twice, and calls that are late are sent again to another member.
+- **An idle ward still wakes several times a second:** for its ping, the check of that link, and timers that were not aligned.
+- **The coordinator has a link to every node.** With TLS, a busy node still completes the mesh once it has links to half of the members.
+- A search of the drives still asks every member before a miss, and a takeover still tells every node that hints were lost.
