@@ -24,6 +24,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const SILENT_PINGS: u32 = 2;
 /// One that this node has never heard may be starting, with thousands of others.
 const FIRST_PINGS: u32 = 5;
+/// Each mark costs every node some work, which starves more of them. So a ward that comes back is given twice as long.
+const MAX_DOUBLINGS: u32 = 3;
 /// A ward that misses its pings asks so many owners itself, since the fault may be its watcher's.
 const OWNERS_ASKED: usize = 3;
 
@@ -46,6 +48,8 @@ struct Watch {
     unanswered: u32,
     /// `None` until there is evidence either way, so that a new watcher leaves the mark as it is.
     is_silent: Option<bool>,
+    /// How often it has answered after it was taken for silent.
+    returns: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,7 +139,8 @@ impl Directory {
                 let pulse = self.links.pulse(node);
                 self.links.send(node, Channel::Pings, &Message::Ping);
                 let limit = match is_large {
-                    true => stretch + if pulse == 0 { FIRST_PINGS } else { SILENT_PINGS },
+                    true if pulse == 0 => stretch + FIRST_PINGS,
+                    true => stretch + (SILENT_PINGS << before.get(&node).map_or(0, |watch| watch.returns)),
                     false => SILENT_PINGS,
                 };
                 (node, before.get(&node).map_or(Watch::new(pulse), |watch| watch.after_ping(pulse, limit)))
@@ -207,14 +212,20 @@ impl Directory {
 
 impl Watch {
     fn new(pulse: u32) -> Self {
-        Self { pulse, unanswered: 0, is_silent: None }
+        Self { pulse, unanswered: 0, is_silent: None, returns: 0 }
     }
 
     fn after_ping(self, pulse: u32, limit: u32) -> Self {
         if pulse != self.pulse {
-            return Self { is_silent: Some(false), ..Self::new(pulse) };
+            let returns = MAX_DOUBLINGS.min(self.returns + u32::from(self.is_silent == Some(true)));
+            return Self { is_silent: Some(false), returns, ..Self::new(pulse) };
         }
         let unanswered = self.unanswered.saturating_add(1);
-        Self { pulse, unanswered, is_silent: (unanswered >= limit).then_some(true).or(self.is_silent) }
+        Self {
+            pulse,
+            unanswered,
+            is_silent: (unanswered >= limit).then_some(true).or(self.is_silent),
+            ..self
+        }
     }
 }

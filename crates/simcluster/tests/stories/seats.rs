@@ -139,6 +139,26 @@ fn a_host_without_a_seat_is_marked_and_not_ready_only_while_it_is_cut_off() {
 }
 
 #[test]
+fn a_host_that_keeps_stalling_is_not_marked_each_time() {
+    story(async || {
+        let sim = Sim::start(large(Shape::in_memory(8))).await;
+        let ward = wards(&sim, &full_house(&sim).await?)[0];
+        let (name, mut marks) = (Name::new(&sim.name(ward))?, Vec::new());
+
+        for _ in 0..5 {
+            sim.rest(3).await;
+            sim.pause(ward);
+            sim.rest(6).await;
+            marks.push(sim.catalog().member(&name).await?.is_some_and(|it| it.silent));
+            sim.resume(ward);
+        }
+
+        assert_eq!(marks, [true, true, false, false, false]);
+        Ok(())
+    });
+}
+
+#[test]
 fn hosts_without_a_seat_stay_ready_while_an_owner_and_etcd_are_down() {
     story(async || {
         let sim = Sim::start(large(Shape::in_memory(12))).await;
