@@ -1,0 +1,38 @@
+# CI in a third of the time
+
+**The problem.** `.ci/run` took 39 minutes on 32 cores, most of which were idle. It made a release build, and then ran one suite after another.
+That build takes about nine minutes however many cores there are: with one codegen unit and LTO, `node` and then the binary are each optimised on one core, and then the extension.
+
+## What was done
+
+| change | gain by itself |
+|---|---|
+| Python and the engines are tested on the profile `ci`: `opt-level = 2`, 16 units, no LTO | The binary and the extension took 146 and 46 s beside three other builds, against 401 and 119 s on a busy machine |
+| One `make --jobs` runs all suites, and installs the engines during the builds | Four suites took 1,660 s in sum, and 550 s together |
+| The known issues leave the gate, since they cannot fail it | Up to four minutes |
+| The rehearsal of an upgrade builds with the features of the whole workspace | It reuses the tests' build. Before, it compiled every crate again, and replaced the binary that other suites now run at the same time |
+
+From a fresh clone with empty caches, on a quiet machine of 32 cores, that first took 735 s. The builds ended at 208 s, the upgrade at 490, Rust's tests at 544, the guests at 660 and the engines at 734.
+Python's tests did not run in that trial, because the linter failed first: without `.git` it had searched `.tools`.
+
+| option | why not |
+|---|---|
+| Keep the release build, beside the suites | Python's and the engines' tests would begin after nine minutes, and the engines need nine more |
+| Test Python on the tests' own build | With the whole workspace's features, a forked child that closes its descriptors could not connect. The extension is built without Tokio's signals for that reason |
+| Run the engines or the guests only when their files change | Both depend on the node. Two engine tests broke by a change that seemed to be far from them |
+| `cargo nextest` | One more thing to install, and Rust's tests are not the longest suite |
+
+The price is that CI no longer runs the very build that ships. The two differ in LTO and in the level of optimisation.
+
+## What load does
+
+In that first trial one test of RDMA failed: a guest had received 15.6 MB by its cards where 16.8 were due. A message that takes over a second ends over TCP by design, and an emulated guest beside 60 runnable threads can stand still for that long.
+The test is right to demand the bytes, so the suites now have priorities: guests, then nodes, then engines, then compilers.
+
+A run beside other work, at a load of 200 to 270, showed the limit of that. All of Rust's and Python's tests passed, and 16 of the guests' 19 failed: three by such fallbacks, one because `check` did not end within 300 s, and the rest after it, on a guest that was still busy.
+So the guests need six cores that really run. That is not fixed.
+
+Two more failures were seen under load:
+
+- A test of packing read the source's counter of bytes before the writing thread had run again. It now waits for the count, and has the same bounds.
+- `check` once found a few empty records still listed after a minute. That is [open](bug-emptied-record-waits-for-a-lost-hint.md).
