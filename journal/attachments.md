@@ -57,7 +57,9 @@ A turn that has not fallen back takes no stale blocks by key. It would append th
 ## What is left
 
 - A fallen-back put on a host without a copy of the session is bound to the first session that is seen. If the name is freed on another host *and* opened again before that, the blocks stay until the next free.
-  The window is about 50 ms after the shard's return, or one round if the put's host has died.
+  The window is about 50 ms after the shard's return, or one round if the put's host has died. `known_issues/reused-name-inherits-put-blocks.py` shows it on real processes: 16 of 24 blocks stayed, and none in the control.
+  No rule on the present records closes it. "Put, free, open" and "put, first open" leave the same two records, and the second must keep its blocks. A fix needs the session's shard to remember frees for as long as a chain may be unbound.
+  By reading, the same holds for a bound chain whose free had no link, if the session's shard is lost before the next sweep.
 - Chains that 765fa00e has stored have no name to ask about. They keep their links, and a hit asks their own shard.
 
 The checker used to forbid `stale` on any search by keys. It now allows that where some of the blocks were put by a turn.

@@ -62,13 +62,14 @@ A fork's inherited blocks must keep it if only idle forks list them, and must no
 So an idle parent no longer ends its forks. They go when its blocks are evicted, or once it is used again.
 
 A fork that has appended nothing can lose nothing to eviction, and a living prompt kept it for ever: the directory grew by one entry for each. To free it after a minute would destroy snapshots
-that nothing presses on. It now counts as evicted once the shard has freed, for eviction, a named session of its namespace that was used later. Chains are no such evidence, since unread ones are evicted young.
+that nothing presses on. It now counts as evicted once the shard has freed, for eviction, a named session of its namespace that was used later. Chains are no such evidence, since unread ones are evicted young,
+and [neither are sessions that a crash has emptied](bug-crash-frees-snapshots.md).
 
 ## Silence
 
 For chains, one silent host used to count as having one fragment, [which lost whole copies](bug-narrow-session-freed-while-holder-is-away.md). The strict rule alone lets chains pile up while any host is down,
 until their shard is full. So a host's drives are not waited for if the record is younger than that host's silence: it has lost its shards, and nothing has come from it since before the record's first stamp.
-It is still asked. The records that it holds up are then those that existed when it fell silent.
+It is still asked. The records that it holds up are then those that existed when it fell silent, and [later forks whose inheritance only it may have](bug-late-fork-freed-while-its-holder-is-away.md).
 
 The owner keeps that stamp in memory. After a takeover, the records that exist then are held up too, until the host returns or is forgotten.
 
@@ -114,3 +115,6 @@ These runs end before the old polling begins, so they show the cost and not the 
 
 **Tests.** `protocol::idle::tests` has the property test. It fails if the rule for forks, the second question to memory, the patience or the heed of silence is taken out.
 Of the twelve stories in `simcluster/tests/stories/idle.rs`, eleven fail on the code before. The other is that of the outage of etcd.
+
+**An independent attempt to break it** read the rules and wrote five stories. Three failed, for the two bugs that are linked above. One holds a view under a lifetime of 2 s through a takeover, a new host and a drain of the home.
+The last puts 240 evicted chains again, at delays that sweep the owner's look, in memory and with drives on three seats.

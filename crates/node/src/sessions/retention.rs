@@ -26,6 +26,8 @@ const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) enum Hint {
     /// Nothing is left of it here.
     Emptied,
+    /// The same, and memory has evicted it.
+    Evicted,
     /// It has been given a lifetime.
     Lifetime,
 }

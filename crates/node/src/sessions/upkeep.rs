@@ -136,15 +136,17 @@ impl Sessions {
             self.report_uses();
             // Each is looked at again, since the last of several that share a chunk keeps it.
             crate::directory::walk(emptied, |id| {
-                let standing =
-                    |copy: &SessionCopy<_>| is_emptied(&id, copy).then(|| (copy.owes_hint(), copy.role()));
-                let Some((owes_hint, role)) = holdings.with_copy(&id, standing).flatten() else { return };
+                let standing = |copy: &SessionCopy<_>| {
+                    let hint = if copy.has_appended() { Hint::Evicted } else { Hint::Emptied };
+                    is_emptied(&id, copy).then(|| (copy.owes_hint().then_some(hint), copy.role()))
+                };
+                let Some((hint, role)) = holdings.with_copy(&id, standing).flatten() else { return };
                 holdings.copies.borrow_mut().edit(&id, |copy| copy.set_owes_hint(false));
                 if role != Role::Home {
                     holdings.discard(&id);
                 }
-                if owes_hint {
-                    self.hints.push(id, Hint::Emptied);
+                if let Some(hint) = hint {
+                    self.hints.push(id, hint);
                 }
             })
             .await;

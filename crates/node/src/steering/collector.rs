@@ -122,6 +122,7 @@ impl Collector {
                 for (id, hint) in hints {
                     self.with_shard(id.slot(), |shard| match hint {
                         Hint::Emptied => shard.suspect(now, &id),
+                        Hint::Evicted => shard.suspect_evicted(now, &id),
                         Hint::Lifetime => shard.note_lifetime(now, &id),
                     });
                 }
@@ -238,12 +239,10 @@ impl Collector {
                 }
                 Step::AskDrivesForOwn if self.has_first_on_drives(look.own()).await => look.found_on_drives(),
                 Step::AskDrivesForOwn => {
-                    look.own_answered(disks.may_have_any_of(look.own(), &look.excused).await)
+                    look.own_answered(disks.may_have_any_of(look.own(), look.excused_for_own()).await)
                 }
                 Step::AskDrivesForInherited(within) => {
-                    let may_have_any =
-                        disks.may_have_any_unless_used(look.inherited(), within, &look.excused);
-                    look.inherited_answered(may_have_any.await)
+                    look.inherited_answered(self.may_have_inherited(&look, within).await)
                 }
                 Step::Free(seen) => {
                     break self.sessions.expire(&look.id, seen, Instant::now() + TIMEOUT).await;
@@ -253,6 +252,13 @@ impl Collector {
         };
         self.shards.borrow_mut().entry(shard).and_modify(|it| it.finish(self.clock.now(), look, is_freed));
         self.has_work.notify_one();
+    }
+
+    /// Only the members that answer can show that another record uses a chunk. For the rest, every silent one counts.
+    async fn may_have_inherited(&self, look: &Look, within: Duration) -> bool {
+        let (disks, inherited) = (self.store.disks(), look.inherited());
+        disks.may_have_any_unless_used(inherited, within, &look.excused).await
+            || !look.excused.is_empty() && disks.may_have_any_of(&disks.lacking(inherited).await, &[]).await
     }
 
     /// Drives evict from the tail.

@@ -23,6 +23,7 @@ pub struct SessionCopy<B> {
     pub(super) as_of: Stamp,
     role: Role,
     has_been_home: bool,
+    has_appended: bool,
     retention: Retention,
     attached_to: Option<Arc<AttachedTo>>,
     len: u32,
@@ -74,6 +75,7 @@ impl<B> SessionCopy<B> {
             as_of: Stamp::default(),
             role: Role::Spare,
             has_been_home: false,
+            has_appended: false,
             retention: Retention::default(),
             attached_to: None,
             len: 0,
@@ -292,6 +294,11 @@ impl<B> SessionCopy<B> {
         }
     }
 
+    /// Whether blocks were appended through this copy. If it then has none left, this node has evicted them.
+    pub fn has_appended(&self) -> bool {
+        self.has_appended
+    }
+
     /// Gives the chunk at `index` its bytes, or takes them away.
     pub fn set_bytes(&mut self, index: usize, bytes: Option<B>) {
         self.chunks[index].bytes = bytes;
@@ -323,6 +330,7 @@ impl<B> SessionCopy<B> {
     }
 
     pub(super) fn append(&mut self, now: Time, epoch: Stamp, at: u32, chunks: &[ChunkRef], bytes: Vec<B>) {
+        self.has_appended = true;
         let end = at + chunks.iter().map(|chunk| chunk.blocks).sum::<u32>();
         if self.epoch == epoch && self.truncated_in == epoch {
             self.truncator_len = end;

@@ -67,6 +67,8 @@ pub(super) struct Watch {
     pub(super) doubted_since: Option<Time>,
     /// Since when they are.
     pub(super) bare_since: Option<Time>,
+    /// Eviction is known to have taken some of it. A crash empties records too, and says nothing of what is scarce.
+    pub(super) was_evicted: bool,
     /// The record's incarnation and last use, for which all that holds.
     of: Option<(Stamp, ShardTime)>,
     /// Its place in the queue, unless it is being looked at.
@@ -86,6 +88,12 @@ impl Collector {
     pub fn suspect(&mut self, now: Time, id: &SessionId) {
         self.schedule(id, now).suspect_from = Some(now);
         self.watches.entry(id.clone()).and_modify(|it| it.is_suspected_again = it.due.is_none());
+    }
+
+    /// The same, where eviction is the cause.
+    pub fn suspect_evicted(&mut self, now: Time, id: &SessionId) {
+        self.suspect(now, id);
+        self.watches.entry(id.clone()).and_modify(|it| it.was_evicted = true);
     }
 
     /// A hint that `id` has been given a lifetime.
@@ -152,7 +160,9 @@ impl Collector {
         };
         let is_hinted = !pass.evicted.is_empty() && pass.evicted.contains(&id.slot());
         let is_watched = || self.watches.get(id).is_some_and(|it| it.suspect_from.is_some());
-        if has_lost_holder || is_orphan_due || is_hinted || has_doubled && !is_watched() {
+        if is_hinted {
+            self.suspect_evicted(now, id);
+        } else if has_lost_holder || is_orphan_due || has_doubled && !is_watched() {
             self.suspect(now, id);
         }
     }
@@ -181,7 +191,8 @@ impl Collector {
         let record = state.session(&id)?.clone();
         let of = Some((record.incarnation, record.used));
         if watch.of != of {
-            watch = Watch { of, suspect_from: watch.suspect_from.map(|it| it.min(now)), ..Watch::default() };
+            let suspect_from = watch.suspect_from.map(|it| it.min(now));
+            watch = Watch { of, suspect_from, was_evicted: watch.was_evicted, ..Watch::default() };
         }
         let idle = time.since(record.used);
         let is_orphan = topology.is_proved_dead(record.home);
@@ -211,12 +222,12 @@ impl Collector {
     pub fn finish(&mut self, now: Time, mut look: Look, is_freed: bool) {
         let watch = self.watches.remove(&look.id).unwrap_or_default();
         if watch.is_suspected_again {
-            look.watch.suspect_from = Some(now);
+            (look.watch.suspect_from, look.watch.was_evicted) = (Some(now), watch.was_evicted);
         } else {
             look.watch.suspect_from = look.watch.suspect_from.filter(|_| !is_freed);
         }
-        let was_evicted = look.progress.is_emptied && !look.min_idle.is_zero() && !look.own().is_empty();
-        if is_freed && was_evicted {
+        let was_evicted = look.progress.is_emptied && look.watch.was_evicted;
+        if is_freed && was_evicted && !look.min_idle.is_zero() && !look.own().is_empty() {
             let horizon = self.horizons.entry(look.id.namespace.clone()).or_default();
             *horizon = (horizon.0.max(look.record.used), now);
         }

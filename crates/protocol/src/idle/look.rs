@@ -22,7 +22,7 @@ pub struct Look {
     pub id: SessionId,
     /// As it stood when the look began.
     pub record: Arc<Session>,
-    /// The members whose silence does not count, because they have been silent since before the record was made.
+    /// The members that have been silent since before the record was made. They may still have what it inherited.
     pub excused: Vec<NodeId>,
     pub(super) watch: Watch,
     pub(super) began: Time,
@@ -53,7 +53,8 @@ pub enum Step {
     /// Call [`Look::own_answered`] with whether the drives may restore any of [`Look::own`].
     AskDrivesForOwn,
     /// Call [`Look::inherited_answered`] with whether they may restore any of [`Look::inherited`], leaving out those
-    /// that another record has used within this time.
+    /// that another record has used within this time. An [excused](Look::excused) member counts for a chunk that the
+    /// others cannot restore.
     AskDrivesForInherited(Duration),
     /// Commit the free. That ends the look.
     Free(Seen),
@@ -130,7 +131,13 @@ impl Look {
         self.own.clone().map_or(&[], |own| &self.record.chunks[own])
     }
 
-    /// Those that a named session did. A chain's are still listed as their own by the chain that they were put in.
+    /// The members that can have nothing of [`Self::own`], which for some forks begins with what they inherited.
+    pub fn excused_for_own(&self) -> &[NodeId] {
+        let is_fork = self.id.as_chain().is_none() && self.record.inherited > 0;
+        if is_fork && self.inherited().is_empty() { &[] } else { &self.excused }
+    }
+
+    /// The chunks that a named session inherited. A chain's are still listed as their own by the chain that they were put in.
     pub fn inherited(&self) -> &[ChunkRef] {
         let own = self.own.as_ref().filter(|_| self.id.as_chain().is_none());
         &self.record.chunks[..own.map_or(0, |own| own.start)]
@@ -242,6 +249,7 @@ impl Look {
 
     fn acquit(&mut self) -> Step {
         (self.watch.suspect_from, self.watch.bare_since, self.watch.doubted_since) = (None, None, None);
+        self.watch.was_evicted = false;
         Step::Keep
     }
 

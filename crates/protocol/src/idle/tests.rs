@@ -12,7 +12,9 @@ use tensorkeel_core::{
 use super::*;
 use crate::Time;
 use crate::directory::Topology;
-use crate::state::{Command, Entry, RequestId, Session, SessionOp, ShardState, ShardTime, Usage, Verdict};
+use crate::state::{
+    Command, Entry, RequestId, Seen, Session, SessionOp, ShardState, ShardTime, Usage, Verdict,
+};
 
 const TICK: Duration = Duration::from_secs(1);
 const FORGET: Duration = Duration::from_secs(100);
@@ -35,8 +37,6 @@ struct World {
     shards: [Shard; 2],
     memory: BTreeSet<ChunkId>,
     drives: BTreeSet<ChunkId>,
-    /// What the drives' host was given while it answered. It can have nothing else.
-    within_reach: BTreeSet<ChunkId>,
     /// Each session's last use, and the last that its home made while it answered.
     used: BTreeMap<SessionId, (Time, Time)>,
     /// When a living session last used each chunk, and when each chunk was lost.
@@ -138,6 +138,19 @@ fn a_fork_without_blocks_of_its_own_stays_until_eviction_has_ended_a_later_sessi
 }
 
 #[test]
+fn a_free_is_refused_after_a_later_use() {
+    let mut world = World::new();
+    let id = world.create(None);
+    let seen = Seen::unused(&world.record(&id).unwrap());
+
+    world.retain(&id, Retention::Pinned);
+
+    assert_eq!(world.commit(&id, SessionOp::Expire(seen)), Verdict::Superseded);
+    let seen = Seen::unused(&world.record(&id).unwrap());
+    assert_eq!(world.commit(&id, SessionOp::Expire(seen)), Verdict::Applied);
+}
+
+#[test]
 fn a_pinned_fork_of_a_prompt_in_use_outlasts_its_home() {
     let mut world = World::new();
     let parent = world.create(None);
@@ -186,23 +199,9 @@ impl World {
             collector: Collector::new(FORGET),
             looks: Vec::new(),
         };
-        let (now, silent, memory, drives, within_reach, used, read, lost, serial, looks) = Default::default();
+        let (now, silent, memory, drives, used, read, lost, serial, looks) = Default::default();
         let (nodes, shards) = (members.map(|it| it.id), [(); 2].map(shard));
-        Self {
-            now,
-            topology,
-            nodes,
-            silent,
-            shards,
-            memory,
-            drives,
-            within_reach,
-            used,
-            read,
-            lost,
-            serial,
-            looks,
-        }
+        Self { now, topology, nodes, silent, shards, memory, drives, used, read, lost, serial, looks }
     }
 
     fn disturb(&mut self, rng: &mut SmallRng, prompt: &SessionId) {
@@ -239,7 +238,6 @@ impl World {
             };
             from.remove(&chunk);
             to.insert(chunk);
-            self.within_reach.insert(chunk);
         }
     }
 
@@ -350,7 +348,8 @@ impl World {
     }
 
     fn advance(&mut self, shard: usize, mut look: Look, step: Step, began: Time) {
-        let is_unheard = self.silent == Some(self.nodes[1]) && !look.excused.contains(&self.nodes[1]);
+        let is_unheard =
+            self.silent == Some(self.nodes[1]) && !look.excused_for_own().contains(&self.nodes[1]);
         let on_drives = &self.drives & &ids(look.own());
         let can_see = self.silent != Some(self.nodes[1]);
         let next = match step {
@@ -365,7 +364,7 @@ impl World {
                 // The drives go by the ages that they were told, also those of sessions that have been freed since.
                 let is_unused = |chunk: &ChunkId| self.now.since(self.read[chunk]) >= within;
                 let has = can_see && (&self.drives & &ids(look.inherited())).iter().any(is_unused);
-                look.inherited_answered(has || is_unheard && !look.inherited().is_empty())
+                look.inherited_answered(has || !can_see && !look.inherited().is_empty())
             }
             Step::Free(seen) => {
                 let is_freed = self.commit(&look.id, SessionOp::Expire(seen)) == Verdict::Applied;
@@ -405,9 +404,7 @@ impl World {
         }
         assert!(exists.is_disjoint(&own(record)), "{id} has a chunk");
         let bare_since = own(record).iter().map(|chunk| self.lost[chunk]).max().unwrap_or_default();
-        // An excused host may have older chunks that the record has inherited.
-        let is_hidden = |chunk| !look.excused.is_empty() && self.within_reach.contains(chunk);
-        for chunk in (&exists & &ids(&record.chunks)).iter().filter(|chunk| !is_hidden(*chunk)) {
+        for chunk in &(&exists & &ids(&record.chunks)) {
             assert!(self.read[chunk] > bare_since, "{id} has inherited a chunk that nobody else uses");
         }
     }

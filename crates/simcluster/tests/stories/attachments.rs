@@ -215,6 +215,8 @@ async fn free_without_a_link(is_asked: bool) -> Result<()> {
         // A shard counts as down until this host's oldest request to it has been sent again.
         let view = sim.cache(0).resolve(&keys(&numbers)).await?;
         assert!(view.is_empty() || view.stale());
+        let streamed = sim.cache(0).stream(&keys(&numbers), None)?.next().await?;
+        assert!(streamed.is_none_or(|view| view.is_empty() || view.stale()));
     }
     sim.rest(15).await;
     assert_eq!(sim.client(0).status().await?.used_bytes, 0);

@@ -284,6 +284,100 @@ fn put_blocks_stay_listed_while_the_one_host_that_has_them_whole_is_away() {
     });
 }
 
+async fn fork_while_its_holders_are_away(appends: bool) -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(5).arg("--spare-copies=never").arg("--cache-stripe=1+0")).await;
+    sim.cache(0).open("parent").await?.append(blocks(0..10)).await?;
+    sim.rest(10).await;
+    ensure!(sim.blocks_on_drives(0)?.len() == 10, "another host has them");
+    drop(sim.cache(1).read("parent").await?);
+    sim.lose_power(0);
+    sim.rest(20).await;
+    let fork = sim.cache(1).fork("parent", "fork", None).await?;
+    sim.cache(1).free("parent").await?;
+    if appends {
+        fork.append(blocks(10..11)).await?;
+    }
+    sim.lose_power(1);
+    sim.wipe_drives(1)?;
+    sim.restart(1);
+
+    sim.rest(1500).await;
+
+    sim.restart(0);
+    sim.rest(30).await;
+    assert_eq!(sim.cache(2).read("fork").await?.len(), 10);
+    Ok(())
+}
+
+#[test]
+fn a_fork_waits_for_the_holders_of_its_inheritance_that_fell_silent_before_it_was_made() {
+    story(async || fork_while_its_holders_are_away(false).await);
+}
+
+#[test]
+fn a_fork_waits_for_them_also_when_a_crash_has_taken_its_own_blocks() {
+    story(async || fork_while_its_holders_are_away(true).await);
+}
+
+#[test]
+fn a_snapshot_stays_when_a_crash_and_no_eviction_has_ended_a_later_session() {
+    story(async || {
+        let sim = Sim::start(Shape::in_memory(4).arg("--spare-copies=never")).await;
+        let (cache, agent) = (sim.cache(0), sim.cache(0).open("agent").await?);
+        agent.append(blocks(0..4)).await?;
+        cache.fork("agent", "snapshot", None).await?;
+        sim.rest(10).await;
+        // Some are in the snapshot's shard.
+        let lost = Vec::from_iter((100..200).map(|number| (format!("lost-{number}"), number)));
+        for (name, number) in &lost {
+            sim.cache(3).open(name).await?.append(blocks(*number..number + 1)).await?;
+        }
+        sim.restart(3);
+        for (name, _) in &lost {
+            let session = sim.eventually(async || Ok(sim.cache(1).open(name).await?)).await?;
+            assert_eq!(session.resolve().await?.missed(), 1);
+        }
+
+        for number in 4..60 {
+            agent.append(blocks(number..number + 1)).await?;
+            sim.rest(30).await;
+        }
+
+        assert!(!is_listed(&sim, 0, &lost[0].0).await?);
+        assert_eq!(cache.read("snapshot").await?.len(), 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_view_keeps_its_session_through_a_takeover_growth_and_a_drain_of_its_home() {
+    story(async || {
+        let sim = Sim::start(Shape::with_drives(4)).await;
+        let (name, owner) = name_elsewhere(&sim).await?;
+        let session = sim.cache(0).open(&name).await?;
+        session.append(blocks(0..2)).await?;
+        let view = session.resolve().await?;
+        sim.cache(0).retain(&name, lifetime(2)).await?;
+
+        sim.lose_power(owner);
+        sim.rest(30).await;
+        assert!(is_listed(&sim, 0, &name).await?, "after the takeover");
+        sim.restart(owner);
+        let newcomer = sim.add_host().await?;
+        sim.rest(60).await;
+        assert!(is_listed(&sim, 0, &name).await?, "after growth");
+        sim.drain(0).await?;
+        sim.rest(60).await;
+        assert!(is_listed(&sim, newcomer, &name).await?, "after the drain");
+
+        let released = Instant::now();
+        drop(view);
+        let lasted = lasts(&sim, newcomer, &name, released, 60).await?;
+        assert!((2..10).contains(&lasted), "{lasted}");
+        Ok(())
+    });
+}
+
 #[test]
 fn idle_records_cost_ever_fewer_commits() {
     story(async || {
@@ -302,4 +396,33 @@ fn idle_records_cost_ever_fewer_commits() {
         assert_eq!(entries(&sim).await?, 400);
         Ok(())
     });
+}
+
+/// The owner's look follows an eviction by a few seconds, and the delays sweep that time.
+async fn put_again_while_the_chain_is_freed(shape: Shape) -> Result<()> {
+    let sim = Sim::start(shape).await;
+    for round in 0..30 {
+        let numbers = 8 * round..8 * round + 8;
+        let put = async |host, number| sim.cache(host).put(blocks(number..number + 1)).await;
+        try_join_all(numbers.clone().map(|number| put(0, number))).await?;
+        sim.rest(3).await;
+        sim.cache(0).set_quota(Some(1)).await?;
+        sim.rest(1).await;
+        sim.cache(0).set_quota(None).await?;
+        tokio::time::sleep(Duration::from_millis(100 + 67 * round)).await;
+
+        try_join_all(numbers.clone().map(|number| put(number as usize % 2, number))).await?;
+
+        sim.rest(10).await;
+        for number in numbers {
+            ensure!(sim.cache(2).resolve(&[key(number)]).await?.len() == 1, "block {number} is lost");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn blocks_that_are_put_again_while_their_emptied_chain_is_freed_are_found() {
+    story(async || put_again_while_the_chain_is_freed(Shape::in_memory(3)).await);
+    story(async || put_again_while_the_chain_is_freed(Shape::with_drives(5).arg("--max-owners=3")).await);
 }
