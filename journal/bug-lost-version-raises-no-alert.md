@@ -30,3 +30,5 @@ And after a restore no holder is a member until it has started, so one of an ear
 
 **Cost.** A listing reads the placement groups' records too. `tensorkeel status` waits up to 2 s for an etcd that does not answer. The metrics are one scrape old.
 A copy that no record lists is unknown until its node has listed it, so the version may be called lost meanwhile. A shard that is damaged in both copies is not called lost: its holders count it as unsettled.
+
+**An independent test** found no version called lost during 20 stops of rolling restarts, or after 3 restores whose copies had moved. It found [two cases in which one is](bug-unheard-copy-is-called-lost.md), although a copy exists.

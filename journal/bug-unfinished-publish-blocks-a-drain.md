@@ -25,3 +25,5 @@ They replace two tests which demanded that such a drain never ends. The new ones
 
 **Cost.** The files stay in the cluster until an operator removes them, as before. A node does not know who else has them, so a drain or a SIGTERM may add a copy. All nodes rank the takers alike, so further ones mostly find it there.
 Nobody repairs them after a crash.
+
+**An independent test** had both holders of unrecorded files leave at once and lose their disks: by two drains, by two SIGTERMs, and by one of each. After the newer backup was restored, the version loaded in 3 of 3 runs.
