@@ -40,3 +40,24 @@ All were found by reasoning about interleavings, before a test ran.
 
 **Cost.** A stop asks one question for each placement group, twice, and reads each upload's record. That runs beside the handover of sessions. A node without weights does nothing.
 Stopping a whole cluster host by host now moves the weights onto the last hosts. One SIGTERM and a crash of the other holder within `repair_after` still lose a version if the first disk never returns: that is two losses.
+
+## A silent host is an owner for less than a second
+
+An independent test lost a version with two exits of 0. Of three hosts, the one without a copy was paused for 5 s, and both holders then got SIGTERM. They had taken over its shards, so no *owner* was silent, and they took themselves for the whole cluster.
+The same happened with two of four and two of six hosts, when the others were paused or cut off one by one: 4 losses in 4 runs. Cut off all at once, the others keep their shards, and the holders failed as they should, in 3 of 3 runs.
+So ownership does not tell a dead host from a stalled one, and the two sentences above about a third were wrong.
+
+**Fix.** A third of the *hosts* being silent is enough too. Hosts that have left by SIGTERM or a drain have a mark, and count on neither side.
+
+| option | why not |
+|---|---|
+| Count only hosts that lost their shards lately | A partition may last longer than any such time, and a node that has just started knows none |
+| A third of all members | Those that an autoscaler has removed would outnumber the silent |
+
+**Cost.** If a third of the hosts have lost power and are not forgotten, a stop of the rest takes about 10 s longer, and holders exit with 1. Nothing is lost by that.
+A host that refuses connections still counts as stopped. So if the only other node has crashed and will be restarted, two holders that leave meanwhile exit with 0: at that moment no node runs at all.
+
+**Test.** `holders_do_not_take_themselves_for_the_whole_cluster_once_a_stalled_host_has_lost_its_shards`.
+
+**What held,** before this fix, on real processes. Of five hosts, one to three at a time got SIGTERM and lost their disks, beside a stream of publishes, with etcd paused in a quarter of the rounds: in 103 stops, all exited with 0, none of 175 acknowledged versions was lost, and none was ever listed as lost.
+Without etcd, a copy was handed on twice in a row, in 2 of 2 runs. In clusters of two, three and five, 20 stops of rolling restarts and 9 whole stops all exited with 0.

@@ -43,13 +43,16 @@ pub(crate) struct Shutdown {
     gone: RefCell<BTreeSet<NodeId>>,
     /// Those that owned a shard at that time.
     first_owners: RefCell<BTreeSet<NodeId>>,
+    /// Those whose records said nothing of leaving at that time.
+    first_unmarked: RefCell<BTreeSet<NodeId>>,
 }
 
 impl Shutdown {
     pub(crate) fn start(links: Rc<Links>, directory: Rc<Directory>, catalog: Catalog) -> Rc<Self> {
         let (me, calls) = (links.id(), Calls::new(links.clone(), Channel::Shutdown));
-        let (has_begun, gone, first_owners) = Default::default();
-        let this = Rc::new(Self { me, directory, catalog, calls, has_begun, gone, first_owners });
+        let (has_begun, gone, first_owners, first_unmarked) = Default::default();
+        let this =
+            Rc::new(Self { me, directory, catalog, calls, has_begun, gone, first_owners, first_unmarked });
         let told = this.clone();
         links.on_down(move |node, down| {
             told.gone.borrow_mut().extend((told.has_begun.get() && down == Down::Refused).then_some(node));
@@ -63,6 +66,7 @@ impl Shutdown {
     pub(crate) fn begin(&self) {
         self.has_begun.set(true);
         self.first_owners.replace(self.owners());
+        self.first_unmarked.replace(BTreeSet::from_iter(self.unmarked()));
     }
 
     /// Runs `drain` if, and for as long as, another node stays.
@@ -131,15 +135,21 @@ impl Shutdown {
         }
     }
 
-    /// Whether the cluster may be going on where this node cannot hear it: a third or more of the shards' owners are silent.
+    /// Whether the cluster may be going on where this node cannot hear it: a third or more of the shards' owners are
+    /// silent, or a third of the hosts. A silent host soon loses its shards, so the owners alone do not tell.
     ///
-    /// Other members do not count, since hosts that have long been dead or gone may be any number.
+    /// Hosts that have left with a mark count on neither side, since they may be any number.
     fn may_be_cut_off(&self) -> bool {
         let (owners, gone) = (&self.owners() | &self.first_owners.borrow(), self.gone.borrow());
-        let is_silent = |node: &&NodeId| **node != self.me && owners.contains(node) && !gone.contains(node);
-        let silent = self.unmarked().iter().filter(is_silent).count();
-        // One round of questions cannot reach all of a large cluster.
-        silent > 0 && 3 * silent >= owners.len() && owners.intersection(&gone).count() < MAX_ASKED
+        let mut silent = self.unmarked();
+        silent.retain(|node| *node != self.me && !gone.contains(node));
+        let mut hosts = &owners | &self.first_unmarked.borrow();
+        hosts.extend(&silent);
+        [owners, hosts].iter().any(|group| {
+            let silent = silent.iter().filter(|node| group.contains(node)).count();
+            // One round of questions cannot reach all of a large cluster.
+            silent > 0 && 3 * silent >= group.len() && group.intersection(&gone).count() < MAX_ASKED
+        })
     }
 
     async fn announce(&self) {

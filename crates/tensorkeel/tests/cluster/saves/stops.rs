@@ -138,6 +138,24 @@ async fn a_holder_that_is_cut_off_does_not_take_the_silence_for_a_stop_of_the_wh
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn holders_do_not_take_themselves_for_the_whole_cluster_once_a_stalled_host_has_lost_its_shards()
+-> Result<()> {
+    let (cluster, _, holders) = start(3, 0, &[]).await?;
+    cluster.pause((0..3).find(|host| !holders.contains(host)).unwrap())?;
+    for session in 0..64 {
+        let is_taken_over =
+            async || Ok(holders.contains(&cluster.owner_of("namespace", &session.to_string()).await?));
+        until("a holder owns its shard", is_taken_over).await?;
+    }
+
+    let exits = futures::future::join_all(holders.iter().map(|&host| cluster.terminate(host))).await;
+
+    let mut failures = exits.into_iter().filter_map(Result::err);
+    assert!(failures.any(|failure| failure.to_string().contains("the last copy of org/smol@1,")));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_whole_cluster_stops_well_although_a_holder_is_silent_and_still_owns_its_shards() -> Result<()> {
     let (cluster, _, holders) = start(4, 0, &[]).await?;
     cluster.metadata().kill(Members::All).await?;
