@@ -86,3 +86,6 @@ Since those runs a census names up to 64 marks at once, instead of their sum fir
 
 `protocol::disk::marks::tests::campaign` runs 300 seeds of hops during censuses, lost claims, deposed owners, restarts and dead shards beside full drives. It fails without any one of five rules.
 The stories in `simcluster` do the same to whole nodes.
+
+**An independent attempt to break it** read the rules and wrote four stories, two of them controls. One found the overwritten claim, and passes since its fix.
+The other shows what that fix costs. A chunk that two forks have claimed waits for every shard. So while any shard was silent, it was still on the drives ten minutes after all its records were freed. With one fork it went.
