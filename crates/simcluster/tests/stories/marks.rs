@@ -169,3 +169,44 @@ fn a_fork_in_a_silent_shard_outlasts_its_parent_and_a_later_fork() {
         Ok(())
     });
 }
+
+/// Frees a session and its `forks`, which were made while an unrelated shard was down, and wants the drives empty.
+async fn free_forks_beside_a_silent_shard(forks: usize) -> Result<()> {
+    let sim = Sim::start(Shape::with_drives(5).arg("--spare-copies=never")).await;
+    let (mut names, mut candidates) = (Vec::new(), (0..).map(|number| format!("s-{number}")));
+    while let Some(name) = candidates.next().filter(|_| names.len() <= forks) {
+        if sim.owner_of(&name, 0).await? == 0 {
+            names.push(name);
+        }
+    }
+    sim.cache(0).open(&names[0]).await?.append(blocks(0..10)).await?;
+    sim.rest(300).await;
+    sim.etcd().pause();
+    sim.isolate(1);
+    for name in &names[1..] {
+        sim.cache(0).fork(&names[0], name, None).await?;
+    }
+    sim.rest(60).await;
+
+    for name in &names {
+        sim.cache(0).free(name).await?;
+    }
+    sim.rest(600).await;
+
+    for host in [0, 2, 3, 4] {
+        assert!(sim.blocks_on_drives(host)?.is_empty(), "freed blocks stay on host {host}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_silent_shard_holds_up_no_erasure_of_what_one_fork_had() {
+    story(async || free_forks_beside_a_silent_shard(1).await);
+}
+
+/// Expected to fail: the README lists it as a known issue.
+#[test]
+#[should_panic(expected = "replay")]
+fn a_silent_shard_holds_up_no_erasure_of_what_two_forks_had() {
+    story(async || free_forks_beside_a_silent_shard(2).await);
+}
