@@ -157,10 +157,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/tensorkeel")
     parser.add_argument("--label", default="tensorkeel", help="names this build's curves")
-    parser.add_argument("--node-cores", type=int, default=1, help="how many cores all nodes share")
+    parser.add_argument("--node-cores", type=int, default=2, help="how many cores all nodes share")
     rates = "turns a second in the burst, one run for each"
-    parser.add_argument("--by-keys", type=numbers, default="2000,3000,4500,6000,9000", help=rates)
-    parser.add_argument("--sessions", type=numbers, default="6000,9000,12000,18000,27000", help=rates)
+    parser.add_argument("--by-keys", type=numbers, default="2500,3500,4500,10500", help=rates)
+    parser.add_argument("--sessions", type=numbers, default="6000,9000,12000,27000", help=rates)
     parser.add_argument("--seeds", type=numbers, default="1")
     parser.add_argument("--results", type=Path, help="adds the runs to this file, and draws all that it has")
     parser.add_argument("--turns-file", type=Path, help="keeps the turns of the last run")

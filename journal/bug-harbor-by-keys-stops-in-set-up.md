@@ -1,6 +1,7 @@
 # The set-up of `harbor --by-keys` stops without a fault
 
-**Open until it has been run at full size.** The cause below is fixed: the lease [now stretches](adaptive-lease.md), and simulated stalls cost 4 takeovers instead of 1,300.
+**The cause below is fixed.** The lease [now stretches](adaptive-lease.md), and simulated stalls cost 4 takeovers instead of 1,300.
+One run at full size, with disks, has got through its set-up since. That is too few for a fault of one run in two, so the script stays. That run then [failed a tenth of its turns](shedding-conversations.md#harbor-by-keys-with-disks).
 
 **How it showed.** In one of two runs on a quiet machine, the set-up ended with "no answer from shard".
 

@@ -3,7 +3,7 @@
 **Problem.** By keys, goodput fell to nothing a little above capacity, and stayed there after the load had gone. Late puts make later turns miss, and those put the same keys again.
 With sessions the queue only grew, until turns failed. A turn is *good* if it takes at most 500 ms, misses nothing and is not shed.
 
-`bench/overload.py` shows it: 25 nodes on one core, with Harbor's agents, whose clock runs faster for 12 s. On a busy machine 765fa00e gave:
+`bench/overload.py` shows it: 25 nodes, here on one core, with Harbor's agents, whose clock runs faster for 12 s. On a busy machine 765fa00e gave:
 
 | | offered a second | good | failed turns | normal afterwards |
 |---|---|---|---|---|
@@ -13,7 +13,9 @@ With sessions the queue only grew, until turns failed. A turn is *good* if it ta
 | sessions | 7,928 | 4,148 | 0 | after 6 s |
 | | 19,955 | 1,011 | 4,156 | not in 8 s |
 
-**The goal was 90% of the peak's goodput at three times capacity. It is missed.** There is no collapse and no failed turn, but see "What limits it".
+**The goal was 90% of the peak's goodput at three times capacity. It is missed.** With the nodes on two cores of a quiet machine it is 46% by keys and 75% with sessions, against 4% and 38% of 765fa00e's own peak.
+No turn fails, and 1.5 s afterwards none is late or shed. [The benchmarks](../docs/benchmarks.md#overload) have the curve.
+Near capacity it is worse than queueing: 3,005 good turns against 3,433 by keys, and 6,708 against 8,600 with sessions. Those are single runs, of builds that differ in other ways too. See "What limits it".
 
 ## The design, and why
 
@@ -78,6 +80,20 @@ A fixed window is as good in overload, or better. It lost because it also binds 
 - **The cutoff starts too low**, and takes some seconds to come back. Each rise lets in conversations that first miss.
 - **A session's turns wait for each other.** The busiest agents come every 50 ms at these loads, so they are late although they are served.
 - **Each conversation that was shed misses once afterwards**, and its put is large. So "normal" means prompt and not shed. Good turns come back only as fast as agents do.
+
+## Harbor by keys, with disks
+
+One run on 32 cores got through its set-up and gave a report. Of 478,871 turns, 50,434 failed and 105,854 were shed, with a median of 40 s and 32 takeovers. 765fa00e gave no report, or failed 121,400 to 302,200.
+
+The nodes took 3,278 µs and 43 messages a turn, so the load is about twice what the machine has, and the replayer was itself 7.7 s late. Nearly all errors were shards silent for 5 s, or calls that the node left unanswered for 30 s.
+What stands in the way, by reading and not by experiment:
+
+- An engine there has 41 turns a second, so its pile takes seconds to reach 64 calls, while the whole machine is already behind.
+- A call leaves the window after a second. Once round trips take seconds, the window therefore bounds nothing.
+- Writes to the drives, hints and the rereading after a takeover pass no gate.
+- A put that has been admitted and then times out is `Unconfirmed`, and the replayer repeats it.
+
+A cheaper turn would remove the overload. Short of that, seats should age by the round trip, and background work should yield to the same signal.
 
 ## Wrong turns
 
