@@ -273,6 +273,6 @@ mod tests {
             assert_eq!(Member::read(&bytes).map(|it| it.write()), Ok(bytes));
         }
 
-        assert_eq!(Member::read(&[&whole[..], &[1 << 3, 1]].concat()), Err(Unreadable::LaterField));
+        assert_eq!(Member::read(&[&whole[..], &[15 << 3, 1]].concat()), Err(Unreadable::LaterField));
     }
 }
