@@ -1,4 +1,4 @@
-# CI in a third of the time
+# CI in half the time
 
 **The problem.** `.ci/run` took 39 minutes on 32 cores, most of which were idle. It made a release build, and then ran one suite after another.
 That build takes about nine minutes however many cores there are: with one codegen unit and LTO, `node` and then the binary are each optimised on one core, and then the extension.
@@ -8,7 +8,7 @@ That build takes about nine minutes however many cores there are: with one codeg
 | change | gain by itself |
 |---|---|
 | Python and the engines are tested on the profile `ci`: `opt-level = 2`, 16 units, no LTO | The binary and the extension took 146 and 46 s beside three other builds, against 401 and 119 s on a busy machine |
-| One `make --jobs` runs all suites, and installs the engines during the builds | Four suites took 1,660 s in sum, and 550 s together |
+| `make --jobs` runs the suites, and installs the engines during the builds | Four suites took 1,660 s in sum, and 550 s together |
 | The known issues leave the gate, since they cannot fail it | Up to four minutes |
 | The rehearsal of an upgrade builds with the features of the whole workspace | It reuses the tests' build. Before, it compiled every crate again, and replaced the binary that other suites now run at the same time |
 
@@ -30,7 +30,8 @@ In that first trial one test of RDMA failed: a guest had received 15.6 MB by its
 The test is right to demand the bytes, so the suites now have priorities: guests, then nodes, then engines, then compilers.
 
 A run beside other work, at a load of 200 to 270, showed the limit of that. All of Rust's and Python's tests passed, and 16 of the guests' 19 failed: three by such fallbacks, one because `check` did not end within 300 s, and the rest after it, on a guest that was still busy.
-So the guests need six cores that really run. That is not fixed.
+A second run, at a load of about 100, lost 14 in the same way, while the guests by themselves passed at 60 to 130. Priorities were not enough, perhaps because emulation also suffers from shared caches and hyperthreads.
+So the guests now run before the other suites, beside the builds alone. That costs about five minutes. They still fail on a machine that is starved by something else.
 
 Two more failures were seen under load:
 
